@@ -1,0 +1,1 @@
+//! Formats, rules, hashes and proofs.
