@@ -1,0 +1,177 @@
+//! What passes between [`Consensus`](super::Consensus) and its driver.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearth_store::{ShardId, wal};
+
+use super::Packet;
+use crate::NodeId;
+use crate::catalog::Catalog;
+
+/// The driver's name for a proposal or a read. It comes back exactly once, in a [`Task`] or an
+/// [`Event`].
+pub type Token = u64;
+
+/// What the driver is to do, from one poll.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// To be sent. Any may be lost, repeated or reordered, so a full link can drop them.
+    pub packets: Vec<(NodeId, Packet)>,
+    /// To be run on the write-ahead log. There is no other until its result is passed back.
+    pub job: Option<wal::Job>,
+    /// For the machine, which must do each shard's in order.
+    pub tasks: Vec<(ShardId, Task)>,
+    /// For the rest of the node.
+    pub events: Vec<Event>,
+}
+
+/// Work on one shard for the machine, which turns commands into state.
+///
+/// Indexes rise, but have gaps. At a restart, tasks begin again after the last flushed index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Apply a committed command, and report [`Report::Applied`] for it or for a later one.
+    Apply {
+        /// Its place in the shard's log.
+        index: u64,
+        /// The bytes that were proposed.
+        command: Bytes,
+        /// Set on the node that proposed it, which should answer the proposal.
+        token: Option<Token>,
+    },
+    /// Freeze the state, make it durable together with `index` in one atomic step, in the
+    /// background, and then report [`Report::Flushed`]. All replicas get the same checkpoints.
+    Checkpoint {
+        /// Its place in the shard's log.
+        index: u64,
+    },
+    /// A read is confirmed: the state now holds all that was committed before it was asked for.
+    Read(Token),
+    /// Report the next chunk of a snapshot, of about a megabyte, as [`Report::Exported`]. A new
+    /// `export` number starts a snapshot of the newest flushed state, which must stay the same
+    /// until its last chunk or [`Task::EndExport`].
+    Export {
+        /// Names this snapshot.
+        export: u64,
+    },
+    /// Let go of a snapshot. It may have ended already.
+    EndExport {
+        /// Names the snapshot.
+        export: u64,
+    },
+    /// Take in a chunk of another replica's snapshot, and report [`Report::Imported`]. The last
+    /// chunk replaces the shard's state, durably and in one atomic step, with `index` as its
+    /// flushed index. Until then the old state stands, and other tasks may come between.
+    Import {
+        /// The flushed index of the snapshot.
+        index: u64,
+        /// What [`Report::Exported`] gave.
+        chunk: Bytes,
+        /// Whether this starts a snapshot. Any unfinished one is dropped.
+        first: bool,
+        /// Whether this ends it.
+        last: bool,
+    },
+    /// Erase the shard's state, durably and with any flush under way, and report
+    /// [`Report::Discarded`]. Its flushed index is then 0.
+    Discard,
+}
+
+/// What the machine says about one shard. A shard's reports must arrive in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// Commands up to this index are applied, which makes room for more.
+    Applied(u64),
+    /// The checkpoint at this index is durable.
+    Flushed(u64),
+    /// The answer to [`Task::Export`].
+    Exported {
+        /// Names the snapshot.
+        export: u64,
+        /// Its flushed index.
+        index: u64,
+        /// Its next bytes.
+        chunk: Bytes,
+        /// Whether they are its last.
+        last: bool,
+    },
+    /// The answer to [`Task::Import`].
+    Imported {
+        /// If not, the snapshot is dropped, the old state stands, and another is fetched.
+        accepted: bool,
+    },
+    /// The answer to [`Task::Discard`].
+    Discarded,
+    /// The state is damaged, or differs from the majority's. It is discarded and rebuilt from
+    /// peers. Tasks until the [`Task::Discard`] need no report.
+    Damaged,
+}
+
+/// News for the rest of the node.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A proposal or read will not reach the machine. Trying again is safe.
+    Refused(Token, Refusal),
+    /// A read of the catalog is confirmed: the last [`Event::Catalog`] holds every change that was
+    /// committed before it was asked for.
+    CatalogRead(Token),
+    /// This node's copy of the catalog changed.
+    Catalog(Arc<Catalog>),
+    /// A shard's route changed. Each starts as the default.
+    Route(ShardId, Route),
+}
+
+/// Where a shard's requests can go. Every node knows this of every shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Route {
+    /// The node that takes proposals, as far as this one knows.
+    pub leader: Option<NodeId>,
+    /// Whether this node may answer reads from its state, which may be stale. It may not if it
+    /// has no replica, or one that has yet to catch up after being new or in doubt.
+    pub answers: bool,
+}
+
+/// Why a proposal or read was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Another node leads the shard, or has the replica to read from.
+    #[error("node {0} leads this shard; ask there")]
+    Elsewhere(NodeId),
+    /// No leader is known, or none confirmed the read in time.
+    #[error("a majority of this shard's replicas cannot be reached; try again soon")]
+    NoMajority,
+    /// This node stopped leading. The command may be committed all the same.
+    #[error("the shard's leader changed before the outcome was known; try again")]
+    Unknown,
+    /// Too much is waiting to be synced, replicated or applied.
+    #[error("the node is busy; try again soon")]
+    Busy,
+    /// The disk is nearly full.
+    #[error("the node's disk is nearly full; writes resume when the operator frees space")]
+    DiskFull,
+    /// The command is over [`MAX_COMMAND_BYTES`](super::MAX_COMMAND_BYTES).
+    #[error("the command is too large; split it")]
+    TooLarge,
+}
+
+/// One replica, for operators and tests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    /// The Raft term.
+    pub term: u64,
+    /// The index of the oldest item that the log still holds.
+    pub first_index: u64,
+    /// The index of its newest.
+    pub last_index: u64,
+    /// The newest index known to be committed.
+    pub commit_index: u64,
+    /// The machine's flushed index.
+    pub flushed_index: u64,
+    /// The nodes that vote.
+    pub voters: Vec<NodeId>,
+    /// Whether this replica is one of them.
+    pub votes: bool,
+    /// Whether the voters are as the placement says, with none being added or swapped.
+    pub settled: bool,
+}

@@ -1,0 +1,52 @@
+//! Files, behind two small traits, so that the same storage code runs on a real folder and on a
+//! simulated one that loses power.
+//!
+//! The traits promise no more than POSIX does. Written bytes last only after [`File::sync`], and a
+//! created, renamed or removed name only after [`Disk::sync`].
+
+#[cfg(any(test, feature = "memory-disk"))]
+mod memory;
+mod real;
+
+use std::io;
+use std::sync::Arc;
+
+#[cfg(any(test, feature = "memory-disk"))]
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
+
+/// One folder of files.
+pub trait Disk: Send + Sync {
+    /// The folder called `name` inside this one, which is made, durably, if it is missing.
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
+    /// The names of the files in this folder, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes a new, empty file, in place of any that has this name.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens an existing file for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Renames a file in one step, in place of any called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes this folder's list of names durable.
+    fn sync(&self) -> io::Result<()>;
+    /// The space that is left for new data.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// The file's length.
+    fn size_bytes(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`. After an error, any part may have been written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts the file to this length.
+    fn truncate(&self, size_bytes: u64) -> io::Result<()>;
+    /// Makes the file's bytes and length durable. After an error, what it holds is unknown.
+    fn sync(&self) -> io::Result<()>;
+    /// A value that a rename keeps and a copy does not: the inode and birth time.
+    fn fingerprint(&self) -> io::Result<u128>;
+}

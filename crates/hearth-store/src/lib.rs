@@ -1,0 +1,7 @@
+//! What a node keeps on disk.
+
+pub mod disk;
+mod shard;
+pub mod wal;
+
+pub use shard::ShardId;

@@ -1,0 +1,275 @@
+//! The write-ahead log: one row of files for all of a node's shards, so that one sync serves all.
+//!
+//! It holds each shard's items, and a few small values such as votes. Work comes as [`Job`]s, one
+//! at a time; whatever piles up during one sync goes into the next job. A job is one checksummed
+//! frame, so it is kept whole or not at all.
+//!
+//! Frames fill numbered segments. Each segment opens with a copy of all values, so an old one is
+//! needed only for its items. Once most of those are compacted, the few shards that still have
+//! some there are written again at the end, and it is removed: no idle shard pins a segment.
+//!
+//! Only the places of items are in memory. Their content is read, and checked, on request.
+
+mod contents;
+mod frame;
+mod job;
+mod mark;
+mod recovery;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use contents::Place;
+use frame::Frame;
+pub use job::{Change, Condition, Done, Error, Item, Items, Job, Load, Recovered, Stub};
+use recovery::Files;
+
+use crate::disk::{Disk, File};
+
+/// The size of a segment on a real disk.
+pub const SEGMENT_BYTES: u64 = 32 << 20;
+
+/// The open write-ahead log. Its calls block on the disk.
+pub struct Wal {
+    disk: Arc<dyn Disk>,
+    files: Files,
+    segment_bytes: u64,
+    /// The fingerprint that the mark's file has now.
+    fingerprint: u128,
+    /// Holds the frame being written.
+    buffer: Vec<u8>,
+}
+
+struct Segment {
+    number: u64,
+    file: Box<dyn File>,
+    size_bytes: u64,
+}
+
+impl Segment {
+    fn name(number: u64) -> String {
+        format!("{number:012}.wal")
+    }
+
+    fn number_of(name: &str) -> Option<u64> {
+        let number = name.strip_suffix(".wal")?.parse().ok()?;
+        (Self::name(number) == name).then_some(number)
+    }
+}
+
+impl Wal {
+    /// Opens the log in a folder of its own, or starts one with `salt`, which should be random.
+    /// Damage is no error here: [`Recovered::condition`] reports it.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+        salt: u32,
+    ) -> Result<(Self, Recovered), Error> {
+        let (files, mut condition) = match recovery::recover(&*disk) {
+            Ok(Some(files)) => (files, Condition::Intact),
+            Ok(None) => (recovery::create(&*disk, salt)?, Condition::Empty),
+            Err(Error::Damaged(what)) => {
+                recovery::set_aside(&*disk)?;
+                (recovery::create(&*disk, salt)?, Condition::Damaged(what))
+            }
+            Err(error) => return Err(error),
+        };
+        let fingerprint = files.mark_file.fingerprint()?;
+        if fingerprint != files.mark.fingerprint {
+            condition = Condition::Copied;
+        }
+        let logs = files.contents.logs.iter().map(|(shard, log)| {
+            let stubs = log.places.iter().map(|place| place.stub).collect();
+            (*shard, (log.first_index, stubs))
+        });
+        let recovered = Recovered {
+            condition,
+            values: files.contents.values.clone(),
+            logs: logs.collect(),
+        };
+        let wal = Self {
+            disk,
+            files,
+            segment_bytes,
+            fingerprint,
+            buffer: Vec::new(),
+        };
+        Ok((wal, recovered))
+    }
+
+    /// Does a job. When this returns, its changes are durable, unless it is handed back as
+    /// [`Done::refused`].
+    pub fn run(&mut self, job: Job) -> Result<Done, Error> {
+        let mut done = Done::default();
+        let written = job.changes.is_empty() || self.write(&job.changes)?;
+        if job.reclaim {
+            self.reclaim()?;
+        }
+        if written {
+            for load in job.loads {
+                done.loaded.push(self.load(load)?);
+            }
+        } else {
+            done.refused = Some(job);
+        }
+        let segments = &self.files.segments;
+        done.size_bytes = segments.iter().map(|segment| segment.size_bytes).sum();
+        done.free_bytes = self.disk.free_bytes()?;
+        if segments.len() > 1 {
+            done.oldest = Some(self.files.contents.last_indexes_in(segments[0].number));
+        }
+        Ok(done)
+    }
+
+    /// Reads items back.
+    pub fn load(&self, load: Load) -> Result<Items, Error> {
+        let mut items = Vec::new();
+        if let Some(log) = self.files.contents.logs.get(&load.shard)
+            && let Some(skipped) = load.first_index.checked_sub(log.first_index)
+        {
+            let mut size_bytes = 0;
+            for place in log.places.iter().skip(skipped as usize) {
+                items.push(self.read(place)?);
+                size_bytes += size_of::<Item>() + place.stub.size_bytes as usize;
+                if size_bytes >= load.max_bytes {
+                    break;
+                }
+            }
+        }
+        Ok(Items {
+            shard: load.shard,
+            first_index: load.first_index,
+            items,
+        })
+    }
+
+    fn read(&self, place: &Place) -> Result<Item, Error> {
+        let segment =
+            &self.files.segments[(place.segment - self.files.mark.first_segment) as usize];
+        let mut data = vec![0; place.stub.size_bytes as usize];
+        segment.file.read_at(place.offset.into(), &mut data)?;
+        if crc32fast::hash(&data) != place.crc {
+            let (name, offset) = (Segment::name(segment.number), place.offset);
+            let what = format!("the file {name} is wrong after byte {offset}");
+            return Err(Error::Damaged(what));
+        }
+        Ok(Item {
+            term: place.stub.term,
+            kind: place.stub.kind,
+            data: data.into(),
+        })
+    }
+
+    /// Makes `changes` durable, or gives `false` if the disk is full.
+    fn write(&mut self, changes: &[Change]) -> Result<bool, Error> {
+        let last = self.files.segments.back();
+        let has_room = last.is_some_and(|last| last.size_bytes < self.segment_bytes);
+        if !(has_room || self.start_segment()?) || !self.append(changes)? {
+            return Ok(false);
+        }
+        let Files {
+            mark, mark_file, ..
+        } = &mut self.files;
+        if mark.fingerprint == self.fingerprint {
+            // A copy-on-write file system may lack room even for this. The mark then lags.
+            fitted(mark.write(&**mark_file))?;
+        } else {
+            mark.fingerprint = self.fingerprint;
+            mark.write_durably(&**mark_file)?;
+        }
+        Ok(true)
+    }
+
+    fn start_segment(&mut self) -> Result<bool, Error> {
+        let number = self.files.mark.first_segment + self.files.segments.len() as u64;
+        let name = Segment::name(number);
+        let Some(file) = fitted(self.disk.create(&name))? else {
+            return Ok(false);
+        };
+        self.disk.sync()?;
+        self.files.segments.push_back(Segment {
+            number,
+            file,
+            size_bytes: 0,
+        });
+        let values = self.files.contents.values.iter();
+        let values = values.map(|(key, value)| Change::Put(*key, value.clone()));
+        let started = self.append(&values.collect::<Vec<_>>())?;
+        if !started {
+            self.files.segments.pop_back();
+            self.disk.remove(&name)?;
+            self.disk.sync()?;
+        }
+        Ok(started)
+    }
+
+    /// Writes and syncs one frame in the last segment, or gives `false` if the disk is full.
+    fn append(&mut self, changes: &[Change]) -> Result<bool, Error> {
+        let Files {
+            mark,
+            segments,
+            contents,
+            ..
+        } = &mut self.files;
+        let segment = segments.back_mut().expect("a segment was started");
+        let offset = segment.size_bytes;
+        let (frame, bytes) = Frame::encode(&mut self.buffer, mark.salt, mark.frame + 1, changes);
+        let written = fitted(segment.file.write_at(offset, bytes))?.is_some();
+        if !written {
+            segment.file.truncate(offset)?;
+        }
+        segment.file.sync()?;
+        if written {
+            let applied = contents.apply(frame, segment.number, offset);
+            applied.expect("a frame that was just encoded is well formed");
+            segment.size_bytes += bytes.len() as u64;
+            mark.frame = frame.number;
+        }
+        Ok(written)
+    }
+
+    /// Removes the oldest segment, unless that would take rewriting over a quarter of its size.
+    fn reclaim(&mut self) -> Result<(), Error> {
+        if self.files.segments.len() < 2 {
+            return Ok(());
+        }
+        let oldest = self.files.mark.first_segment;
+        let mut budget_bytes = self.segment_bytes / 4;
+        let mut loads = Vec::new();
+        for (shard, _) in self.files.contents.last_indexes_in(oldest) {
+            let log = &self.files.contents.logs[&shard];
+            for place in &log.places {
+                match budget_bytes.checked_sub(u64::from(place.stub.size_bytes) + 1) {
+                    Some(left_bytes) => budget_bytes = left_bytes,
+                    None => return Ok(()),
+                }
+            }
+            loads.push(Load {
+                shard,
+                first_index: log.first_index,
+                max_bytes: usize::MAX,
+            });
+        }
+        let rewrite = |load| self.load(load).map(Change::Append);
+        let rewrites: Vec<_> = loads.into_iter().map(rewrite).collect::<Result<_, _>>()?;
+        if !rewrites.is_empty() && !self.write(&rewrites)? {
+            return Ok(());
+        }
+        self.files.mark.first_segment += 1;
+        self.files.mark.write_durably(&*self.files.mark_file)?;
+        self.files.segments.pop_front();
+        self.disk.remove(&Segment::name(oldest))?;
+        recovery::remove_set_aside(&*self.disk)
+    }
+}
+
+/// Turns "the disk is full" into `None`.
+fn fitted<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use ErrorKind::{QuotaExceeded, StorageFull};
+    match result {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,162 @@
+//! Reading the segments back, and telling a torn tail from damage.
+//!
+//! A frame is written only after the one before it is synced. So a crash can spoil just one frame,
+//! the last, and nothing was promised on the strength of it. A bad or missing frame is taken for
+//! that one only if nothing shows that it was synced: not the mark, not a later frame header, and
+//! not a later segment. Everything else is damage.
+
+use std::collections::VecDeque;
+
+use super::contents::Contents;
+use super::frame::Frame;
+use super::mark::{self, Mark};
+use super::{Error, Segment};
+use crate::disk::{Disk, File};
+
+const SET_ASIDE_PREFIX: &str = "damaged-";
+
+/// The files of a log, open and checked.
+pub(super) struct Files {
+    pub(super) mark: Mark,
+    pub(super) mark_file: Box<dyn File>,
+    /// Oldest first, and numbered without gaps from the mark's first.
+    pub(super) segments: VecDeque<Segment>,
+    pub(super) contents: Contents,
+}
+
+/// Starts an empty log.
+pub(super) fn create(disk: &dyn Disk, salt: u32) -> Result<Files, Error> {
+    let draft = format!("{}.new", mark::NAME);
+    let mark_file = disk.create(&draft)?;
+    let mark = Mark {
+        salt,
+        fingerprint: mark_file.fingerprint()?,
+        first_segment: 1,
+        frame: 0,
+    };
+    mark.write_durably(&*mark_file)?;
+    disk.rename(&draft, mark::NAME)?;
+    disk.sync()?;
+    Ok(Files {
+        mark,
+        mark_file,
+        segments: VecDeque::new(),
+        contents: Contents::default(),
+    })
+}
+
+/// Opens the log on `disk`, if there is one, and makes all that it holds durable.
+pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
+    let damaged = |what: String| Err(Error::Damaged(what));
+    let names = disk.list()?;
+    let numbers: Vec<u64> = names.iter().filter_map(|n| Segment::number_of(n)).collect();
+    if !names.iter().any(|name| name == mark::NAME) {
+        if numbers.is_empty() {
+            return Ok(None);
+        }
+        return damaged(format!("the file {} is missing", mark::NAME));
+    }
+    let mark_file = disk.open(mark::NAME)?;
+    let Some(mark) = Mark::read(&*mark_file)? else {
+        return damaged(format!("the file {} is cut or altered", mark::NAME));
+    };
+    let mut files = Files {
+        mark,
+        mark_file,
+        segments: VecDeque::new(),
+        contents: Contents::default(),
+    };
+    let (reclaimed, live) = numbers.split_at(numbers.partition_point(|n| *n < mark.first_segment));
+    let mut last_frame = None;
+    for (&number, expected) in live.iter().zip(mark.first_segment..) {
+        if number != expected {
+            return damaged(format!("the file {} is missing", Segment::name(expected)));
+        }
+        let is_last = Some(&number) == live.last();
+        replay(disk, &mut files, number, is_last, &mut last_frame)?;
+    }
+    let last_frame = last_frame.unwrap_or(0);
+    if last_frame < mark.frame {
+        let synced = mark.frame;
+        return damaged(format!("it ends at frame {last_frame} of {synced} synced"));
+    }
+    files.mark.frame = last_frame;
+    for number in reclaimed {
+        disk.remove(&Segment::name(*number))?;
+    }
+    disk.sync()?;
+    Ok(Some(files))
+}
+
+/// Adds one segment to `files`.
+fn replay(
+    disk: &dyn Disk,
+    files: &mut Files,
+    number: u64,
+    is_last: bool,
+    last_frame: &mut Option<u64>,
+) -> Result<(), Error> {
+    let (name, mark) = (Segment::name(number), files.mark);
+    let file = disk.open(&name)?;
+    let mut bytes = vec![0; file.size_bytes()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let damaged_at = |offset| Error::Damaged(format!("the file {name} is wrong at byte {offset}"));
+
+    let (mut last_start, mut end) = (0, 0);
+    while let Some(frame) = Frame::decode(&bytes[end..], mark.salt) {
+        let follows = last_frame.is_none_or(|last| frame.number - 1 == last);
+        if !follows || files.contents.apply(frame, number, end as u64).is_none() {
+            return Err(damaged_at(end));
+        }
+        *last_frame = Some(frame.number);
+        (last_start, end) = (end, end + frame.size_bytes());
+    }
+    if end < bytes.len() || end == 0 {
+        let bad_frame = last_frame.unwrap_or(0) + 1;
+        let is_later = |at| Frame::number_at(&bytes[at..], mark.salt) > Some(bad_frame);
+        if !is_last || bad_frame <= mark.frame || (end..bytes.len()).any(is_later) {
+            return Err(damaged_at(end));
+        }
+    }
+    if is_last {
+        if end == 0 {
+            return Ok(disk.remove(&name)?);
+        }
+        // The last frame may be only in the page cache, and after a failed sync the cache may
+        // even take it for written. So it is written again.
+        if *last_frame > Some(mark.frame) {
+            file.write_at(last_start as u64, &bytes[last_start..end])?;
+        }
+        file.truncate(end as u64)?;
+        file.sync()?;
+    }
+    files.segments.push_back(Segment {
+        number,
+        file,
+        size_bytes: end as u64,
+    });
+    Ok(())
+}
+
+/// Renames a damaged log's files, so that an operator can still look at them. The mark goes
+/// first: segments without it are damage again, should this be cut short.
+pub(super) fn set_aside(disk: &dyn Disk) -> Result<(), Error> {
+    let names = disk.list()?;
+    let marks = names.iter().filter(|name| *name == mark::NAME);
+    let segments = names.iter().filter(|n| Segment::number_of(n).is_some());
+    for name in marks.chain(segments) {
+        disk.rename(name, &format!("{SET_ASIDE_PREFIX}{name}"))?;
+        disk.sync()?;
+    }
+    Ok(())
+}
+
+/// Removes the files that [`set_aside`] kept.
+pub(super) fn remove_set_aside(disk: &dyn Disk) -> Result<(), Error> {
+    for name in disk.list()? {
+        if name.starts_with(SET_ASIDE_PREFIX) {
+            disk.remove(&name)?;
+        }
+    }
+    Ok(())
+}
