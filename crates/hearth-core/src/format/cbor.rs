@@ -1,0 +1,82 @@
+//! Strict DAG-CBOR, the one encoding of everything that is signed, hashed or sent to a client.
+
+use bytes::Bytes;
+use data_encoding::BASE64_NOPAD;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::Invalid;
+
+/// Encodes one of our own types.
+pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    encode_into(&mut bytes, value);
+    bytes
+}
+
+/// Appends the encoding of one of our own types to `out`.
+pub fn encode_into<T: Serialize>(out: &mut Vec<u8>, value: &T) {
+    serde_ipld_dagcbor::to_writer(out, value).expect("our types hold no float and no odd map key");
+}
+
+/// Decodes exactly one object.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Invalid> {
+    serde_ipld_dagcbor::from_slice(bytes).map_err(|error| Invalid::Encoding(error.to_string()))
+}
+
+/// Decodes the first object, and leaves `bytes` at what follows it.
+pub fn decode_first<T: de::DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Invalid> {
+    serde_ipld_dagcbor::de::from_reader_once(bytes)
+        .map_err(|error| Invalid::Encoding(error.to_string()))
+}
+
+/// Bytes that are carried unchanged: a byte string in CBOR, and `{"$bytes": base64}` in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Blob(pub Bytes);
+
+impl Blob {
+    /// The encoding of `value`.
+    pub fn of<T: Serialize>(value: &T) -> Self {
+        encode(value).into()
+    }
+}
+
+impl From<Vec<u8>> for Blob {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl std::ops::Deref for Blob {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonBytes {
+    #[serde(rename = "$bytes")]
+    base64: String,
+}
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            let base64 = BASE64_NOPAD.encode(self);
+            return JsonBytes { base64 }.serialize(serializer);
+        }
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            let JsonBytes { base64 } = JsonBytes::deserialize(deserializer)?;
+            let bytes = BASE64_NOPAD.decode(base64.trim_end_matches('=').as_bytes());
+            return bytes.map(Self::from).map_err(de::Error::custom);
+        }
+        serde_bytes::ByteBuf::deserialize(deserializer).map(|bytes| bytes.into_vec().into())
+    }
+}

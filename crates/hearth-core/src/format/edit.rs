@@ -1,0 +1,391 @@
+//! What a member asks of a group.
+//!
+//! An edit names every object by the id of the edit that made it, never by a number, so it can be
+//! written offline, about objects that have no number yet.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cid, Claim, Did, EditId, GroupId, Hash, Invalid, Nonce, PublicKey, SecretKey, Signature, limits,
+};
+
+/// One request. Its group, author and key are stated once, by the [`Run`](crate::Run) around it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    /// The author's clock, in microseconds since 1970. It changes no order and no verdict.
+    #[serde(rename = "created")]
+    pub created_us: u64,
+    /// Fresh for each edit.
+    pub nonce: Nonce,
+    /// An edit that must have a verdict, of either kind, before this one gets its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<EditId>,
+    /// What is asked.
+    pub action: Action,
+}
+
+/// What an edit asks for. In every variant, `replaces` is the edit that last set the object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Action {
+    /// Founds a group, owned by the author, whose frames `host` will sign.
+    Found { host: PublicKey, profile: Profile },
+    /// Changes the group's profile.
+    SetProfile { replaces: EditId, profile: Profile },
+    /// Makes another current member the owner.
+    HandOver { member: Did },
+    /// Joins the group. A group that is not open needs an invitation.
+    Join {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        invitation: Option<Box<Invitation>>,
+    },
+    /// Leaves the group.
+    Leave {},
+    /// Lets up to `uses` holders of `key`'s secret join, until `expires` (milliseconds since 1970).
+    CreateInvite {
+        key: PublicKey,
+        uses: u32,
+        expires: u64,
+    },
+    /// Ends an invite.
+    RevokeInvite { invite: EditId },
+    /// Opens a channel.
+    CreateChannel { name: String },
+    /// Renames a channel.
+    RenameChannel {
+        channel: EditId,
+        replaces: EditId,
+        name: String,
+    },
+    /// Closes a channel to new posts, for good.
+    CloseChannel { channel: EditId },
+    /// Defines a role.
+    CreateRole { spec: RoleSpec },
+    /// Changes a role.
+    ChangeRole {
+        role: EditId,
+        replaces: EditId,
+        spec: RoleSpec,
+    },
+    /// Gives a member a role, or takes it away.
+    AssignRole { role: EditId, member: Did, on: bool },
+    /// Pins a post in a named list, below the post `below` or else at the top.
+    Pin {
+        list: String,
+        post: EditId,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        below: Option<EditId>,
+    },
+    /// Moves a pinned post below the post `below`, or else to the top.
+    MovePin {
+        list: String,
+        post: EditId,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        below: Option<EditId>,
+    },
+    /// Takes a post off a list.
+    Unpin { list: String, post: EditId },
+    /// Hides a post, or shows it again.
+    Hide { post: EditId, on: bool },
+    /// Ends a membership. The member may join again.
+    Remove { member: Did },
+    /// Bans someone, member or not, or lifts the ban.
+    Ban { member: Did, on: bool },
+    /// Silences a member until `until` (milliseconds since 1970). A past time lifts it.
+    Timeout { member: Did, until: u64 },
+    /// Posts a record, as a reply if it has a `parent` (in the same channel).
+    Post {
+        channel: EditId,
+        content: Content,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        parent: Option<EditId>,
+    },
+    /// Gives the author's own post a new version.
+    Revise {
+        post: EditId,
+        replaces: EditId,
+        content: Content,
+    },
+    /// Adds the author's reaction to a post, or takes it away.
+    React {
+        post: EditId,
+        emoji: String,
+        on: bool,
+    },
+    /// Retracts every version of the author's own post, for good, even before the post arrives.
+    Retract { post: EditId },
+    /// Gives up on the author's own edit, which waits for one that is lost.
+    Abandon { edit: EditId },
+    /// Revokes one of the author's device keys, for good. Only the root key may sign this.
+    RevokeKey { key: PublicKey },
+}
+
+/// How a group presents itself, and whom it lets in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Profile {
+    /// The group's name.
+    pub name: String,
+    /// What the group is for.
+    pub about: String,
+    /// Whether people who are not members may read.
+    pub public: bool,
+    /// Whether people may join without an invite.
+    pub open: bool,
+}
+
+/// One version of a post, pinned by hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Content {
+    /// The hash of the body.
+    pub cid: Cid,
+    /// The body's length in bytes.
+    pub size: u32,
+}
+
+impl Content {
+    /// What pins `body`.
+    pub fn of(body: &[u8]) -> Self {
+        Self {
+            cid: Cid::of(body),
+            size: body.len().try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    /// Whether `body` is the one that is pinned.
+    pub fn matches(&self, body: &[u8]) -> bool {
+        self.size as usize == body.len() && self.cid == Cid::of(body)
+    }
+}
+
+/// What a role is called and what its holders may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RoleSpec {
+    /// The role's name.
+    pub name: String,
+    /// Members act only on members and roles of a lower rank. A member with no role has rank 0.
+    pub rank: u16,
+    /// What holders may do, beyond what every member may.
+    pub permissions: Vec<Permission>,
+}
+
+/// Something that only the owner and the holders of a role may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Permission {
+    /// Change the profile.
+    Profile,
+    /// Create, rename and close channels.
+    Channels,
+    /// Create, change and assign roles.
+    Roles,
+    /// Create and revoke invites.
+    Invite,
+    /// Change pinned lists.
+    Pin,
+    /// Hide posts and show them again.
+    Hide,
+    /// Remove members and time them out.
+    Remove,
+    /// Ban and lift bans.
+    Ban,
+}
+
+impl Permission {
+    /// Every permission.
+    pub const ALL: [Self; 8] = [
+        Self::Profile,
+        Self::Channels,
+        Self::Roles,
+        Self::Invite,
+        Self::Pin,
+        Self::Hide,
+        Self::Remove,
+        Self::Ban,
+    ];
+}
+
+/// Proof that the author holds an invite's secret. It is useless to anyone who copies it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Invitation {
+    /// The edit that created the invite.
+    pub invite: EditId,
+    /// The invite's public key.
+    pub key: PublicKey,
+    /// That key's signature over the group and the author.
+    pub sig: Signature,
+}
+
+impl Invitation {
+    /// Uses an invite's secret to let `author` into `group`.
+    pub fn new(invite: EditId, secret: &SecretKey, group: GroupId, author: &Did) -> Self {
+        Self {
+            invite,
+            key: secret.public(),
+            sig: secret.sign(&Self::message(group, author)),
+        }
+    }
+
+    pub(crate) fn claim(&self, group: GroupId, author: &Did) -> Claim {
+        Claim {
+            key: self.key,
+            message: Self::message(group, author),
+            sig: self.sig,
+        }
+    }
+
+    fn message(group: GroupId, author: &Did) -> Hash {
+        Hash::of(&[b"hearth.invite.1\0", &group.0, author.as_str().as_bytes()])
+    }
+}
+
+/// How an action is served under overload. The first comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Takes something of the author's back. It waits for no other edit, and ignores `after`.
+    Withdrawal,
+    /// Protects the group.
+    Moderation,
+    /// Everything else.
+    Ordinary,
+}
+
+impl Action {
+    /// How this action is served under overload.
+    pub fn class(&self) -> Class {
+        match self {
+            Self::Retract { .. } | Self::Abandon { .. } | Self::RevokeKey { .. } => {
+                Class::Withdrawal
+            }
+            Self::Hide { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::Timeout { .. }
+            | Self::RevokeInvite { .. } => Class::Moderation,
+            _ => Class::Ordinary,
+        }
+    }
+
+    /// The body that this action pins, if any.
+    pub fn content(&self) -> Option<&Content> {
+        match self {
+            Self::Post { content, .. } | Self::Revise { content, .. } => Some(content),
+            _ => None,
+        }
+    }
+
+    /// The edits that this action waits for, and that must have been saved.
+    pub fn names(&self) -> [Option<EditId>; 2] {
+        match *self {
+            Self::SetProfile { replaces: a, .. }
+            | Self::RevokeInvite { invite: a }
+            | Self::CloseChannel { channel: a }
+            | Self::AssignRole { role: a, .. }
+            | Self::Unpin { post: a, .. }
+            | Self::Hide { post: a, .. }
+            | Self::React { post: a, .. } => [Some(a), None],
+            Self::RenameChannel {
+                channel: a,
+                replaces: b,
+                ..
+            }
+            | Self::ChangeRole {
+                role: a,
+                replaces: b,
+                ..
+            }
+            | Self::Revise {
+                post: a,
+                replaces: b,
+                ..
+            } => [Some(a), Some(b)],
+            Self::Pin {
+                post: a, below: b, ..
+            }
+            | Self::MovePin {
+                post: a, below: b, ..
+            }
+            | Self::Post {
+                channel: a,
+                parent: b,
+                ..
+            } => [Some(a), b],
+            Self::Join { ref invitation } => [invitation.as_ref().map(|given| given.invite), None],
+            _ => [None, None],
+        }
+    }
+}
+
+impl Edit {
+    /// Checks everything that needs no state and no signature.
+    pub fn validate(&self) -> Result<(), Invalid> {
+        time(self.created_us)?;
+        if let Some(content) = self.action.content() {
+            Invalid::within(
+                "a record's size in bytes",
+                content.size as usize,
+                limits::BODY_BYTES,
+            )?;
+        }
+        match &self.action {
+            Action::Found { profile, .. } | Action::SetProfile { profile, .. } => {
+                Invalid::within(
+                    "a description's length in bytes",
+                    profile.about.len(),
+                    limits::ABOUT_BYTES,
+                )?;
+                name(&profile.name)
+            }
+            Action::CreateChannel { name: text }
+            | Action::RenameChannel { name: text, .. }
+            | Action::Pin { list: text, .. }
+            | Action::MovePin { list: text, .. }
+            | Action::Unpin { list: text, .. } => name(text),
+            Action::CreateRole { spec } | Action::ChangeRole { spec, .. } => {
+                Invalid::within(
+                    "a role's number of permissions",
+                    spec.permissions.len(),
+                    Permission::ALL.len(),
+                )?;
+                name(&spec.name)
+            }
+            Action::React { emoji, .. } => {
+                Invalid::within(
+                    "a reaction's length in bytes",
+                    emoji.len(),
+                    limits::EMOJI_BYTES,
+                )?;
+                name(emoji)
+            }
+            Action::CreateInvite { uses: 0, .. } => {
+                Err(Invalid::Shape("an invite needs at least one use"))
+            }
+            Action::CreateInvite { expires: at, .. } | Action::Timeout { until: at, .. } => {
+                time(*at)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn time(value: u64) -> Result<(), Invalid> {
+    if value > limits::TIME_MAX {
+        return Err(Invalid::Shape("a time must be less than 2^53"));
+    }
+    Ok(())
+}
+
+fn name(text: &str) -> Result<(), Invalid> {
+    Invalid::within("a name's length in bytes", text.len(), limits::NAME_BYTES)?;
+    if text.is_empty() || text.trim() != text || text.contains(char::is_control) {
+        return Err(Invalid::Shape(
+            "a name must not be empty, start or end with a space, or hold a control character",
+        ));
+    }
+    Ok(())
+}

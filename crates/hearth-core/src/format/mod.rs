@@ -1,0 +1,12 @@
+//! What members write and sign, and the names and keys that it is made of.
+
+pub mod cbor;
+pub mod cid;
+pub mod did;
+pub mod edit;
+pub mod id;
+pub mod invalid;
+pub mod key;
+pub mod record;
+pub mod run;
+pub mod signed;

@@ -1,0 +1,78 @@
+//! A member's content, and its address. The encoded record is the post's *body*: group servers
+//! pass it on and cache it, but never read it and never put it in a log.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Did, EditId, Invalid, Salt};
+
+/// The Lexicon of a post's record, and the collection in its URI.
+pub const POST_COLLECTION: &str = "example.hearth.post";
+
+/// One version of a post.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The record's Lexicon.
+    #[serde(rename = "$type")]
+    pub kind: String,
+    /// Fresh for each version.
+    pub salt: Salt,
+    /// What the member wrote.
+    pub text: String,
+}
+
+impl Record {
+    /// A post of plain text.
+    pub fn post(text: String, salt: Salt) -> Self {
+        Self {
+            kind: POST_COLLECTION.into(),
+            salt,
+            text,
+        }
+    }
+}
+
+/// `at://OWNER/example.hearth.post/ID`: a post's address, the same for all its versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PostUri {
+    /// The member who wrote the post.
+    pub owner: Did,
+    /// The edit that made the post.
+    pub post: EditId,
+}
+
+impl fmt::Display for PostUri {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "at://{}/{POST_COLLECTION}/{}", self.owner, self.post)
+    }
+}
+
+impl FromStr for PostUri {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let parts: Vec<_> = text.splitn(6, '/').collect();
+        let ["at:", "", owner, POST_COLLECTION, post] = parts[..] else {
+            return Err(Invalid::Syntax(
+                "a post's URI (at://DID/example.hearth.post/ID)",
+            ));
+        };
+        Ok(Self {
+            owner: owner.parse()?,
+            post: post.parse()?,
+        })
+    }
+}
+
+impl Serialize for PostUri {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for PostUri {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        super::id::from_text(deserializer)
+    }
+}

@@ -1,0 +1,275 @@
+//! Edits under a signature.
+//!
+//! One signature seals a *run*: up to 256 edits by one device in one group. A live edit is a run
+//! of one; a backlog costs one signature check for each run instead of one for each edit. An
+//! edit's id does not depend on the run, so the same edit may be sealed again in other company and
+//! still gets its one verdict.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    Action, Blob, Claim, Did, Edit, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, PublicKey,
+    SecretKey, Signature, cbor, limits,
+};
+
+/// Edits as they travel. Carriers pass its encoding on unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Run {
+    /// The format version.
+    pub v: u8,
+    /// Absent only around a founding edit, whose hash will name the group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<GroupId>,
+    /// The member.
+    pub author: Did,
+    /// The key that signed.
+    pub key: PublicKey,
+    /// The root key's signature over `key`. Absent if `key` is the root key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<Signature>,
+    /// The encoded edits, in the order that they are to be decided.
+    pub edits: Vec<Blob>,
+    /// The signature over the edits' ids.
+    pub sig: Signature,
+}
+
+/// A run that was decoded and found well formed. Its signatures are checked apart, through
+/// [`OpenRun::claims`], so that many runs can share a batch.
+#[derive(Clone, Debug)]
+pub struct OpenRun {
+    /// The group that the edits are for, or that they found.
+    pub group: GroupId,
+    /// The run as it was signed.
+    pub run: Run,
+    /// Each of `run.edits`, decoded, with its id.
+    pub edits: Vec<(EditId, Edit)>,
+}
+
+impl Run {
+    /// Decodes a run and its edits, and checks all that needs no state and no signature.
+    pub fn open(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+        Invalid::within("a run's size in bytes", bytes.len(), limits::RUN_BYTES)?;
+        let run: Self = cbor::decode(bytes)?;
+        Invalid::known_version(run.v)?;
+        Invalid::within(
+            "a run's number of edits",
+            run.edits.len(),
+            limits::RUN_EDITS,
+        )?;
+        let mut edits = Vec::with_capacity(run.edits.len());
+        for bytes in &run.edits {
+            Invalid::within("an edit's size in bytes", bytes.len(), limits::EDIT_BYTES)?;
+            let edit: Edit = cbor::decode(bytes)?;
+            check(&edit, run.group, &run.author, &run.key)?;
+            edits.push((
+                edit_id(run.group, &run.author, &run.key, edit.created_us, bytes),
+                edit,
+            ));
+        }
+        let group = match (run.group, &edits[..]) {
+            (Some(group), [_, ..]) => group,
+            (None, [(id, _)]) => id.founded_group(),
+            _ => {
+                return Err(Invalid::Shape(
+                    "a run needs an edit, and a founding edit travels alone",
+                ));
+            }
+        };
+        Ok(OpenRun { group, run, edits })
+    }
+}
+
+impl OpenRun {
+    /// The signatures on the edits themselves: the run's, and those of any invitations. The run is
+    /// genuine if these hold and so does [`OpenRun::grant`].
+    pub fn claims(&self) -> impl Iterator<Item = Claim> + '_ {
+        let message = run_message(self.edits.iter().map(|(id, _)| id));
+        let invitations = self
+            .edits
+            .iter()
+            .filter_map(|(_, edit)| match &edit.action {
+                Action::Join {
+                    invitation: Some(given),
+                } => Some(given.claim(self.group, &self.run.author)),
+                _ => None,
+            });
+        std::iter::once(Claim {
+            key: self.run.key,
+            message,
+            sig: self.run.sig,
+        })
+        .chain(invitations)
+    }
+
+    /// What ties the key to the author. It is the same in all of a device's runs, so a server need
+    /// check it only once.
+    pub fn grant(&self) -> Result<Option<Claim>, Invalid> {
+        grant_claim(&self.run.author, self.run.key, self.run.grant)
+    }
+
+    /// Checks every signature, one by one.
+    pub fn verify(&self) -> Result<(), Invalid> {
+        verify_device(self.grant()?, self.claims())
+    }
+}
+
+/// A key that signs for a member.
+#[derive(Clone, Debug)]
+pub struct Device {
+    /// The member.
+    pub author: Did,
+    /// The signing key.
+    pub key: SecretKey,
+    /// The root key's signature over the signing key, unless that is the root key itself.
+    pub grant: Option<Signature>,
+}
+
+/// An encoded edit with its id, not yet sealed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Draft {
+    /// The edit's id.
+    pub id: EditId,
+    /// The encoded [`Edit`].
+    pub bytes: Blob,
+}
+
+impl Device {
+    /// The member's root key, signing directly.
+    pub fn root(key: SecretKey) -> Self {
+        Self {
+            author: Did::of(&key.public()),
+            key,
+            grant: None,
+        }
+    }
+
+    /// A device key, granted by `root`.
+    pub fn granted(root: &SecretKey, key: SecretKey) -> Self {
+        let grant = Some(Self::grant(root, key.public()));
+        Self {
+            author: Did::of(&root.public()),
+            key,
+            grant,
+        }
+    }
+
+    /// The signature by which `root` lets `key` sign for its member.
+    pub fn grant(root: &SecretKey, key: PublicKey) -> Signature {
+        root.sign(&grant_message(key))
+    }
+
+    /// Encodes an edit for `group`, which is `None` only for a founding edit. It refuses what a
+    /// server would refuse.
+    pub fn draft(&self, group: Option<GroupId>, edit: &Edit) -> Result<Draft, Invalid> {
+        let key = self.key.public();
+        check(edit, group, &self.author, &key)?;
+        let bytes = Blob::of(edit);
+        Ok(Draft {
+            id: edit_id(group, &self.author, &key, edit.created_us, &bytes),
+            bytes,
+        })
+    }
+
+    /// Signs this device's drafts for `group`, and returns the encoded [`Run`]. The caller keeps
+    /// within [`limits::RUN_EDITS`] and [`limits::RUN_BYTES`].
+    pub fn seal<'a>(
+        &self,
+        group: Option<GroupId>,
+        drafts: impl Iterator<Item = &'a Draft> + Clone,
+    ) -> Blob {
+        Blob::of(&Run {
+            v: FORMAT_VERSION,
+            group,
+            author: self.author,
+            key: self.key.public(),
+            grant: self.grant,
+            sig: self
+                .key
+                .sign(&run_message(drafts.clone().map(|draft| &draft.id))),
+            edits: drafts.map(|draft| draft.bytes.clone()).collect(),
+        })
+    }
+}
+
+/// The id of the encoded edit `bytes`.
+pub fn edit_id(
+    group: Option<GroupId>,
+    author: &Did,
+    key: &PublicKey,
+    created_us: u64,
+    bytes: &[u8],
+) -> EditId {
+    let group = group.map_or([0; 20], |group| group.0);
+    let author = author.as_str().as_bytes();
+    let hash = Hash::of(&[b"hearth.edit.1\0", &group, &key.0, author, b"\0", bytes]);
+    EditId::new(created_us, &hash)
+}
+
+/// What a run's signature covers.
+pub fn run_message<'a>(ids: impl Iterator<Item = &'a EditId>) -> Hash {
+    let mut hasher = Sha256::new_with_prefix(b"hearth.run.1\0");
+    ids.for_each(|id| hasher.update(id.0));
+    Hash(hasher.finalize().into())
+}
+
+/// What must hold for `key` to speak for `author`: nothing if it is the root key.
+pub fn grant_claim(
+    author: &Did,
+    key: PublicKey,
+    grant: Option<Signature>,
+) -> Result<Option<Claim>, Invalid> {
+    let root = author.root_key()?;
+    match grant {
+        Some(sig) => Ok(Some(Claim {
+            key: root,
+            message: grant_message(key),
+            sig,
+        })),
+        None if key == root => Ok(None),
+        None => Err(Invalid::Shape(
+            "a device key needs its grant from the author's root key",
+        )),
+    }
+}
+
+pub(crate) fn verify_device(
+    grant: Option<Claim>,
+    mut claims: impl Iterator<Item = Claim>,
+) -> Result<(), Invalid> {
+    if grant.is_some_and(|grant| !grant.holds()) {
+        return Err(Invalid::Mismatch("the device's grant"));
+    }
+    if !claims.all(|claim| claim.holds()) {
+        return Err(Invalid::Mismatch("a signature"));
+    }
+    Ok(())
+}
+
+fn grant_message(key: PublicKey) -> Hash {
+    Hash::of(&[b"hearth.grant.1\0", &key.0])
+}
+
+fn check(
+    edit: &Edit,
+    group: Option<GroupId>,
+    author: &Did,
+    key: &PublicKey,
+) -> Result<(), Invalid> {
+    edit.validate()?;
+    let founds = matches!(edit.action, Action::Found { .. });
+    if founds != group.is_none() || founds && edit.after.is_some() {
+        return Err(Invalid::Shape(
+            "a founding edit names no group and no other edit; every other edit names its group",
+        ));
+    }
+    if let Action::RevokeKey { key: revoked } = &edit.action
+        && (author.root_key()? != *key || revoked == key)
+    {
+        return Err(Invalid::Shape(
+            "only the root key may revoke, and only a device key",
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! Every limit that is part of the format or the rules.
+
+/// Bytes in a DID.
+pub const DID_BYTES: usize = 63;
+/// Bytes in one encoded edit.
+pub const EDIT_BYTES: usize = 4096;
+/// Edits under one signature.
+pub const RUN_EDITS: usize = 256;
+/// Bytes in one encoded run.
+pub const RUN_BYTES: usize = 128 << 10;
+/// Bytes in one encoded record.
+pub const BODY_BYTES: usize = 64 << 10;
+/// Bytes in one message or request from a client.
+pub const CLIENT_MESSAGE_BYTES: usize = 1 << 20;
+/// Bytes in one message or reply from a server.
+pub const SERVER_MESSAGE_BYTES: usize = 16 << 20;
+/// Ids, pages, posts or bodies asked for in one call.
+pub const CALL_ITEMS: usize = 1000;
+/// Bytes in the name of a group, channel, role or list.
+pub const NAME_BYTES: usize = 200;
+/// Bytes in a group's description.
+pub const ABOUT_BYTES: usize = 3000;
+/// Bytes in a reaction.
+pub const EMOJI_BYTES: usize = 40;
+/// The largest time, so that JavaScript holds every time exactly.
+pub const TIME_MAX: u64 = (1 << 53) - 1;
+
+/// Channels in a group, closed ones included.
+pub const CHANNELS: usize = 4000;
+/// Roles in a group.
+pub const ROLES: usize = 250;
+/// Invites in force in a group.
+pub const INVITES: usize = 1000;
+/// People who ever joined or were banned from a group.
+pub const MEMBERS: u32 = 1 << 24;
+/// Posts in a channel.
+pub const POSTS: u32 = u32::MAX;
+/// Pinned lists in a group.
+pub const LISTS: usize = 32;
+/// Pinned posts in a list. As many unpinned ones are remembered as places.
+pub const PINS: usize = 500;
+/// Revisions of a post.
+pub const REVISIONS: usize = 1000;
+/// Different reactions on a post.
+pub const EMOJIS: usize = 32;
+
+/// How long a view stays fresh after it sent a probe that was answered.
+pub const FRESH_MS: u64 = 10_000;

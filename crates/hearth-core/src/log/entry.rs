@@ -1,0 +1,183 @@
+//! An admitted edit.
+//!
+//! Its effect is *resolved*: ids have become numbers and every rule has been passed, so applying
+//! it to one page needs no other page. What is stored by the million is encoded as an array.
+
+use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+
+use crate::{
+    ChannelNo, Cid, Content, Did, EditId, MemberNo, Profile, PublicKey, RoleNo, RoleSpec, Seq,
+};
+
+/// One item of a group's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Entry {
+    /// Its place in the log.
+    pub seq: Seq,
+    /// When it was admitted, in milliseconds since 1970. It never falls along a log.
+    pub time_ms: u64,
+    /// The edit's id.
+    pub id: EditId,
+    /// Who signed the edit.
+    pub author: Did,
+    /// What changes.
+    pub effect: Effect,
+}
+
+/// A post's place in its group.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
+)]
+pub struct PostAt {
+    /// The channel.
+    pub channel: ChannelNo,
+    /// How many posts the channel had before this one.
+    pub index: u32,
+}
+
+/// Where someone stands with a group that knows them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// A current member.
+    Active,
+    /// Gone, but free to join: they left, or their ban was lifted.
+    Left,
+    /// Removed by a moderator, but free to join.
+    Removed,
+    /// Barred from joining.
+    Banned,
+}
+
+/// What an entry changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Effect {
+    /// The group begins, with the author as its owner and as member 0.
+    Found { host: PublicKey, profile: Profile },
+    /// The profile is replaced.
+    Profile { profile: Profile },
+    /// The group has a new owner.
+    Owner { member: MemberNo },
+    /// Someone joins, leaves, is removed, is banned or has their ban lifted. `from` is null for a
+    /// newcomer, and a join may use up one use of `invite`.
+    Standing {
+        member: MemberNo,
+        did: Did,
+        from: Option<Standing>,
+        to: Standing,
+        invite: Option<EditId>,
+    },
+    /// An invite begins, named by the entry's id.
+    CreateInvite {
+        key: PublicKey,
+        uses: u32,
+        expires: u64,
+    },
+    /// An invite ends.
+    RevokeInvite { invite: EditId },
+    /// A channel is created, if the number is new, or renamed.
+    Channel { channel: ChannelNo, name: String },
+    /// A channel is closed.
+    CloseChannel { channel: ChannelNo },
+    /// A role is created, if the number is new, or changed.
+    Role { role: RoleNo, spec: RoleSpec },
+    /// A member gains or loses a role.
+    AssignRole {
+        member: MemberNo,
+        role: RoleNo,
+        on: bool,
+    },
+    /// A member is silenced until a time.
+    Timeout { member: MemberNo, until: u64 },
+    /// A post is pinned or moved: below `below` if the list remembers that post, else to the top.
+    Pin {
+        list: String,
+        post: EditId,
+        at: PostAt,
+        below: Option<EditId>,
+    },
+    /// A post is unpinned.
+    Unpin { list: String, post: EditId },
+    /// A post is hidden, or shown again.
+    Hide { post: EditId, at: PostAt, on: bool },
+    /// A post is made, named by the entry's id.
+    Post(Posted),
+    /// A post gets a new version, named by the entry's id.
+    Revise(Revised),
+    /// A reaction is added or taken away.
+    React(Reacted),
+    /// The author's post is retracted. `at` is null if the post has not arrived, and never will.
+    Retract { post: EditId, at: Option<PostAt> },
+    /// The author gives up on an edit that has no verdict yet.
+    Abandon { edit: EditId },
+    /// One of the author's device keys is revoked.
+    RevokeKey { key: PublicKey },
+}
+
+/// A new post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Posted {
+    /// Where it goes.
+    pub at: PostAt,
+    /// The hash of its body.
+    pub cid: Cid,
+    /// The length of its body in bytes.
+    pub size: u32,
+    /// The index, in the same channel, of the post that it answers.
+    pub parent: Option<u32>,
+}
+
+/// A new version of a post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Revised {
+    /// Where the post is.
+    pub at: PostAt,
+    /// The post.
+    pub post: EditId,
+    /// The hash of the new body.
+    pub cid: Cid,
+    /// The length of the new body in bytes.
+    pub size: u32,
+}
+
+/// A change to one member's reaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Reacted {
+    /// Where the post is.
+    pub at: PostAt,
+    /// Who reacts.
+    pub member: MemberNo,
+    /// The reaction.
+    pub emoji: String,
+    /// Whether it is added.
+    pub on: bool,
+    /// Whether the member is listed in a reactors page, and not beside the count.
+    pub overflow: bool,
+}
+
+impl Entry {
+    /// The channel whose section of a frame holds this entry. `None` means the common section,
+    /// which every reader gets.
+    pub fn section(&self) -> Option<ChannelNo> {
+        match &self.effect {
+            Effect::Post(Posted { at, .. })
+            | Effect::Revise(Revised { at, .. })
+            | Effect::React(Reacted { at, .. }) => Some(at.channel),
+            _ => None,
+        }
+    }
+
+    /// The post that this entry gives a body, and what pins that body.
+    pub fn content(&self) -> Option<(EditId, Content)> {
+        match self.effect {
+            Effect::Post(Posted { cid, size, .. }) => Some((self.id, Content { cid, size })),
+            Effect::Revise(Revised {
+                post, cid, size, ..
+            }) => Some((post, Content { cid, size })),
+            _ => None,
+        }
+    }
+}

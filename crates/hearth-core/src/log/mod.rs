@@ -1,0 +1,5 @@
+//! What a group's log is made of, and the signed forms in which it reaches readers.
+
+pub mod checkpoint;
+pub mod entry;
+pub mod frame;

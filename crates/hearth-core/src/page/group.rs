@@ -1,0 +1,169 @@
+//! The core page: what every reader of a group holds.
+
+use serde::{Deserialize, Serialize};
+
+use super::{PinList, pins, put};
+use crate::{
+    ChannelNo, EditId, Effect, Entry, MemberNo, Profile, PublicKey, RoleNo, RoleSpec, Seq, Standing,
+};
+
+/// Everything about a group but its members and its posts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Core {
+    /// The key that signs frames and checkpoints; null before the founding entry.
+    pub host: Option<PublicKey>,
+    /// The profile.
+    pub profile: Profile,
+    /// The entry that last set the profile; null before the founding entry.
+    pub profile_version: Option<Version>,
+    /// The owner, who has every permission and outranks everyone.
+    pub owner: MemberNo,
+    /// How many member numbers have been given.
+    pub known: u32,
+    /// How many members are active.
+    pub active: u32,
+    /// The channels, by number.
+    pub channels: Vec<Channel>,
+    /// The roles, by number.
+    pub roles: Vec<Role>,
+    /// The invites that are not revoked or used up, oldest first.
+    pub invites: Vec<Invite>,
+    /// The pinned lists, oldest first.
+    pub lists: Vec<PinList>,
+}
+
+/// The entry that last set an object. A change must name its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The entry's id.
+    pub id: EditId,
+    /// The entry's number.
+    pub seq: Seq,
+}
+
+/// A channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Channel {
+    /// The edit that created it.
+    pub id: EditId,
+    /// Its name, which no other open channel has.
+    pub name: String,
+    /// The entry that last named it.
+    pub version: Version,
+    /// The entry that closed it.
+    pub closed: Option<Seq>,
+}
+
+/// A role.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    /// The edit that created it.
+    pub id: EditId,
+    /// Its name, rank and permissions.
+    pub spec: RoleSpec,
+    /// The entry that last set those.
+    pub version: Version,
+}
+
+/// An invite.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// The edit that created it.
+    pub id: EditId,
+    /// Whoever holds this key's secret may join.
+    pub key: PublicKey,
+    /// How many more may join.
+    pub uses: u32,
+    /// When it ends, in milliseconds since 1970.
+    pub expires: u64,
+}
+
+impl Core {
+    /// The channel that the edit `id` created.
+    pub fn channel(&self, id: &EditId) -> Option<(ChannelNo, &Channel)> {
+        (0..)
+            .zip(&self.channels)
+            .find(|(_, channel)| channel.id == *id)
+    }
+
+    /// The open channel of this name, or else the newest closed one.
+    pub fn channel_named(&self, name: &str) -> Option<(ChannelNo, &Channel)> {
+        let named = (0..)
+            .zip(&self.channels)
+            .filter(|(_, channel)| channel.name == name);
+        named.max_by_key(|(_, channel)| channel.closed.is_none())
+    }
+
+    /// The role that the edit `id` created.
+    pub fn role(&self, id: &EditId) -> Option<(RoleNo, &Role)> {
+        (0..).zip(&self.roles).find(|(_, role)| role.id == *id)
+    }
+
+    /// The list of this name.
+    pub fn list(&self, name: &str) -> Option<&PinList> {
+        self.lists.iter().find(|list| list.name == name)
+    }
+
+    pub(super) fn apply(&mut self, entry: &Entry) {
+        let version = Version {
+            id: entry.id,
+            seq: entry.seq,
+        };
+        match &entry.effect {
+            Effect::Found { host, profile } => {
+                (self.host, self.known, self.active) = (Some(*host), 1, 1);
+                (self.profile, self.profile_version) = (profile.clone(), Some(version));
+            }
+            Effect::Profile { profile } => {
+                (self.profile, self.profile_version) = (profile.clone(), Some(version))
+            }
+            Effect::Owner { member } => self.owner = *member,
+            Effect::Standing {
+                from, to, invite, ..
+            } => {
+                self.known = self.known.saturating_add(from.is_none().into());
+                let change =
+                    i32::from(*to == Standing::Active) - i32::from(*from == Some(Standing::Active));
+                self.active = self.active.saturating_add_signed(change);
+                if let Some(used) = self
+                    .invites
+                    .iter_mut()
+                    .find(|held| Some(held.id) == *invite)
+                {
+                    used.uses = used.uses.saturating_sub(1);
+                    self.invites.retain(|held| held.uses > 0);
+                }
+            }
+            &Effect::CreateInvite { key, uses, expires } => {
+                self.invites.retain(|held| held.expires > entry.time_ms);
+                self.invites.push(Invite {
+                    id: entry.id,
+                    key,
+                    uses,
+                    expires,
+                });
+            }
+            Effect::RevokeInvite { invite } => self.invites.retain(|held| held.id != *invite),
+            Effect::Channel { channel, name } => {
+                put(&mut self.channels, usize::from(*channel), |old| Channel {
+                    id: old.map_or(entry.id, |old| old.id),
+                    name: name.clone(),
+                    version,
+                    closed: None,
+                })
+            }
+            Effect::CloseChannel { channel } => {
+                if let Some(channel) = self.channels.get_mut(usize::from(*channel)) {
+                    channel.closed = Some(entry.seq);
+                }
+            }
+            Effect::Role { role, spec } => put(&mut self.roles, usize::from(*role), |old| Role {
+                id: old.map_or(entry.id, |old| old.id),
+                spec: spec.clone(),
+                version,
+            }),
+            _ => pins::apply(&mut self.lists, entry),
+        }
+    }
+}

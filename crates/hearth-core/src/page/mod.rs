@@ -1,0 +1,220 @@
+//! A group's state, in pages of bounded size.
+//!
+//! Each page is an automaton of its own: [`Entry::touches`] names the pages that an entry changes,
+//! and [`Page::apply`] changes one of them without looking at any other. So a replica that holds
+//! every page and a reader that holds five run the same code, and a page from an older checkpoint
+//! is brought up to date by applying the entries since.
+
+mod group;
+mod key;
+mod members;
+mod pins;
+mod posts;
+
+use arrayvec::ArrayVec;
+
+pub use self::group::{Channel, Core, Invite, Role, Version};
+pub use self::key::{PAGE_ROWS, PageKey};
+pub use self::members::{Member, Timeout};
+pub use self::pins::{Pin, PinList};
+pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
+use crate::log::entry::{Posted, Revised};
+use crate::{Effect, Entry, Invalid, PostAt, cbor};
+
+/// One page. A page that no entry has touched is [`Page::empty`], and is not in the state's tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Page {
+    /// The profile, channels, roles, invites and pinned lists.
+    Core(Box<Core>),
+    /// Up to 64 members, by number.
+    Members(Vec<Member>),
+    /// How many posts a channel has.
+    Count(u32),
+    /// Up to 64 wrappers, by index. A wrapper never changes.
+    Timeline(Vec<Wrapper>),
+    /// What has happened to the posts of one timeline page, sorted by index. It is apart from the
+    /// wrappers so that a reaction to an old post reads and writes little.
+    Marks(Vec<Mark>),
+    /// Who reacted to a popular post, for 1,024 member numbers, sorted.
+    Reactors(Vec<Reactor>),
+}
+
+impl Page {
+    /// The page at `key` before any entry touches it.
+    pub fn empty(key: PageKey) -> Self {
+        match key {
+            PageKey::Core => Self::Core(Box::default()),
+            PageKey::Members(_) => Self::Members(Vec::new()),
+            PageKey::Count(_) => Self::Count(0),
+            PageKey::Timeline(..) => Self::Timeline(Vec::new()),
+            PageKey::Marks(..) => Self::Marks(Vec::new()),
+            PageKey::Reactors(..) => Self::Reactors(Vec::new()),
+        }
+    }
+
+    /// The bytes that the state's root covers.
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Core(core) => cbor::encode(core),
+            Self::Members(rows) => cbor::encode(rows),
+            Self::Count(posts) => cbor::encode(posts),
+            Self::Timeline(rows) => cbor::encode(rows),
+            Self::Marks(rows) => cbor::encode(rows),
+            Self::Reactors(rows) => cbor::encode(rows),
+        }
+    }
+
+    /// Reads the page at `key`.
+    pub fn decode(key: PageKey, bytes: &[u8]) -> Result<Self, Invalid> {
+        match key {
+            PageKey::Core => cbor::decode(bytes).map(Self::Core),
+            PageKey::Members(_) => cbor::decode(bytes).map(Self::Members),
+            PageKey::Count(_) => cbor::decode(bytes).map(Self::Count),
+            PageKey::Timeline(..) => cbor::decode(bytes).map(Self::Timeline),
+            PageKey::Marks(..) => cbor::decode(bytes).map(Self::Marks),
+            PageKey::Reactors(..) => cbor::decode(bytes).map(Self::Reactors),
+        }
+    }
+
+    /// Applies an entry that [touches](Entry::touches) this page, which is the one at `key`. It
+    /// never panics, whatever the entry holds.
+    pub fn apply(&mut self, key: PageKey, entry: &Entry) {
+        match (self, &entry.effect) {
+            (Self::Core(core), _) => core.apply(entry),
+            (Self::Members(rows), _) => members::apply(rows, entry),
+            (Self::Count(posts), Effect::Post(post)) => *posts = post.at.index.saturating_add(1),
+            (Self::Timeline(rows), Effect::Post(post)) => rows.push(Wrapper::new(entry, post)),
+            (Self::Marks(rows), _) => posts::apply_to_marks(rows, key, entry),
+            (Self::Reactors(rows), Effect::React(change)) => posts::apply_to_reactors(rows, change),
+            _ => {}
+        }
+    }
+
+    /// The core, if this is that page.
+    pub fn core(&self) -> Option<&Core> {
+        match self {
+            Self::Core(core) => Some(core),
+            _ => None,
+        }
+    }
+
+    /// A member, if this is [their page](PageKey::member) and they exist.
+    pub fn member(&self, number: crate::MemberNo) -> Option<&Member> {
+        match self {
+            Self::Members(rows) => rows.get((number % PAGE_ROWS) as usize),
+            _ => None,
+        }
+    }
+
+    /// The number of posts, if this is a channel's count.
+    pub fn count(&self) -> Option<u32> {
+        match self {
+            Self::Count(posts) => Some(*posts),
+            _ => None,
+        }
+    }
+
+    /// A post's wrapper, if this is [its page](PageKey::timeline) and it exists.
+    pub fn wrapper(&self, at: PostAt) -> Option<&Wrapper> {
+        match self {
+            Self::Timeline(rows) => rows.get((at.index % PAGE_ROWS) as usize),
+            _ => None,
+        }
+    }
+
+    /// A post's mark, if this is [its page](PageKey::marks) and anything has happened to it.
+    pub fn mark(&self, at: PostAt) -> Option<&Mark> {
+        match self {
+            Self::Marks(rows) => rows
+                .binary_search_by_key(&at.index, |mark| mark.index)
+                .ok()
+                .map(|row| &rows[row]),
+            _ => None,
+        }
+    }
+
+    /// The reactors, if this is such a page.
+    pub fn reactors(&self) -> &[Reactor] {
+        match self {
+            Self::Reactors(rows) => rows,
+            _ => &[],
+        }
+    }
+}
+
+impl Entry {
+    /// The pages that this entry changes. A channel's pages are touched only from that channel's
+    /// section and the common one, and all other pages only from the common one.
+    pub fn touches(&self) -> ArrayVec<PageKey, 3> {
+        let keys = match self.effect {
+            Effect::Found { .. } => [Some(PageKey::Core), Some(PageKey::member(0)), None],
+            Effect::Standing { member, .. } => {
+                [Some(PageKey::Core), Some(PageKey::member(member)), None]
+            }
+            Effect::AssignRole { member, .. } | Effect::Timeout { member, .. } => {
+                [Some(PageKey::member(member)), None, None]
+            }
+            Effect::Post(Posted { at, parent, .. }) => [
+                Some(PageKey::Count(at.channel)),
+                Some(PageKey::timeline(at)),
+                parent.map(|index| PageKey::marks(PostAt { index, ..at })),
+            ],
+            Effect::React(ref change) => [
+                Some(PageKey::marks(change.at)),
+                change
+                    .overflow
+                    .then(|| PageKey::reactors(change.at, change.member)),
+                None,
+            ],
+            Effect::Revise(Revised { at, .. }) | Effect::Hide { at, .. } => {
+                [Some(PageKey::marks(at)), None, None]
+            }
+            Effect::Retract { at, .. } => [at.map(PageKey::marks), None, None],
+            Effect::Abandon { .. } | Effect::RevokeKey { .. } => [None; 3],
+            Effect::Profile { .. }
+            | Effect::Owner { .. }
+            | Effect::CreateInvite { .. }
+            | Effect::RevokeInvite { .. }
+            | Effect::Channel { .. }
+            | Effect::CloseChannel { .. }
+            | Effect::Role { .. }
+            | Effect::Pin { .. }
+            | Effect::Unpin { .. } => [Some(PageKey::Core), None, None],
+        };
+        keys.into_iter().flatten().collect()
+    }
+
+    /// The pages that are known to be empty just before this entry, because it is the first row of
+    /// its kind. A reader can begin to hold them without loading anything.
+    pub fn opens(&self) -> ArrayVec<PageKey, 2> {
+        let keys = match self.effect {
+            Effect::Found { .. } => [Some(PageKey::Core), Some(PageKey::member(0))],
+            Effect::Standing {
+                member, from: None, ..
+            } if member % PAGE_ROWS == 0 => [Some(PageKey::member(member)), None],
+            Effect::Post(Posted { at, .. }) if at.index % PAGE_ROWS == 0 => {
+                [Some(PageKey::timeline(at)), Some(PageKey::marks(at))]
+            }
+            _ => [None; 2],
+        };
+        keys.into_iter().flatten().collect()
+    }
+}
+
+/// Replaces the row at `place`, or adds it if `place` is just past the end.
+fn put<T>(rows: &mut Vec<T>, place: usize, row: impl FnOnce(Option<&T>) -> T) {
+    let row = row(rows.get(place));
+    match rows.get_mut(place) {
+        Some(old) => *old = row,
+        None => rows.push(row),
+    }
+}
+
+/// Adds `item` to a sorted list, or takes it out.
+fn toggle<T: Ord>(sorted: &mut Vec<T>, item: T, on: bool) {
+    match (sorted.binary_search(&item), on) {
+        (Err(place), true) => sorted.insert(place, item),
+        (Ok(place), false) => drop(sorted.remove(place)),
+        _ => {}
+    }
+}

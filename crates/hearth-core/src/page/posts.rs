@@ -1,0 +1,211 @@
+//! A channel's pages: the wrappers that point at members' records, and what has happened to them.
+
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+
+use super::{PageKey, toggle};
+use crate::log::entry::{Posted, Reacted, Revised};
+use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq};
+
+/// A post as it was first admitted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Wrapper {
+    /// The entry's number.
+    pub seq: Seq,
+    /// When it was admitted, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The post's id.
+    pub id: EditId,
+    /// Whose record it is.
+    pub owner: Did,
+    /// The hash of the first body.
+    pub cid: Cid,
+    /// The length of the first body in bytes.
+    pub size: u32,
+    /// The index of the post that it answers.
+    pub parent: Option<u32>,
+}
+
+/// What has happened to a post.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Mark {
+    /// The post's index in its channel.
+    pub index: u32,
+    /// The entry that retracted it.
+    pub retracted: Option<Seq>,
+    /// The entry that hid it, while it is hidden.
+    pub hidden: Option<Seq>,
+    /// Its current version, if that is not the first.
+    pub revision: Option<Box<Revision>>,
+    /// How many posts answer it.
+    pub replies: u32,
+    /// Its reactions, oldest first.
+    pub reactions: Vec<Reaction>,
+}
+
+/// The current version of a revised post.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Revision {
+    /// The edit that made it.
+    pub id: EditId,
+    /// The hash of its body.
+    pub cid: Cid,
+    /// The length of its body in bytes.
+    pub size: u32,
+    /// The numbers of all the post's revisions, in order.
+    pub history: Vec<Seq>,
+}
+
+/// One kind of reaction to a post.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Reaction {
+    /// The reaction.
+    pub emoji: String,
+    /// How many members give it.
+    pub count: u32,
+    /// Up to [`Reaction::LISTED`] of them, sorted. The rest are in reactors pages.
+    pub members: Vec<MemberNo>,
+}
+
+impl Reaction {
+    /// How many members are listed beside the count.
+    pub const LISTED: usize = 32;
+}
+
+/// One member's reaction to a popular post.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize_tuple, Deserialize_tuple)]
+pub struct Reactor {
+    /// The member.
+    pub member: MemberNo,
+    /// The reaction.
+    pub emoji: String,
+}
+
+impl Wrapper {
+    pub(super) fn new(entry: &Entry, post: &Posted) -> Self {
+        Self {
+            seq: entry.seq,
+            time_ms: entry.time_ms,
+            id: entry.id,
+            owner: entry.author,
+            cid: post.cid,
+            size: post.size,
+            parent: post.parent,
+        }
+    }
+
+    /// The post's address.
+    pub fn uri(&self) -> PostUri {
+        PostUri {
+            owner: self.owner,
+            post: self.id,
+        }
+    }
+
+    /// The edit that made the current version, and what pins its body.
+    pub fn current(&self, mark: Option<&Mark>) -> (EditId, Content) {
+        match mark.and_then(|mark| mark.revision.as_deref()) {
+            Some(&Revision { id, cid, size, .. }) => (id, Content { cid, size }),
+            None => (
+                self.id,
+                Content {
+                    cid: self.cid,
+                    size: self.size,
+                },
+            ),
+        }
+    }
+
+    /// What pins the only body that may be shown or served: none, if the post is retracted or hidden.
+    pub fn showable(&self, mark: Option<&Mark>) -> Option<Content> {
+        let barred = mark.is_some_and(|mark| mark.retracted.or(mark.hidden).is_some());
+        (!barred).then(|| self.current(mark).1)
+    }
+}
+
+pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry) {
+    let at = match entry.effect {
+        Effect::Post(Posted {
+            at,
+            parent: Some(index),
+            ..
+        }) => crate::PostAt { index, ..at },
+        Effect::Revise(Revised { at, .. })
+        | Effect::React(Reacted { at, .. })
+        | Effect::Hide { at, .. }
+        | Effect::Retract { at: Some(at), .. } => at,
+        _ => return,
+    };
+    debug_assert_eq!(
+        key,
+        PageKey::marks(at),
+        "an entry is applied only to pages that it touches"
+    );
+    let row = marks
+        .binary_search_by_key(&at.index, |mark| mark.index)
+        .unwrap_or_else(|row| {
+            marks.insert(
+                row,
+                Mark {
+                    index: at.index,
+                    ..Mark::default()
+                },
+            );
+            row
+        });
+    let mark = &mut marks[row];
+    match &entry.effect {
+        Effect::Post(_) => mark.replies = mark.replies.saturating_add(1),
+        &Effect::Revise(Revised { cid, size, .. }) => {
+            let mut history = mark
+                .revision
+                .take()
+                .map_or_else(Vec::new, |old| old.history);
+            history.push(entry.seq);
+            mark.revision = Some(Box::new(Revision {
+                id: entry.id,
+                cid,
+                size,
+                history,
+            }));
+        }
+        Effect::React(change) => react(&mut mark.reactions, change),
+        Effect::Hide { on, .. } => mark.hidden = on.then_some(entry.seq),
+        _ => mark.retracted = Some(entry.seq),
+    }
+}
+
+fn react(reactions: &mut Vec<Reaction>, change: &Reacted) {
+    let row = reactions
+        .iter()
+        .position(|reaction| reaction.emoji == change.emoji)
+        .unwrap_or_else(|| {
+            reactions.reserve_exact(1);
+            reactions.push(Reaction {
+                emoji: change.emoji.clone(),
+                count: 0,
+                members: Vec::new(),
+            });
+            reactions.len() - 1
+        });
+    let reaction = &mut reactions[row];
+    reaction.count = reaction
+        .count
+        .saturating_add_signed(if change.on { 1 } else { -1 });
+    if !change.overflow {
+        toggle(&mut reaction.members, change.member, change.on);
+    }
+    if reaction.count == 0 {
+        reactions.remove(row);
+    }
+}
+
+pub(super) fn apply_to_reactors(reactors: &mut Vec<Reactor>, change: &Reacted) {
+    toggle(
+        reactors,
+        Reactor {
+            member: change.member,
+            emoji: change.emoji.clone(),
+        },
+        change.on,
+    );
+}

@@ -1,0 +1,273 @@
+//! The checks that every edit passes, in their order. The first that fails gives the reason.
+//!
+//! 1. The group exists, the key is not revoked, and the author has not barred this edit.
+//! 2. Its `after`, and the edits that it names, have verdicts; until then it waits.
+//! 3. The author is an active member and not timed out.
+//! 4. The edits that it names were saved.
+//! 5. The action's own rules: permission, then the state of its object.
+//!
+//! Withdrawals skip 2 to 4, and a join skips 3.
+
+use super::{Barred, Decided, Ledger, Made, Signer, Tombstone};
+use crate::page::{Core, Member};
+use crate::{
+    Action, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq, Standing,
+};
+
+/// Why an edit gets no entry.
+pub(super) enum Halt<E> {
+    Rejected(Rejection),
+    /// It waits for this edit, or else for the group's founding.
+    Waiting(Option<EditId>),
+    Storage(E),
+}
+
+impl<E> From<Rejection> for Halt<E> {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+impl<E> From<Reason> for Halt<E> {
+    fn from(reason: Reason) -> Self {
+        Self::Rejected(reason.by(None))
+    }
+}
+
+pub(super) type Ruling<T, L> = Result<T, Halt<<L as Ledger>::Error>>;
+
+/// Rejects unless `condition` holds.
+pub(super) fn ensure(condition: bool, otherwise: Reason) -> Result<(), Reason> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+/// Rejects if there is an entry that stands in the way.
+pub(super) fn unless(cause: Option<Seq>, reason: Reason) -> Result<(), Rejection> {
+    cause.map_or(Ok(()), |seq| Err(reason.by(seq)))
+}
+
+/// A saved edit that the one being decided names.
+#[derive(Clone, Copy)]
+pub(super) struct Named {
+    pub(super) seq: Seq,
+    pub(super) made: Made,
+}
+
+/// The verdicts on the edits of [`Action::names`].
+pub(super) type Names = [Option<Named>; 2];
+
+/// One edit being decided.
+pub(super) struct Case<'a, L> {
+    pub(super) ledger: &'a mut L,
+    pub(super) signer: &'a Signer,
+    pub(super) id: EditId,
+    pub(super) now_ms: u64,
+    /// The tombstone that this edit sets, whether it is saved or rejected.
+    pub(super) bars: Option<Barred>,
+}
+
+impl<L: Ledger> Case<'_, L> {
+    pub(super) fn decide(&mut self, edit: &Edit) -> Ruling<Effect, L> {
+        match (&edit.action, self.ledger.head()) {
+            (Action::Found { host, profile }, 0) => {
+                return Ok(Effect::Found {
+                    host: *host,
+                    profile: profile.clone(),
+                });
+            }
+            (_, 0) => return Err(Halt::Waiting(None)),
+            _ => {}
+        }
+        self.not_barred(Barred::Key(self.signer.key), Reason::KeyRevoked)?;
+        if matches!(edit.action, Action::Post { .. }) {
+            self.not_barred(Barred::Post(self.id), Reason::Retracted)?;
+        }
+        match edit.action {
+            Action::Retract { post } => return self.retract(post),
+            Action::Abandon { edit } => return self.abandon(edit),
+            Action::RevokeKey { key } => return self.revoke_key(key),
+            _ => self.not_barred(Barred::Edit(self.id), Reason::Abandoned)?,
+        }
+
+        if let Some(after) = edit
+            .after
+            .filter(|after| Some(*after) != self.signer.known.last)
+        {
+            self.verdict_on(after)?;
+        }
+        let names = self.names(&edit.action)?;
+        if let Action::Join { invitation } = &edit.action {
+            return self.join(invitation.as_deref(), names);
+        }
+        let actor = self.actor(&edit.action)?;
+        let names = names?;
+
+        match &edit.action {
+            Action::Post {
+                channel, content, ..
+            } => self.post(channel, content, names),
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            } => self.revise(actor, *post, replaces, content, names),
+            Action::React { emoji, on, .. } => self.react(actor, emoji, *on, names),
+            Action::Hide { post, on } => self.hide(actor, *post, *on, names),
+            Action::Pin { list, post, below } => self.pin(actor, list, *post, *below, false, names),
+            Action::MovePin { list, post, below } => {
+                self.pin(actor, list, *post, *below, true, names)
+            }
+            Action::Unpin { list, post } => self.unpin(actor, list, *post, names),
+            Action::Leave {} => self.leave(actor),
+            Action::Remove { member } => self.remove(actor, member),
+            Action::Ban { member, on } => self.ban(actor, member, *on),
+            Action::Timeout { member, until } => self.timeout(actor, member, *until),
+            Action::HandOver { member } => self.hand_over(actor, member),
+            Action::AssignRole { role, member, on } => self.assign_role(actor, role, member, *on),
+            Action::SetProfile { replaces, profile } => self.set_profile(actor, replaces, profile),
+            Action::CreateInvite { key, uses, expires } => {
+                self.create_invite(actor, *key, *uses, *expires)
+            }
+            Action::RevokeInvite { invite } => self.revoke_invite(actor, *invite),
+            Action::CreateChannel { name } => self.name_channel(actor, None, name),
+            Action::RenameChannel {
+                channel,
+                replaces,
+                name,
+            } => self.name_channel(actor, Some((channel, replaces)), name),
+            Action::CloseChannel { channel } => self.close_channel(actor, channel),
+            Action::CreateRole { spec } => self.set_role(actor, None, spec),
+            Action::ChangeRole {
+                role,
+                replaces,
+                spec,
+            } => self.set_role(actor, Some((role, replaces)), spec),
+            Action::Found { .. } => Err(Reason::NoChange.by(1).into()),
+            Action::Join { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. } => {
+                unreachable!("decided above")
+            }
+        }
+    }
+
+    /// Waits for the edits that `action` names. The inner error says that one was rejected.
+    fn names(&mut self, action: &Action) -> Ruling<Result<Names, Reason>, L> {
+        let mut ids = action.names();
+        // The core lists every channel, and a post's channel needs nothing from its verdict.
+        if let Action::Post { channel, .. } = action
+            && self.core()?.channel(channel).is_some()
+        {
+            ids[0] = None;
+        }
+        let mut names = Ok([None; 2]);
+        for (place, id) in ids.into_iter().enumerate() {
+            let Some(id) = id else { continue };
+            match (self.verdict_on(id)?, &mut names) {
+                (Decided::Saved { seq, made }, Ok(names)) => {
+                    names[place] = Some(Named { seq, made })
+                }
+                _ => names = Err(Reason::DependencyRejected),
+            }
+        }
+        Ok(names)
+    }
+
+    fn verdict_on(&mut self, id: EditId) -> Ruling<Decided, L> {
+        self.decided(&id)?.ok_or(Halt::Waiting(Some(id)))
+    }
+
+    /// The author's number, if they may act now. A member who is timed out may still leave.
+    fn actor(&mut self, action: &Action) -> Ruling<MemberNo, L> {
+        let number = self.signer.known.member.ok_or(Reason::NotMember)?;
+        let now_ms = self.now_ms;
+        let member = self.member(number)?;
+        match (member.standing, member.timeout) {
+            (Standing::Banned, _) => Err(Reason::Banned.by(member.since).into()),
+            (Standing::Left | Standing::Removed, _) => {
+                Err(Reason::NotMember.by(member.since).into())
+            }
+            (_, Some(timeout))
+                if timeout.until_ms > now_ms && !matches!(action, Action::Leave {}) =>
+            {
+                Err(Reason::TimedOut.by(timeout.seq).into())
+            }
+            _ => Ok(number),
+        }
+    }
+
+    /// A member's rank and whether they hold `permission`. The owner outranks every role.
+    pub(super) fn power(
+        &mut self,
+        member: MemberNo,
+        permission: Permission,
+    ) -> Ruling<(u32, bool), L> {
+        let roles = self.member(member)?.roles.clone();
+        let core = self.core()?;
+        if core.owner == member {
+            return Ok((u32::MAX, true));
+        }
+        let specs = || {
+            roles
+                .iter()
+                .map(|&role| &core.roles[usize::from(role)].spec)
+        };
+        let rank = specs().map(|spec| spec.rank).max().unwrap_or(0);
+        Ok((
+            rank.into(),
+            specs().any(|spec| spec.permissions.contains(&permission)),
+        ))
+    }
+
+    /// The actor's rank, if they hold `permission`.
+    pub(super) fn permitted(&mut self, actor: MemberNo, permission: Permission) -> Ruling<u32, L> {
+        match self.power(actor, permission)? {
+            (rank, true) => Ok(rank),
+            (_, false) => Err(Reason::NotPermitted
+                .by(self.member(actor)?.roles_changed)
+                .into()),
+        }
+    }
+
+    fn not_barred(&mut self, barred: Barred, reason: Reason) -> Ruling<(), L> {
+        self.tombstone(barred)?
+            .map_or(Ok(()), |tombstone| Err(reason.by(tombstone.cause).into()))
+    }
+
+    /// The author's own tombstone on `barred`.
+    pub(super) fn tombstone(&mut self, barred: Barred) -> Ruling<Option<Tombstone>, L> {
+        let possible = match barred {
+            Barred::Post(id) | Barred::Edit(id) => self.signer.known.barred.covers(id.created_us()),
+            Barred::Key(_) => self.signer.known.has_revoked,
+        };
+        if !possible {
+            return Ok(None);
+        }
+        self.ledger
+            .tombstone(&self.signer.did, &barred)
+            .map_err(Halt::Storage)
+    }
+
+    pub(super) fn decided(&mut self, id: &EditId) -> Ruling<Option<Decided>, L> {
+        self.ledger.decided(id).map_err(Halt::Storage)
+    }
+
+    pub(super) fn page(&mut self, key: PageKey) -> Ruling<&crate::Page, L> {
+        self.ledger.page(key).map_err(Halt::Storage)
+    }
+
+    pub(super) fn core(&mut self) -> Ruling<&Core, L> {
+        Ok(self
+            .page(PageKey::Core)?
+            .core()
+            .expect("the core's key holds the core"))
+    }
+
+    pub(super) fn member(&mut self, number: MemberNo) -> Ruling<&Member, L> {
+        Ok(self
+            .page(PageKey::member(number))?
+            .member(number)
+            .expect("every number given has its row"))
+    }
+}

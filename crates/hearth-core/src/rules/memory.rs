@@ -1,0 +1,73 @@
+//! A whole group in memory, for audits of small groups and for tests.
+
+use std::convert::Infallible;
+
+use foldhash::HashMap;
+
+use super::{Author, Barred, Decided, Ledger, Tombstone};
+use crate::{Did, EditId, Entry, Page, PageKey, Seq};
+
+/// A [`Ledger`] that keeps everything.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryLedger {
+    /// The log.
+    pub entries: Vec<Entry>,
+    /// Every page that an entry has touched.
+    pub pages: HashMap<PageKey, Page>,
+    untouched: Option<Page>,
+    verdicts: HashMap<EditId, Decided>,
+    authors: HashMap<Did, Author>,
+    tombstones: HashMap<(Did, Barred), Tombstone>,
+}
+
+impl Ledger for MemoryLedger {
+    type Error = Infallible;
+
+    fn head(&self) -> Seq {
+        self.entries.len() as Seq
+    }
+
+    fn page(&mut self, key: PageKey) -> Result<&Page, Infallible> {
+        Ok(self
+            .pages
+            .get(&key)
+            .unwrap_or_else(|| self.untouched.insert(Page::empty(key))))
+    }
+
+    fn decided(&mut self, id: &EditId) -> Result<Option<Decided>, Infallible> {
+        Ok(self.verdicts.get(id).copied())
+    }
+
+    fn author(&mut self, did: &Did) -> Result<Author, Infallible> {
+        Ok(self.authors.get(did).cloned().unwrap_or_default())
+    }
+
+    fn tombstone(
+        &mut self,
+        author: &Did,
+        barred: &Barred,
+    ) -> Result<Option<Tombstone>, Infallible> {
+        Ok(self.tombstones.get(&(*author, *barred)).copied())
+    }
+
+    fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Infallible> {
+        Ok(self.pages.entry(key).or_insert_with(|| Page::empty(key)))
+    }
+
+    fn append(&mut self, entry: Entry) {
+        self.entries.push(entry);
+    }
+
+    fn put_decided(&mut self, id: EditId, decided: Decided) {
+        let old = self.verdicts.insert(id, decided);
+        assert_eq!(old, None, "a verdict is final");
+    }
+
+    fn put_author(&mut self, did: Did, author: Author) {
+        self.authors.insert(did, author);
+    }
+
+    fn put_tombstone(&mut self, author: Did, barred: Barred, tombstone: Tombstone) {
+        self.tombstones.insert((author, barred), tombstone);
+    }
+}

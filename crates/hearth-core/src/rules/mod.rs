@@ -1,0 +1,183 @@
+//! Admission: which edits enter a group's log, and as what.
+//!
+//! Every replica runs [`admit`] on the same runs in the same order, after they are committed, so
+//! all give the same verdicts and the same numbers. `decide` only reads; this file does all the
+//! writing. Permission is judged here and now, never at the time that an edit claims.
+
+mod decide;
+mod ledger;
+mod manage;
+mod membership;
+mod memory;
+mod pins;
+mod posts;
+mod spans;
+pub mod verdict;
+mod withdraw;
+
+use self::decide::{Case, Halt};
+pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
+pub use self::memory::MemoryLedger;
+use crate::{
+    Answer, Class, Did, Edit, EditId, Effect, Entry, OpenRun, PageKey, PublicKey, Retry, Standing,
+    Wait,
+};
+
+/// The version of the rules in this module.
+pub const RULES_VERSION: u16 = 1;
+
+/// How long an edit that waits for another is told to stay away.
+const WAITING_DELAY_MS: u32 = 50;
+
+/// Answers each edit of a genuine run, in order, and stores what follows from it. `now_ms` is the
+/// running maximum of the times that leaders stamped.
+///
+/// The edits that got [`Answer::Saved`] with a number above the earlier head are the new entries.
+pub fn admit<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+    now_ms: u64,
+) -> Result<Vec<Answer>, L::Error> {
+    let (did, key) = (run.run.author, run.run.key);
+    let known = ledger.author(&did)?;
+    let mut signer = Signer {
+        did,
+        key,
+        known: known.clone(),
+    };
+    let mut answers = Vec::with_capacity(run.edits.len());
+    for (id, edit) in &run.edits {
+        answers.push(admit_edit(ledger, &mut signer, *id, edit, now_ms)?);
+    }
+    if signer.known != known {
+        ledger.put_author(did, signer.known);
+    }
+    Ok(answers)
+}
+
+/// Whether `did`, speaking through `key`, is a current member: what reading a private group takes.
+pub fn is_member<L: Ledger>(ledger: &mut L, did: &Did, key: PublicKey) -> Result<bool, L::Error> {
+    let author = ledger.author(did)?;
+    let Some(number) = author.member else {
+        return Ok(false);
+    };
+    let member = ledger.page(PageKey::member(number))?.member(number);
+    let active = member.is_some_and(|member| member.standing == Standing::Active);
+    Ok(active && !(author.has_revoked && ledger.tombstone(did, &Barred::Key(key))?.is_some()))
+}
+
+/// Who signed the run that is being admitted.
+struct Signer {
+    did: Did,
+    key: PublicKey,
+    /// Their row, which is stored once at the end of the run.
+    known: Author,
+}
+
+fn admit_edit<L: Ledger>(
+    ledger: &mut L,
+    signer: &mut Signer,
+    id: EditId,
+    edit: &Edit,
+    now_ms: u64,
+) -> Result<Answer, L::Error> {
+    // An id fixes its edit's author, time and action. So an edit that the author's spans would
+    // cover if it had a verdict, and do not, has none. Withdrawals overtake the backlog and would
+    // stretch the spans over it, so they stay outside and are always looked up.
+    let spanned = edit.action.class() != Class::Withdrawal;
+    if (!spanned || signer.known.decided.covers(edit.created_us))
+        && let Some(decided) = ledger.decided(&id)?
+    {
+        return Ok(decided.verdict().into());
+    }
+
+    let mut case = Case {
+        ledger,
+        signer,
+        id,
+        now_ms,
+        bars: None,
+    };
+    let outcome = case.decide(edit);
+    let bars = case.bars;
+    let decided = match outcome {
+        Ok(effect) => {
+            let entry = Entry {
+                seq: ledger.head() + 1,
+                time_ms: now_ms,
+                id,
+                author: signer.did,
+                effect,
+            };
+            save(ledger, signer, entry)?
+        }
+        Err(Halt::Rejected(rejection)) => Decided::Rejected(rejection),
+        Err(Halt::Waiting(edit)) => {
+            let why = if edit.is_some() {
+                Wait::Waiting
+            } else {
+                Wait::UnknownGroup
+            };
+            return Ok(Answer::Retry(Retry {
+                why,
+                delay_ms: WAITING_DELAY_MS,
+                edit,
+            }));
+        }
+        Err(Halt::Storage(error)) => return Err(error),
+    };
+
+    if let Some(barred) = bars {
+        let cause = matches!(decided, Decided::Saved { .. }).then(|| ledger.head());
+        ledger.put_tombstone(signer.did, barred, Tombstone { cause });
+        match barred {
+            Barred::Post(id) | Barred::Edit(id) => signer.known.barred.add(id.created_us()),
+            Barred::Key(_) => signer.known.has_revoked = true,
+        }
+    }
+    if spanned {
+        signer.known.decided.add(edit.created_us);
+        signer.known.last = Some(id);
+    }
+    ledger.put_decided(id, decided);
+    Ok(decided.verdict().into())
+}
+
+fn save<L: Ledger>(ledger: &mut L, signer: &mut Signer, entry: Entry) -> Result<Decided, L::Error> {
+    for key in entry.touches() {
+        ledger.page_mut(key)?.apply(key, &entry);
+    }
+    let mut made = Made::Other;
+    match entry.effect {
+        Effect::Post(post) => {
+            made = Made::Post(post.at, signer.known.member.expect("only members post"))
+        }
+        Effect::Revise(revision) => made = Made::Revision(revision.at),
+        Effect::Found { .. } => signer.known.member = Some(0),
+        Effect::Standing {
+            member,
+            did,
+            from: None,
+            ..
+        } if did == signer.did => signer.known.member = Some(member),
+        Effect::Standing {
+            member,
+            did,
+            from: None,
+            ..
+        } => {
+            let known = ledger.author(&did)?;
+            ledger.put_author(
+                did,
+                Author {
+                    member: Some(member),
+                    ..known
+                },
+            );
+        }
+        _ => {}
+    }
+    let seq = entry.seq;
+    ledger.append(entry);
+    Ok(Decided::Saved { seq, made })
+}

@@ -1,0 +1,70 @@
+//! Pinning, moving and unpinning.
+
+use super::Ledger;
+use super::decide::{Case, Names, Ruling, ensure};
+use super::posts::as_post;
+use crate::page::PinList;
+use crate::{EditId, Effect, MemberNo, Permission, Reason, Rejection, limits};
+
+impl<L: Ledger> Case<'_, L> {
+    pub(super) fn pin(
+        &mut self,
+        actor: MemberNo,
+        name: &str,
+        post: EditId,
+        below: Option<EditId>,
+        moving: bool,
+        [named, anchor]: Names,
+    ) -> Ruling<Effect, L> {
+        self.permitted(actor, Permission::Pin)?;
+        let (at, _) = as_post(named)?;
+        ensure(
+            anchor.is_none() || as_post(anchor).is_ok(),
+            Reason::WrongTarget,
+        )?;
+        if moving {
+            is_pinned(self.core()?.list(name), &post)?;
+        } else {
+            self.shown_mark(at)?;
+            let core = self.core()?;
+            let list = core.list(name);
+            ensure(is_pinned(list, &post).is_err(), Reason::NoChange)?;
+            let room = list.map_or(core.lists.len() < limits::LISTS, |list| {
+                list.pinned().count() < limits::PINS
+            });
+            ensure(room, Reason::LimitReached)?;
+        }
+        Ok(Effect::Pin {
+            list: name.into(),
+            post,
+            at,
+            below,
+        })
+    }
+
+    pub(super) fn unpin(
+        &mut self,
+        actor: MemberNo,
+        name: &str,
+        post: EditId,
+        [named, _]: Names,
+    ) -> Ruling<Effect, L> {
+        self.permitted(actor, Permission::Pin)?;
+        as_post(named)?;
+        is_pinned(self.core()?.list(name), &post)?;
+        Ok(Effect::Unpin {
+            list: name.into(),
+            post,
+        })
+    }
+}
+
+fn is_pinned(list: Option<&PinList>, post: &EditId) -> Result<(), Rejection> {
+    match list
+        .and_then(|list| list.place(post))
+        .map(|pin| pin.unpinned)
+    {
+        Some(None) => Ok(()),
+        unpinned => Err(Reason::NotPinned.by(unpinned.flatten())),
+    }
+}

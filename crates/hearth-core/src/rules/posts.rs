@@ -1,0 +1,149 @@
+//! Posts, revisions, reactions and hiding.
+
+use super::decide::{Case, Named, Names, Ruling, ensure, unless};
+use super::{Ledger, Made};
+use crate::log::entry::{Posted, Reacted, Revised};
+use crate::page::{Mark, Reaction};
+use crate::{Content, EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, limits};
+
+/// The place and owner of a named edit that must be a post.
+pub(super) fn as_post(named: Option<Named>) -> Result<(PostAt, MemberNo), Reason> {
+    match named {
+        Some(Named {
+            made: Made::Post(at, owner),
+            ..
+        }) => Ok((at, owner)),
+        _ => Err(Reason::WrongTarget),
+    }
+}
+
+impl<L: Ledger> Case<'_, L> {
+    pub(super) fn post(
+        &mut self,
+        channel: &EditId,
+        content: &Content,
+        [_, parent]: Names,
+    ) -> Ruling<Effect, L> {
+        let (channel, found) = self.core()?.channel(channel).ok_or(Reason::WrongTarget)?;
+        unless(found.closed, Reason::ChannelClosed)?;
+        let parent = parent
+            .is_some()
+            .then(|| as_post(parent))
+            .transpose()?
+            .map(|(at, _)| at);
+        ensure(
+            parent.is_none_or(|at| at.channel == channel),
+            Reason::WrongTarget,
+        )?;
+        let index = self
+            .page(PageKey::Count(channel))?
+            .count()
+            .expect("a count's key holds a count");
+        ensure(index < limits::POSTS, Reason::LimitReached)?;
+        let (at, parent) = (PostAt { channel, index }, parent.map(|at| at.index));
+        Ok(Effect::Post(Posted {
+            at,
+            cid: content.cid,
+            size: content.size,
+            parent,
+        }))
+    }
+
+    pub(super) fn revise(
+        &mut self,
+        actor: MemberNo,
+        post: EditId,
+        replaces: &EditId,
+        content: &Content,
+        [named, version]: Names,
+    ) -> Ruling<Effect, L> {
+        let (at, owner) = as_post(named)?;
+        ensure(owner == actor, Reason::NotOwner)?;
+        let version =
+            version.filter(|version| *replaces == post || version.made == Made::Revision(at));
+        let version = version.ok_or(Reason::WrongTarget)?;
+        let revision = self.shown_mark(at)?.and_then(|mark| mark.revision.as_ref());
+        let history = revision.map_or(&[][..], |revision| &revision.history);
+        unless(
+            history.iter().copied().find(|&seq| seq > version.seq),
+            Reason::Conflict,
+        )?;
+        ensure(history.len() < limits::REVISIONS, Reason::LimitReached)?;
+        Ok(Effect::Revise(Revised {
+            at,
+            post,
+            cid: content.cid,
+            size: content.size,
+        }))
+    }
+
+    pub(super) fn react(
+        &mut self,
+        member: MemberNo,
+        emoji: &str,
+        on: bool,
+        [named, _]: Names,
+    ) -> Ruling<Effect, L> {
+        let (at, _) = as_post(named)?;
+        let reactions = self.shown_mark(at)?.map_or(&[][..], |mark| &mark.reactions);
+        let reaction = reactions.iter().find(|reaction| reaction.emoji == emoji);
+        ensure(
+            !on || reaction.is_some() || reactions.len() < limits::EMOJIS,
+            Reason::LimitReached,
+        )?;
+        let (count, listed) =
+            reaction.map_or((0, &[][..]), |found| (found.count as usize, &found.members));
+        let (is_listed, list_full) = (
+            listed.binary_search(&member).is_ok(),
+            listed.len() >= Reaction::LISTED,
+        );
+        let overflowed = !is_listed && count > listed.len() && {
+            let reactors = self.page(PageKey::reactors(at, member))?.reactors();
+            reactors
+                .binary_search_by(|held| (held.member, &*held.emoji).cmp(&(member, emoji)))
+                .is_ok()
+        };
+        ensure(on != (is_listed || overflowed), Reason::NoChange)?;
+        let overflow = if on { list_full } else { overflowed };
+        Ok(Effect::React(Reacted {
+            at,
+            member,
+            emoji: emoji.into(),
+            on,
+            overflow,
+        }))
+    }
+
+    pub(super) fn hide(
+        &mut self,
+        actor: MemberNo,
+        post: EditId,
+        on: bool,
+        [named, _]: Names,
+    ) -> Ruling<Effect, L> {
+        self.permitted(actor, Permission::Hide)?;
+        let (at, _) = as_post(named)?;
+        let (retracted, hidden) = self
+            .mark(at)?
+            .map_or((None, None), |mark| (mark.retracted, mark.hidden));
+        unless(retracted, Reason::Retracted)?;
+        if hidden.is_some() == on {
+            return Err(Reason::NoChange.by(hidden).into());
+        }
+        Ok(Effect::Hide { post, at, on })
+    }
+
+    /// The mark of a post that must be neither retracted nor hidden.
+    pub(super) fn shown_mark(&mut self, at: PostAt) -> Ruling<Option<&Mark>, L> {
+        let mark = self.mark(at)?;
+        if let Some(mark) = mark {
+            unless(mark.retracted, Reason::Retracted)?;
+            unless(mark.hidden, Reason::Hidden)?;
+        }
+        Ok(mark)
+    }
+
+    pub(super) fn mark(&mut self, at: PostAt) -> Ruling<Option<&Mark>, L> {
+        Ok(self.page(PageKey::marks(at))?.mark(at))
+    }
+}

@@ -1,0 +1,52 @@
+//! A few ranges of time that cover a set of edits: a time outside them is surely not in the set.
+//!
+//! One high-water mark would do for an author who writes in order. A few ranges also serve a
+//! backlog that arrives behind live writes, and a device whose clock is wrong.
+
+use serde::{Deserialize, Serialize};
+
+const RANGES: usize = 4;
+
+/// Sorted, disjoint, inclusive ranges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Spans(arrayvec::ArrayVec<(u64, u64), { RANGES + 1 }>);
+
+impl Spans {
+    pub(super) fn covers(&self, time: u64) -> bool {
+        self.0
+            .iter()
+            .any(|&(first, last)| (first..=last).contains(&time))
+    }
+
+    /// Covers `time` too, closing the narrowest gap if that makes too many ranges.
+    pub(super) fn add(&mut self, time: u64) {
+        if self.covers(time) {
+            return;
+        }
+        let ranges = &mut self.0;
+        ranges.insert(ranges.partition_point(|range| range.0 < time), (time, time));
+        if ranges.len() > RANGES {
+            let right =
+                (1..ranges.len()).min_by_key(|&right| ranges[right].0 - ranges[right - 1].1);
+            let right = right.expect("several ranges");
+            ranges[right - 1].1 = ranges.remove(right).1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_behind_live_writes_is_never_covered_before_it_arrives() {
+        let mut spans = Spans::default();
+        for step in 0..100 {
+            for time in [1_000_000 + step, step * 10] {
+                assert!(!spans.covers(time));
+                spans.add(time);
+            }
+        }
+        assert!((0..100).all(|step| spans.covers(1_000_000 + step) && spans.covers(step * 10)));
+    }
+}

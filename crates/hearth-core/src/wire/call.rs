@@ -1,0 +1,343 @@
+//! Requests that get one reply. A variant's name is its XRPC method, under `example.hearth`.
+//!
+//! Every reply about a group states its number and whether it is stale.
+
+use serde::{Deserialize, Serialize};
+
+use super::{PostView, Problem};
+use crate::page::{Core, Member};
+use crate::{
+    Blob, ChannelNo, Checkpoint, Cid, Did, EditId, Frame, GroupId, Hash, MemberNo, PageKey,
+    PostUri, Seq, Signed, Verdict,
+};
+
+macro_rules! calls {
+    ($($(#[$doc:meta])* $name:ident -> $output:ident,)*) => {
+        /// A request.
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        pub enum Call {
+            $($(#[$doc])* $name($name),)*
+        }
+
+        /// The reply to a [`Call`]: under the same name, or a problem.
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        pub enum Reply {
+            $($(#[$doc])* $name(Box<$output>),)*
+            /// The call was refused.
+            Problem(Problem),
+        }
+
+        impl Call {
+            /// The group that is asked about.
+            pub fn group(&self) -> GroupId {
+                match self {
+                    $(Self::$name(input) => input.group,)*
+                }
+            }
+        }
+
+        $(impl Method for $name {
+            type Output = $output;
+
+            fn into_call(self) -> Call {
+                Call::$name(self)
+            }
+
+            fn output(reply: Reply) -> Result<$output, Problem> {
+                match reply {
+                    Reply::$name(output) => Ok(*output),
+                    Reply::Problem(problem) => Err(problem),
+                    _ => Err(crate::Invalid::Shape("the reply is for another kind of call").into()),
+                }
+            }
+        })*
+    };
+}
+
+/// Ties a call's input to its output.
+pub trait Method {
+    /// What the call returns.
+    type Output;
+    /// The call with this input.
+    fn into_call(self) -> Call;
+    /// The output in `reply`.
+    fn output(reply: Reply) -> Result<Self::Output, Problem>;
+}
+
+calls! {
+    /// The group's core, as it is now.
+    GetGroup -> Group,
+    /// Members, as they are now.
+    GetMembers -> Members,
+    /// Posts of a channel, as they are now, with their bodies.
+    GetPosts -> Posts,
+    /// Pages at the latest checkpoint, with their proof.
+    GetPages -> Pages,
+    /// A range of the log, without bodies.
+    GetLog -> Log,
+    /// Bodies, from the cache or their holders.
+    GetBodies -> Bodies,
+    /// Stored verdicts.
+    GetVerdicts -> Verdicts,
+}
+
+/// Asks for a group's core.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetGroup {
+    /// The group.
+    pub group: GroupId,
+}
+
+/// A group's core.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The core.
+    pub core: Core,
+}
+
+/// Asks for members in order of number, or for one by DID.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetMembers {
+    /// The group.
+    pub group: GroupId,
+    /// Only this member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub did: Option<Did>,
+    /// The first number.
+    #[serde(default)]
+    pub from: MemberNo,
+    /// How many at most; 50 if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// Members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The members, by number.
+    pub members: Vec<MemberView>,
+}
+
+/// A member as they are shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberView {
+    /// Their number.
+    pub number: MemberNo,
+    /// Who they are.
+    pub did: Did,
+    /// Where they stand.
+    pub standing: crate::Standing,
+    /// The entry that set their standing.
+    pub since: Seq,
+    /// Their roles.
+    pub roles: Vec<crate::RoleNo>,
+    /// When their latest timeout ends, in milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_until: Option<u64>,
+}
+
+impl MemberView {
+    /// The member with this number.
+    pub fn new(number: MemberNo, member: &Member) -> Self {
+        let Member {
+            did,
+            standing,
+            since,
+            ..
+        } = *member;
+        let timeout_until = member.timeout.map(|timeout| timeout.until_ms);
+        Self {
+            number,
+            did,
+            standing,
+            since,
+            roles: member.roles.clone(),
+            timeout_until,
+        }
+    }
+}
+
+/// Asks for the newest posts of a channel, or the newest before an index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetPosts {
+    /// The group.
+    pub group: GroupId,
+    /// The channel.
+    pub channel: ChannelNo,
+    /// Only posts with a lower index.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before: Option<u32>,
+    /// How many at most; 50 if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// Consecutive posts of a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Posts {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The posts, oldest first. The first one's index is the next `before`.
+    pub posts: Vec<PostView>,
+}
+
+/// Asks for pages at the latest checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetPages {
+    /// The group.
+    pub group: GroupId,
+    /// The pages.
+    #[serde(default)]
+    pub keys: Vec<PageKey>,
+    /// Channels whose count and last two timeline and marks pages are wanted too.
+    #[serde(default)]
+    pub newest: Vec<ChannelNo>,
+}
+
+/// Pages that a checkpoint proves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pages {
+    /// The last entry that the server has applied; the pages are as of the checkpoint.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// Absent before the group's first checkpoint: every page is then empty, as of number 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<Signed<Checkpoint>>,
+    /// The roots of the log's full subtrees at the checkpoint, largest first. With them a reader
+    /// can go on computing the log's root.
+    pub peaks: Vec<Hash>,
+    /// The pages.
+    pub pages: Vec<EncodedPage>,
+    /// The nodes of the state's tree on the paths to those pages.
+    pub proof: Vec<Blob>,
+}
+
+/// One page, or the statement that no entry had touched it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedPage {
+    /// Which page.
+    pub key: PageKey,
+    /// Its encoding; absent if it is untouched.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<Blob>,
+}
+
+/// Asks for the entries after a number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetLog {
+    /// The group.
+    pub group: GroupId,
+    /// The last entry that is not wanted.
+    #[serde(default)]
+    pub after: Seq,
+    /// How many at most; the server may send fewer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+    /// Whether to send the signed runs too.
+    #[serde(default)]
+    pub evidence: bool,
+}
+
+/// A range of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Log {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The entries; absent if there are none after the number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frame: Option<Frame>,
+    /// Encoded runs that between them hold the edit of every entry in the frame.
+    #[serde(default)]
+    pub evidence: Vec<Blob>,
+}
+
+/// One version of one post. A body is never asked for by CID alone, or a wrapper could borrow
+/// another member's text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BodyRef {
+    /// The post.
+    pub uri: PostUri,
+    /// The version's hash.
+    pub cid: Cid,
+}
+
+/// The body of one version of one post.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Body {
+    /// The post.
+    pub uri: PostUri,
+    /// The encoded record.
+    pub bytes: Blob,
+    /// Whether the owner forbids caching.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncached: bool,
+}
+
+/// Asks for bodies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetBodies {
+    /// The group.
+    pub group: GroupId,
+    /// The versions.
+    pub refs: Vec<BodyRef>,
+}
+
+/// The bodies that could be had and may be shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bodies {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The bodies, in no order.
+    pub bodies: Vec<Body>,
+}
+
+/// Asks what became of edits: by id, for a reader of the group, or by showing the signed run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetVerdicts {
+    /// The group.
+    pub group: GroupId,
+    /// Edits, by id.
+    #[serde(default)]
+    pub ids: Vec<EditId>,
+    /// Encoded runs.
+    #[serde(default)]
+    pub runs: Vec<Blob>,
+}
+
+/// The verdicts that are stored. An edit that is missing had none at this number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The verdicts.
+    pub verdicts: Vec<EditVerdict>,
+}
+
+/// The verdict on one edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditVerdict {
+    /// The edit.
+    pub id: EditId,
+    /// Its verdict.
+    pub verdict: Verdict,
+}

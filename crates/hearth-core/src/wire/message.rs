@@ -1,0 +1,247 @@
+//! The messages on the WebSocket. Each is two DAG-CBOR objects, as in AT Protocol's streams: the
+//! header `{op: 1, t: "#name"}`, then the payload.
+
+use serde::{Deserialize, Serialize};
+
+use super::call::{Body, BodyRef};
+use super::{Answered, Call, Pass, Problem, Reply, Submission};
+use crate::{
+    Blob, ChannelNo, Checkpoint, Did, Frame, GroupId, Invalid, PublicKey, Seq, Signed, cbor,
+};
+
+#[derive(Serialize, Deserialize)]
+struct Header<T> {
+    op: i8,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    t: Option<T>,
+}
+
+const MESSAGE: i8 = 1;
+const ERROR: i8 = -1;
+
+macro_rules! messages {
+    ($(#[$doc:meta])* $name:ident { $($(#[$about:meta])* $variant:ident($payload:ty) = $tag:literal,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        pub enum $name {
+            $($(#[$about])* $variant($payload),)*
+            /// The sender is about to close the connection, for this reason.
+            Error(Problem),
+        }
+
+        impl $name {
+            /// The bytes of one WebSocket message.
+            pub fn encode(&self) -> Vec<u8> {
+                match self {
+                    $(Self::$variant(payload) => join(MESSAGE, Some($tag), payload),)*
+                    Self::Error(problem) => join(ERROR, None, problem),
+                }
+            }
+
+            /// Reads one WebSocket message. A kind that this version does not know gives `None`,
+            /// and is to be ignored.
+            pub fn decode(mut bytes: &[u8]) -> Result<Option<Self>, Invalid> {
+                let header: Header<String> = cbor::decode_first(&mut bytes)?;
+                match (header.op, header.t.as_deref()) {
+                    $((MESSAGE, Some($tag)) => cbor::decode(bytes).map(|payload| Some(Self::$variant(payload))),)*
+                    (ERROR, _) => cbor::decode(bytes).map(|problem| Some(Self::Error(problem))),
+                    _ => Ok(None),
+                }
+            }
+        }
+    };
+}
+
+fn join(op: i8, t: Option<&str>, payload: &impl Serialize) -> Vec<u8> {
+    let mut bytes = cbor::encode(&Header { op, t });
+    cbor::encode_into(&mut bytes, payload);
+    bytes
+}
+
+messages! {
+    /// From a client to a group server or relay.
+    ClientMessage {
+        /// Submits runs. Those of one group and class are decided in the order sent.
+        Submit(Submit) = "#submit",
+        /// Starts following a group, or starts again with other settings.
+        Follow(Follow) = "#follow",
+        /// Stops following a group.
+        Unfollow(Unfollow) = "#unfollow",
+        /// Asks for a head that a majority confirms.
+        Probe(Probe) = "#probe",
+        /// Makes a call.
+        Call(Box<Request>) = "#call",
+        /// Offers to supply these members' bodies while the connection lasts.
+        Hold(Hold) = "#hold",
+        /// Answers a `#want`.
+        Supply(Supply) = "#supply",
+        /// Asks for a `#pong`, to tell a silent server from a slow group.
+        Ping(Beat) = "#ping",
+    }
+}
+
+messages! {
+    /// From a group server or relay to a client.
+    ServerMessage {
+        /// The first message of a connection.
+        Hello(Hello) = "#hello",
+        /// What became of submissions.
+        Answers(Answers) = "#answers",
+        /// The next range of a followed group. It may begin before the reader's cursor, never after.
+        Frame(Frame) = "#frame",
+        /// A followed group's checkpoint, at a number that the frames so far have reached.
+        Checkpoint(Signed<Checkpoint>) = "#checkpoint",
+        /// Answers a `#probe`. Without a majority there is no answer.
+        Head(Head) = "#head",
+        /// The server will send no more of a group.
+        Ended(Ended) = "#ended",
+        /// Answers a `#call`.
+        Reply(Response) = "#reply",
+        /// Asks for bodies that the client offered to hold.
+        Want(Want) = "#want",
+        /// Answers a `#ping`.
+        Pong(Beat) = "#pong",
+    }
+}
+
+/// Who the server is. `example.hearth.describeServer` returns the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The format version.
+    pub v: u8,
+    /// The key that signs frames and checkpoints, which a founding edit must name.
+    pub host: PublicKey,
+    /// What a [`Pass`] signs. Every node and relay of this host accepts it, for a limited time.
+    pub challenge: Blob,
+    /// How many backlog edits may be unanswered at once.
+    pub credit: u32,
+}
+
+/// Runs to decide. It is also the input of `example.hearth.submit`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submit {
+    /// The runs.
+    pub runs: Vec<Submission>,
+}
+
+/// Outcomes, in any order. It is also the output of `example.hearth.submit`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answers {
+    /// The outcomes.
+    pub runs: Vec<Answered>,
+    /// How many backlog edits may be unanswered from now on.
+    pub credit: u32,
+}
+
+/// What to send of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follow {
+    /// The group.
+    pub group: GroupId,
+    /// The cursor: the last entry that the reader has.
+    pub after: Seq,
+    /// The channels wanted beside the common section; all, if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub channels: Option<Vec<ChannelNo>>,
+    /// Whether live frames should bring their bodies.
+    pub bodies: bool,
+    /// Needed for a private group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass: Option<Box<Pass>>,
+}
+
+/// The group to stop sending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unfollow {
+    /// The group.
+    pub group: GroupId,
+}
+
+/// A question about a followed group's head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// The group.
+    pub group: GroupId,
+    /// Repeated in the answer.
+    pub token: u64,
+}
+
+/// A number that was the group's head, or past it, at some moment after the probe arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The group.
+    pub group: GroupId,
+    /// The probe's token.
+    pub token: u64,
+    /// The host's epoch.
+    pub epoch: u32,
+    /// The head.
+    pub seq: Seq,
+}
+
+/// Why a group is no longer sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    /// The group.
+    pub group: GroupId,
+    /// The reason.
+    pub problem: Problem,
+}
+
+/// A call on the WebSocket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Repeated in the reply.
+    pub token: u64,
+    /// The call.
+    pub call: Call,
+    /// Needed for a private group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass: Option<Pass>,
+}
+
+/// A reply on the WebSocket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// The call's token.
+    pub token: u64,
+    /// The reply.
+    pub reply: Reply,
+}
+
+/// An offer to supply bodies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// One for each member whose own records the client holds.
+    pub passes: Vec<Pass>,
+    /// Members whose records it no longer holds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dropped: Vec<Did>,
+}
+
+/// Bodies that the server lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    /// Repeated in the answer.
+    pub token: u64,
+    /// The group that the posts are in.
+    pub group: GroupId,
+    /// The versions.
+    pub refs: Vec<BodyRef>,
+}
+
+/// Those of the wanted bodies that the client has. It answers even if it has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supply {
+    /// The token of the `#want`.
+    pub token: u64,
+    /// The bodies.
+    pub bodies: Vec<Body>,
+}
+
+/// A sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    /// Repeated in the answer.
+    pub token: u64,
+}

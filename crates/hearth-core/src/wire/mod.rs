@@ -1,0 +1,21 @@
+//! What clients and group servers say to each other.
+//!
+//! One WebSocket carries [`ClientMessage`]s and [`ServerMessage`]s. Each [`Call`] on it is also a
+//! plain XRPC method, with the same input and output in JSON.
+
+pub mod call;
+mod message;
+mod pass;
+mod post;
+mod problem;
+mod submit;
+
+pub use self::call::{Call, Reply};
+pub use self::message::*;
+pub use self::pass::Pass;
+pub use self::post::{PostStatus, PostView, ReactionCount};
+pub use self::problem::{Problem, ProblemCode};
+pub use self::submit::{Answered, AttachedBody, Outcome, Submission};
+
+/// The path of the WebSocket.
+pub const CONNECT_PATH: &str = "/xrpc/example.hearth.connect";

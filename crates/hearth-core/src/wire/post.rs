@@ -1,0 +1,100 @@
+//! A post as it is shown.
+
+use serde::{Deserialize, Serialize};
+
+use crate::page::{Mark, Wrapper};
+use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq};
+
+/// Whether a post's body can be shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PostStatus {
+    /// The body is here, and matches its CID.
+    Available,
+    /// No holder of the body could be reached. This is outside the group's state, and may change.
+    Unavailable,
+    /// The owner retracted it, for good.
+    Retracted,
+    /// A moderator hid it.
+    Hidden,
+}
+
+/// How many members give one reaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReactionCount {
+    /// The reaction.
+    pub emoji: String,
+    /// How many give it.
+    pub count: u32,
+}
+
+/// A wrapper, its mark and its body, put together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostView {
+    /// The post's address, which holds its owner and its id.
+    pub uri: PostUri,
+    /// The hash of the current version's body.
+    pub cid: Cid,
+    /// The edit that made the current version: what a revision replaces.
+    pub version: EditId,
+    /// The number of the post's entry.
+    pub seq: Seq,
+    /// The post's place in its channel.
+    pub index: u32,
+    /// When it was admitted, in milliseconds since 1970.
+    pub time: u64,
+    /// The index of the post that it answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<u32>,
+    /// How many posts answer it.
+    pub replies: u32,
+    /// Its reactions, oldest first.
+    pub reactions: Vec<ReactionCount>,
+    /// Whether the body can be shown.
+    pub status: PostStatus,
+    /// The encoded record, exactly when the post is available.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body: Option<Blob>,
+}
+
+impl PostView {
+    /// The post without its body, so `Unavailable` at best.
+    pub fn new(at: PostAt, wrapper: &Wrapper, mark: Option<&Mark>) -> Self {
+        let (version, content) = wrapper.current(mark);
+        let status = match mark {
+            Some(Mark {
+                retracted: Some(_), ..
+            }) => PostStatus::Retracted,
+            Some(Mark {
+                hidden: Some(_), ..
+            }) => PostStatus::Hidden,
+            _ => PostStatus::Unavailable,
+        };
+        let reactions = mark.iter().flat_map(|mark| &mark.reactions);
+        Self {
+            uri: wrapper.uri(),
+            cid: content.cid,
+            version,
+            seq: wrapper.seq,
+            index: at.index,
+            time: wrapper.time_ms,
+            parent: wrapper.parent,
+            replies: mark.map_or(0, |mark| mark.replies),
+            reactions: reactions
+                .map(|given| ReactionCount {
+                    emoji: given.emoji.clone(),
+                    count: given.count,
+                })
+                .collect(),
+            status,
+            body: None,
+        }
+    }
+
+    /// Makes the post available, if it may be shown and `body` is the one that it pins.
+    pub fn fill(&mut self, body: Blob) {
+        if self.status == PostStatus::Unavailable && Cid::of(&body) == self.cid {
+            (self.status, self.body) = (PostStatus::Available, Some(body));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Why a request was refused. Unlike a verdict, a problem is never stored.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Invalid;
+
+/// A refusal, in the shape of an XRPC error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// The stable code.
+    pub error: ProblemCode,
+    /// The cause and the fix.
+    pub message: String,
+}
+
+/// The kinds of refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProblemCode {
+    /// The request is malformed, past a limit, or wrongly signed. Sending it again will not help.
+    InvalidRequest,
+    /// The group is private, and no valid pass came with the request.
+    AuthRequired,
+    /// The member may not read this group, or may not found one here.
+    Forbidden,
+    /// The server knows of no such group, channel or post.
+    NotFound,
+    /// The server cannot answer now. Try again, or try another.
+    Unavailable,
+}
+
+impl ProblemCode {
+    /// A problem of this kind.
+    pub fn because(self, message: impl Into<String>) -> Problem {
+        Problem {
+            error: self,
+            message: message.into(),
+        }
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        ProblemCode::InvalidRequest.because(invalid.to_string())
+    }
+}
