@@ -77,6 +77,11 @@ messages! {
         Supply(Supply) = "#supply",
         /// Asks for a `#pong`, to tell a silent server from a slow group.
         Ping(Beat) = "#ping",
+        /// Shows the operator's pass. The sender is a relay or a node, which has checked the passes
+        /// that it sends from then on.
+        Vouch(Box<Pass>) = "#vouch",
+        /// From a relay or a node: asks for longer frames, because it has many readers.
+        Pace(Pace) = "#pace",
     }
 }
 
@@ -155,6 +160,16 @@ pub struct Follow {
 pub struct Unfollow {
     /// The group.
     pub group: GroupId,
+}
+
+/// How often a relay can afford to send a followed group's frames to its readers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Pace {
+    /// The group.
+    pub group: GroupId,
+    /// The least time between frames, in microseconds.
+    pub interval_us: u32,
 }
 
 /// A question about a followed group's head.
