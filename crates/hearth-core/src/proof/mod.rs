@@ -1,1 +1,14 @@
 //! Hashes and proofs: the root of a log, and the root of a state.
+//!
+//! A [`LogTree`] proves history, and a reader can keep it up entry by entry. The [`state`] tree
+//! proves what a page holds, or that it is untouched, which a log cannot: "not retracted".
+
+mod log;
+mod pages;
+pub mod state;
+#[cfg(test)]
+mod tests;
+
+pub use self::log::LogTree;
+pub use self::pages::{Proven, check_pages};
+pub use self::state::state_root;
