@@ -1,0 +1,6 @@
+//! The rules, told as short stories about one group.
+
+mod late_edits;
+mod managing;
+mod stage;
+mod waiting;
