@@ -1,0 +1,65 @@
+//! The erasable cache of bodies.
+//!
+//! Each shard has a [`Shelf`]: append-only files, and an index in memory. A post has at most one
+//! body there, its current one. Nothing in the cache is needed, so a write is never synced, a full
+//! buffer drops the body, and damage only costs what follows it in the file. An *erasure* is
+//! different: it overwrites the bytes in place, and [`Shelf::settle`] makes it durable.
+
+mod segment;
+mod shelf;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+pub use self::shelf::{Shelf, Ticket};
+use crate::ShardId;
+use crate::disk::Disk;
+
+/// A node's shelves, under one size limit.
+pub struct BodyCache {
+    disk: Arc<dyn Disk>,
+    limit_bytes: u64,
+    shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
+}
+
+impl BodyCache {
+    /// The cache in `disk`. It reads nothing yet.
+    pub fn new(disk: Arc<dyn Disk>, limit_bytes: u64) -> Self {
+        Self {
+            disk,
+            limit_bytes,
+            shelves: RwLock::default(),
+        }
+    }
+
+    /// A shard's shelf. The first call lists its files, which [`BodyCache::tend`] then reads.
+    pub fn shelf(&self, shard: ShardId) -> io::Result<Arc<Shelf>> {
+        if let Some(shelf) = self.shelves.read().get(&shard) {
+            return Ok(shelf.clone());
+        }
+        let mut shelves = self.shelves.write();
+        if let Some(shelf) = shelves.get(&shard) {
+            return Ok(shelf.clone());
+        }
+        let shelf = Arc::new(Shelf::open(self.disk.folder(&shard.to_string())?)?);
+        shelves.insert(shard, shelf.clone());
+        Ok(shelf)
+    }
+
+    /// Does the disk work that has built up, and keeps within the limit by dropping the oldest
+    /// files of the largest shelf. Call it several times a second, on a thread that may block.
+    pub fn tend(&self) -> io::Result<()> {
+        let shelves: Vec<_> = self.shelves.read().values().cloned().collect();
+        shelves.iter().try_for_each(|shelf| shelf.tend())?;
+        while shelves.iter().map(|shelf| shelf.size_bytes()).sum::<u64>() > self.limit_bytes {
+            let largest = shelves.iter().max_by_key(|shelf| shelf.size_bytes());
+            largest.expect("a size needs a shelf").evict()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,378 @@
+//! One shard's cached bodies.
+//!
+//! Safety: every body in a file is either in the index, or queued to be zeroed, or in a file that
+//! is still to be read, whose records are then checked against all erasures since the start. So
+//! once `settle` returns, no file holds a body that was erased before it was called. `put` and
+//! `erase` touch only memory. All disk writes happen under the `files` lock, in order, so a
+//! record is always written before it is zeroed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::{io, mem};
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use hearth_core::EditId;
+use parking_lot::Mutex;
+
+use super::segment::{self, LENGTH_BYTES, Place, SEGMENT_BYTES};
+use crate::disk::{Disk, File};
+
+/// Past this many unwritten bytes, new bodies are dropped.
+const UNWRITTEN_BYTES: usize = 32 << 20;
+/// How many erasures a [`Ticket`] may fall behind and still be honoured.
+const REMEMBERED_ERASURES: usize = 4096;
+
+/// One shard's cached bodies.
+pub struct Shelf {
+    disk: Arc<dyn Disk>,
+    state: Mutex<State>,
+    /// Held while writing to the disk. It guards the files whose erasures are not yet synced.
+    files: Mutex<BTreeSet<u32>>,
+}
+
+/// A moment in a shelf's erasures. Take one *before* checking a post's state, so that a body which
+/// was in flight during a retraction cannot be stored after it.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket(u64);
+
+#[derive(Default)]
+struct State {
+    /// By [`key`]. Of two posts with one key, the later pushes the earlier out.
+    index: HashMap<u64, Place>,
+    segments: BTreeMap<u32, Segment>,
+    /// The file that takes new records. A file from before the start never does.
+    newest: u32,
+    /// Records to zero.
+    erased: Vec<Place>,
+    /// Files from before the start that are not indexed yet, oldest first.
+    unread: Vec<u32>,
+    /// The keys erased while there are unread files.
+    erased_unread: HashSet<u64>,
+    /// The last keys erased, and how many ever were.
+    recent: VecDeque<u64>,
+    erasures: u64,
+}
+
+#[derive(Default)]
+struct Segment {
+    file: Option<Arc<dyn File>>,
+    /// The length that is in the file.
+    written: usize,
+    /// The records that follow it.
+    unwritten: Vec<u8>,
+}
+
+impl Segment {
+    fn len(&self) -> usize {
+        self.written + self.unwritten.len()
+    }
+}
+
+/// Part of the hash in a post's id, which also fixes its group and owner.
+fn key(post: &EditId) -> u64 {
+    u64::from_le_bytes(*post.0.last_chunk().expect("8 of 28 bytes"))
+}
+
+impl Shelf {
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let mut state = State::default();
+        for name in disk.list()? {
+            // Numbers start again long before they could overflow a place.
+            match name
+                .parse()
+                .ok()
+                .filter(|&number: &u32| number < Place::SEGMENTS / 2 && name == number.to_string())
+            {
+                Some(number) => state.unread.push(number),
+                None => disk.remove(&name)?,
+            }
+        }
+        state.unread.sort_unstable();
+        state.newest = state.unread.last().map_or(0, |last| last + 1);
+        Ok(Self {
+            disk,
+            state: Mutex::new(state),
+            files: Mutex::default(),
+        })
+    }
+
+    /// Stores the body of a post's entry, in the order of the log, in place of any earlier one.
+    pub fn put(&self, post: &EditId, body: &[u8]) {
+        self.state.lock().put(post, body);
+    }
+
+    /// See [`Ticket`].
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.state.lock().erasures)
+    }
+
+    /// Stores a body that came late, unless its post may have been erased since `ticket`.
+    pub fn refill(&self, ticket: Ticket, post: &EditId, body: &[u8]) {
+        let mut state = self.state.lock();
+        let missed = (state.erasures - ticket.0) as usize;
+        if missed <= state.recent.len()
+            && !state
+                .recent
+                .iter()
+                .rev()
+                .take(missed)
+                .any(|&erased| erased == key(post))
+        {
+            state.put(post, body);
+        }
+    }
+
+    /// Erases a post's body: from reads at once, and from the files at the next `tend`.
+    pub fn erase(&self, post: &EditId) {
+        let (mut state, key) = (self.state.lock(), key(post));
+        if let Some(place) = state.index.remove(&key) {
+            state.zero(place);
+        }
+        if !state.unread.is_empty() {
+            state.erased_unread.insert(key);
+        }
+        if state.recent.len() == REMEMBERED_ERASURES {
+            state.recent.pop_front();
+        }
+        state.recent.push_back(key);
+        state.erasures += 1;
+    }
+
+    /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
+    pub fn get(&self, post: &EditId) -> Option<Bytes> {
+        let state = self.state.lock();
+        let place = *state.index.get(&key(post))?;
+        let segment = state.segments.get(&place.segment())?;
+        let record = match place.offset().checked_sub(segment.written) {
+            Some(offset) => Bytes::copy_from_slice(&segment.unwritten[offset..][..place.len()]),
+            None => {
+                let (file, mut record) = (segment.file.clone()?, vec![0; place.len()]);
+                drop(state);
+                file.read_at(place.offset() as u64, &mut record).ok()?;
+                record.into()
+            }
+        };
+        let (owner, body) = segment::read(&record)?;
+        (owner == *post).then(|| record.slice_ref(body))
+    }
+
+    /// Makes every erasure so far durable. A shard calls this before its flush commits, since
+    /// after that a restart no longer replays the retractions.
+    pub fn settle(&self) -> io::Result<()> {
+        let mut unsynced = self.files.lock();
+        self.work(&mut unsynced)?;
+        for number in mem::take(&mut *unsynced) {
+            if self.file(number).is_some_and(|file| file.sync().is_err()) {
+                self.remove(number)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Erases everything, durably. A shard calls this before it skips part of its log, because
+    /// that part may hold retractions.
+    pub fn discard(&self) -> io::Result<()> {
+        let mut unsynced = self.files.lock();
+        unsynced.clear();
+        let mut state = self.state.lock();
+        *state = State {
+            newest: state.newest + 1,
+            erasures: state.erasures + 1,
+            ..State::default()
+        };
+        drop(state);
+        self.disk
+            .list()?
+            .iter()
+            .try_for_each(|name| self.disk.remove(name))?;
+        self.disk.sync()
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.state
+            .lock()
+            .segments
+            .values()
+            .map(|segment| segment.len() as u64)
+            .sum()
+    }
+
+    pub(super) fn tend(&self) -> io::Result<()> {
+        self.work(&mut self.files.lock())
+    }
+
+    /// Drops the oldest file.
+    pub(super) fn evict(&self) -> io::Result<()> {
+        let _files = self.files.lock();
+        let oldest = self.state.lock().segments.keys().next().copied();
+        oldest.map_or(Ok(()), |oldest| self.remove(oldest))
+    }
+
+    /// Reads the old files, writes the new records, and zeroes the erased ones. A file that fails
+    /// is removed, so a full or faulty disk costs bodies but never an erasure.
+    fn work(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
+        while let Some(number) = { self.state.lock().unread.last().copied() } {
+            // What the last run zeroed may not have been synced.
+            unsynced.insert(number);
+            self.read_old(number).or_else(|_| self.remove(number))?;
+            let mut state = self.state.lock();
+            state.unread.pop();
+            if state.unread.is_empty() {
+                state.erased_unread = HashSet::default();
+            }
+        }
+        let waiting = |state: &State| -> Vec<u32> {
+            state
+                .segments
+                .iter()
+                .filter(|(_, segment)| !segment.unwritten.is_empty())
+                .map(|(&number, _)| number)
+                .collect()
+        };
+        // Taken first, so that each of these records is in its file before it is zeroed.
+        let erased = mem::take(&mut self.state.lock().erased);
+        let numbers = waiting(&self.state.lock());
+        for number in numbers {
+            self.write_out(number).or_else(|_| self.remove(number))?;
+        }
+        for place in erased {
+            let Some(file) = self.file(place.segment()) else {
+                continue;
+            };
+            unsynced.insert(place.segment());
+            let zeros = vec![0; place.len() - LENGTH_BYTES];
+            file.write_at((place.offset() + LENGTH_BYTES) as u64, &zeros)
+                .or_else(|_| self.remove(place.segment()))?;
+        }
+        Ok(())
+    }
+
+    fn read_old(&self, number: u32) -> io::Result<()> {
+        let file: Arc<dyn File> = self.disk.open(&number.to_string())?.into();
+        let (live, sound) = walk(number, &*file)?;
+        if (sound as u64) < file.size_bytes()? {
+            file.truncate(sound as u64)?;
+        }
+        let segment = Segment {
+            file: Some(file),
+            written: sound,
+            unwritten: Vec::new(),
+        };
+        self.state.lock().segments.insert(number, segment);
+        // Newest first, so that of two records for one post the later stays.
+        for batch in live.rchunks(1024) {
+            let mut state = self.state.lock();
+            for (post, place) in batch.iter().rev() {
+                if state.erased_unread.contains(&key(post))
+                    || *state.index.entry(key(post)).or_insert(*place) != *place
+                {
+                    state.erased.push(*place);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn write_out(&self, number: u32) -> io::Result<()> {
+        let file = match self.file(number) {
+            Some(file) => file,
+            None => self.disk.create(&number.to_string())?.into(),
+        };
+        let (offset, records) = {
+            let segment = &self.state.lock().segments[&number];
+            (segment.written, segment.unwritten.clone())
+        };
+        file.write_at(offset as u64, &records)?;
+        let mut state = self.state.lock();
+        let segment = state
+            .segments
+            .get_mut(&number)
+            .expect("only a holder of the files lock removes");
+        segment.file = Some(file);
+        segment.written += records.len();
+        segment.unwritten = segment.unwritten.split_off(records.len());
+        Ok(())
+    }
+
+    /// Removes a file, durably, and its records from the index.
+    fn remove(&self, number: u32) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let segment = state.segments.remove(&number).unwrap_or_default();
+        state.newest += u32::from(state.newest == number);
+        drop(state);
+        // The file says which rows are its own, which spares a scan of the whole index.
+        match segment.file.and_then(|file| walk(number, &*file).ok()) {
+            Some((live, sound)) if sound == segment.written && segment.unwritten.is_empty() => {
+                for batch in live.chunks(1024) {
+                    let index = &mut self.state.lock().index;
+                    for (post, place) in batch {
+                        if index.get(&key(post)) == Some(place) {
+                            index.remove(&key(post));
+                        }
+                    }
+                }
+            }
+            _ => self
+                .state
+                .lock()
+                .index
+                .retain(|_, place| place.segment() != number),
+        }
+        match self.disk.remove(&number.to_string()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.disk.sync(),
+        }
+    }
+
+    fn file(&self, number: u32) -> Option<Arc<dyn File>> {
+        self.state.lock().segments.get(&number)?.file.clone()
+    }
+}
+
+fn walk(number: u32, file: &dyn File) -> io::Result<(Vec<(EditId, Place)>, usize)> {
+    let mut bytes = vec![0; file.size_bytes()?.min(2 * SEGMENT_BYTES as u64) as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(segment::walk(number, &bytes))
+}
+
+impl State {
+    fn put(&mut self, post: &EditId, body: &[u8]) {
+        let unwritten = self
+            .segments
+            .values()
+            .rev()
+            .map(|segment| segment.unwritten.len());
+        if unwritten.take_while(|&len| len > 0).sum::<usize>() > UNWRITTEN_BYTES {
+            return;
+        }
+        if self
+            .segments
+            .get(&self.newest)
+            .is_some_and(|segment| segment.len() >= SEGMENT_BYTES)
+        {
+            self.newest += 1;
+        }
+        let segment = self.segments.entry(self.newest).or_default();
+        let offset = segment.len();
+        let place = Place::new(
+            self.newest,
+            offset,
+            segment::write(&mut segment.unwritten, post, body),
+        );
+        if let Some(old) = self.index.insert(key(post), place) {
+            self.zero(old);
+        }
+    }
+
+    /// Zeroes a record in memory at once. It is queued for the file in any case, since a copy of
+    /// it may be on its way there.
+    fn zero(&mut self, place: Place) {
+        if let Some(segment) = self.segments.get_mut(&place.segment())
+            && let Some(offset) = place.offset().checked_sub(segment.written)
+        {
+            segment.unwritten[offset..][LENGTH_BYTES..place.len()].fill(0);
+        }
+        self.erased.push(place);
+    }
+}

@@ -1,0 +1,170 @@
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use hearth_core::{EditId, Hash};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{BodyCache, Shelf};
+use crate::ShardId;
+use crate::disk::{Disk, MemoryDisk};
+
+fn post(number: u32) -> EditId {
+    EditId(*Hash::of(&[&number.to_le_bytes()]).0.first_chunk().unwrap())
+}
+
+fn open(disk: &MemoryDisk, limit_bytes: u64) -> (BodyCache, Arc<Shelf>) {
+    let cache = BodyCache::new(Arc::new(disk.clone()), limit_bytes);
+    let shelf = cache.shelf(ShardId(0)).unwrap();
+    (cache, shelf)
+}
+
+fn raw(disk: &MemoryDisk) -> Vec<u8> {
+    let read = |path: &String| {
+        let file = disk.open(path).unwrap();
+        let mut bytes = vec![0; file.size_bytes().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        bytes
+    };
+    disk.paths().iter().flat_map(read).collect()
+}
+
+fn holds(raw: &[u8], text: &[u8]) -> bool {
+    raw.windows(text.len()).any(|window| window == text)
+}
+
+#[test]
+fn an_erased_body_leaves_the_files_and_an_equal_one_stays() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"first version");
+    shelf.put(&post(2), b"same words");
+    cache.tend().unwrap();
+    shelf.put(&post(1), b"same words");
+    shelf.put(&post(3), b"never written");
+    shelf.erase(&post(1));
+    shelf.erase(&post(3));
+    cache.tend().unwrap();
+
+    assert_eq!(shelf.get(&post(1)), None);
+    assert_eq!(shelf.get(&post(2)).unwrap(), &b"same words"[..]);
+    let raw = raw(&disk);
+    assert!(!holds(&raw, b"first version") && !holds(&raw, b"never written"));
+    assert_eq!(
+        raw.windows(10)
+            .filter(|window| window == b"same words")
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn a_read_in_flight_cannot_refill_after_a_retraction() {
+    let (_cache, shelf) = open(&MemoryDisk::default(), u64::MAX);
+    let ticket = shelf.ticket();
+    shelf.erase(&post(1));
+    shelf.refill(ticket, &post(1), b"retracted");
+    shelf.refill(ticket, &post(2), b"fine");
+    assert_eq!(shelf.get(&post(1)), None);
+    assert!(shelf.get(&post(2)).is_some());
+
+    (10..5000).for_each(|number| shelf.erase(&post(number)));
+    shelf.refill(ticket, &post(1), b"retracted long ago");
+    let ticket = shelf.ticket();
+    shelf.discard().unwrap();
+    shelf.refill(ticket, &post(1), b"retracted in a snapshot");
+    assert_eq!(shelf.get(&post(1)), None);
+}
+
+#[test]
+fn a_retraction_replayed_before_the_files_are_read_still_erases() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"retracted");
+    shelf.put(&post(2), b"kept");
+    cache.tend().unwrap();
+    drop((cache, shelf));
+
+    let (_cache, shelf) = open(&disk, u64::MAX);
+    shelf.erase(&post(1));
+    shelf.settle().unwrap();
+    assert!(!holds(&raw(&disk), b"retracted"));
+    assert_eq!(shelf.get(&post(2)).unwrap(), &b"kept"[..]);
+}
+
+#[test]
+fn the_oldest_bodies_go_when_the_cache_is_full() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, 20 << 20);
+    for number in 0..1000 {
+        shelf.put(&post(number), &[7; 40_000]);
+        cache.tend().unwrap();
+    }
+    assert!(raw(&disk).len() <= 20 << 20);
+    assert_eq!(shelf.get(&post(0)), None);
+    assert!((700..1000).all(|number| shelf.get(&post(number)).is_some()));
+}
+
+#[test]
+fn a_full_disk_costs_bodies_but_no_erasure() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"retracted");
+    cache.tend().unwrap();
+    disk.set_capacity_bytes(100);
+    shelf.put(&post(2), &[7; 10_000]);
+    shelf.erase(&post(1));
+    shelf.settle().unwrap();
+    assert!(!holds(&raw(&disk), b"retracted"));
+
+    disk.set_capacity_bytes(u64::MAX);
+    shelf.put(&post(3), b"later");
+    cache.tend().unwrap();
+    assert!(shelf.get(&post(3)).is_some());
+}
+
+#[test]
+fn no_settled_erasure_is_undone_by_power_loss_or_damage() {
+    for seed in 0..200 {
+        let (mut rng, disk) = (StdRng::seed_from_u64(seed), MemoryDisk::default());
+        let text = |number: u32| format!("<body {number}>").into_bytes();
+        let (mut stored, mut erased, mut next) = (HashMap::new(), Vec::new(), 0);
+        for _restart in 0..4 {
+            let (cache, shelf) = open(&disk, u64::MAX);
+            for _ in 0..40 {
+                let number = rng.random_range(0..=next);
+                match rng.random_range(0..10) {
+                    0..5 => {
+                        shelf.put(&post(next), &text(next));
+                        stored.insert(next, text(next));
+                        next += 1;
+                    }
+                    5..7 if stored.remove(&number).is_some() => {
+                        shelf.erase(&post(number));
+                        erased.push(number);
+                    }
+                    7 => cache.tend().unwrap(),
+                    _ => assert!(
+                        shelf
+                            .get(&post(number))
+                            .is_none_or(|body| body == stored[&number])
+                    ),
+                }
+            }
+            shelf.settle().unwrap();
+            drop((cache, shelf));
+            disk.lose_power(&mut rng);
+            let raw = raw(&disk);
+            assert!(
+                !erased.iter().any(|&number| holds(&raw, &text(number))),
+                "seed {seed}"
+            );
+
+            if let Some(path) = disk.paths().first() {
+                let file = disk.open(path).unwrap();
+                file.write_at(rng.random_range(0..=file.size_bytes().unwrap()), &[0x55])
+                    .unwrap();
+            }
+        }
+    }
+}
