@@ -140,7 +140,7 @@ fn vectors() -> Value {
         "runs": runs,
         "entries": encoded.iter().map(|entry| hex(entry)).collect::<Vec<_>>(),
         "frame": hex(&cbor::encode(&Frame::seal(group, 1, outgoing, &host))),
-        "pages": pages.iter().map(|(key, page)| json!({"key": key, "path": format!("{:016x}", key.path()), "bytes": hex(page)})).collect::<Vec<_>>(),
+        "pages": pages.iter().map(|(key, page)| json!({"key": key, "bytes": hex(page)})).collect::<Vec<_>>(),
         "logRoot": hex(&log.root().0),
         "stateRoot": hex(&state_root.0),
         "checkpoint": hex(&cbor::encode(&Signed::new(&checkpoint, &host))),

@@ -1,17 +1,20 @@
 //! A page's name, and its path in the state's tree.
 
-use serde::{Deserialize, Serialize};
+use std::str::FromStr;
 
-use crate::{ChannelNo, MemberNo, PostAt, limits};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{ChannelNo, Invalid, MemberNo, PostAt, limits};
 
 /// Members or posts in a page.
 pub const PAGE_ROWS: u32 = 64;
 /// Member numbers in a reactors page.
 const REACTOR_ROWS: u32 = 1024;
+const NOT_A_KEY: Invalid = Invalid::Syntax("the path of a page");
 
-/// Names one page of a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
+/// Names one page of a group. It is written as its [path](PageKey::path): 8 bytes, big-endian, or
+/// 16 hexadecimal digits in JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum PageKey {
     /// The core.
     Core,
@@ -79,5 +82,52 @@ impl PageKey {
         };
         let channel = u64::from(self.channel().unwrap_or(0) & 0xfff);
         kind << 60 | channel << 48 | u64::from(row) << 16 | u64::from(part)
+    }
+
+    /// The page at `path`.
+    pub fn from_path(path: u64) -> Result<Self, Invalid> {
+        let (channel, row) = ((path >> 48) as u16 & 0xfff, (path >> 16) as u32);
+        let key = match path >> 60 {
+            0 => Self::Core,
+            1 => Self::Members(row),
+            2 => Self::Count(channel),
+            3 => Self::Timeline(channel, row),
+            4 => Self::Marks(channel, row),
+            _ => Self::Reactors(
+                PostAt {
+                    channel,
+                    index: row,
+                },
+                path as u16,
+            ),
+        };
+        (key.path() == path).then_some(key).ok_or(NOT_A_KEY)
+    }
+}
+
+impl FromStr for PageKey {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        Self::from_path(u64::from_str_radix(text, 16).map_err(|_| NOT_A_KEY)?)
+    }
+}
+
+impl Serialize for PageKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return serializer.collect_str(&format_args!("{:016x}", self.path()));
+        }
+        serializer.serialize_bytes(&self.path().to_be_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for PageKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return crate::format::id::from_text(deserializer);
+        }
+        let path = u64::from_be_bytes(serde_bytes::deserialize(deserializer)?);
+        Self::from_path(path).map_err(de::Error::custom)
     }
 }

@@ -2,7 +2,6 @@
 //! stood, so that a pin written offline still lands where its author meant.
 
 use serde::{Deserialize, Serialize};
-use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use crate::{EditId, Effect, Entry, PostAt, Seq, limits};
 
@@ -16,7 +15,7 @@ pub struct PinList {
 }
 
 /// One place in a list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     /// The post.
     pub post: EditId,
