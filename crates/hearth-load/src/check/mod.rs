@@ -1,0 +1,88 @@
+//! Holds what clients sent and got against Hearth's five promises.
+//!
+//! Clients write [`Record`]s into a [`History`]. Once the cluster has settled, [`check`] reads each
+//! group's final log from every node and replays it through a model of the rules. The model shares
+//! the product's formats and none of its logic, so a mistake has to be made twice to go unseen.
+//!
+//! Groups are independent, and are checked on all cores. Edits stay on disk and logs are streamed;
+//! memory holds an index of the groups that are being checked.
+
+mod fates;
+mod history;
+mod model;
+mod readers;
+mod record;
+mod rejections;
+mod replay;
+mod report;
+#[cfg(test)]
+mod tests;
+mod timeline;
+mod trail;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use hearth_core::{Entry, GroupId, Seq};
+
+pub use self::history::History;
+pub use self::record::{Record, ShownPost, View};
+pub use self::report::{Property, Report, Violation};
+pub use self::trail::Trail;
+
+/// The groups' final logs. It is called from several threads at once, none of them async.
+pub trait Logs: Sync {
+    /// How many nodes there are to read from.
+    fn nodes(&self) -> usize;
+    /// Some of the entries that follow `after` on `node`, in order. None means that the log ends
+    /// there, so the answer must not be a stale one.
+    fn read(&self, node: usize, group: GroupId, after: Seq) -> anyhow::Result<Vec<Entry>>;
+}
+
+/// What the checker must know about a run, beyond its records.
+#[derive(Clone, Debug, Default)]
+pub struct Conditions {
+    /// How far apart two clients' clocks may be. Times closer than this prove no order.
+    pub clock_error_us: i64,
+    /// When groups had no majority.
+    pub outages: Vec<Outage>,
+}
+
+/// A span in which no majority of some groups' replicas could have talked to each other.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    /// The groups, or `None` for all.
+    pub groups: Option<Vec<GroupId>>,
+    /// A time after the fault was complete.
+    pub from_us: i64,
+    /// A time before its repair began.
+    pub to_us: i64,
+}
+
+/// Checks a run that has settled. An error means that the history or a log could not be read; a
+/// broken promise is in the report.
+pub fn check(
+    history: &mut History,
+    logs: &dyn Logs,
+    conditions: &Conditions,
+) -> anyhow::Result<Report> {
+    let parts = history.parts()?;
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let mut report = Report::default();
+        while let Some(part) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
+            for group in replay::gather(part, &mut report)? {
+                group.check(part, logs, conditions, &mut report)?;
+            }
+        }
+        anyhow::Ok(report)
+    };
+    std::thread::scope(|scope| {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+        let mut report = Report::default();
+        for thread in threads {
+            report.merge(thread.join().expect("the checker does not panic")?);
+        }
+        Ok(report)
+    })
+}

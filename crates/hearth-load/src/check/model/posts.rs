@@ -1,0 +1,279 @@
+//! Posts, and what is done to them: revisions, reactions, hiding, retraction and pins.
+
+use foldhash::{HashMap, HashSet};
+use hearth_core::log::entry::{Posted, Reacted, Revised};
+use hearth_core::{Action, EditId, Effect, Entry, Permission, PostAt, Reason, Seq, limits};
+
+use super::{Judgment, Model, Print, Request};
+
+#[derive(Default)]
+pub(super) struct Posts {
+    all: HashMap<Print, Post>,
+    /// Each (post, emoji, member) that is in force.
+    reactions: HashSet<Print>,
+    /// How many members give each (post, emoji).
+    givers: HashMap<Print, u32>,
+    /// The posts that are pinned in each list.
+    lists: HashMap<String, HashSet<EditId>>,
+}
+
+/// There are tens of millions of these, so numbers take 32 bits and 0 stands for none.
+pub(in crate::check) struct Post {
+    pub(super) owner: Print,
+    /// The current version's CID.
+    pub(in crate::check) body: Print,
+    at: PostAt,
+    retracted: u32,
+    hidden: u32,
+    revisions: u16,
+    emojis: u8,
+}
+
+impl Post {
+    /// The entry that retracted it.
+    pub(in crate::check) fn retracted(&self) -> Option<Seq> {
+        (self.retracted != 0).then_some(self.retracted.into())
+    }
+
+    /// The entry that hid it, while it is hidden.
+    pub(in crate::check) fn hidden(&self) -> Option<Seq> {
+        (self.hidden != 0).then_some(self.hidden.into())
+    }
+
+    /// Objects unless the post can be seen.
+    fn judge_visible(&self, judgment: &mut Judgment) {
+        if let Some(seq) = self.retracted() {
+            judgment.object_naming(Reason::Retracted, seq);
+        }
+        if let Some(seq) = self.hidden() {
+            judgment.object_naming(Reason::Hidden, seq);
+        }
+    }
+}
+
+impl Posts {
+    pub(super) fn get(&self, id: &EditId) -> Option<&Post> {
+        self.all.get(&Print::of(id))
+    }
+
+    fn get_mut(&mut self, id: &EditId) -> Option<&mut Post> {
+        self.all.get_mut(&Print::of(id))
+    }
+
+    /// The post, with an objection if `id` names something else.
+    fn target(&self, id: &EditId, judgment: &mut Judgment) -> Option<&Post> {
+        let post = self.get(id);
+        judgment.object_if(post.is_none(), Reason::WrongTarget);
+        post
+    }
+
+    fn is_pinned(&self, list: &str, post: &EditId) -> bool {
+        self.lists.get(list).is_some_and(|pins| pins.contains(post))
+    }
+}
+
+impl Model {
+    pub(super) fn judge_posts(&self, request: &Request, judgment: &mut Judgment) -> Option<()> {
+        let (posts, author) = (&self.posts, request.author);
+        match &request.edit.action {
+            Action::Post {
+                channel, parent, ..
+            } => {
+                self.judge_open(channel, judgment);
+                let parent = posts.target(parent.as_ref()?, judgment)?;
+                let elsewhere = self.settings.channels.get(channel)?.number != parent.at.channel;
+                judgment.object_if(elsewhere, Reason::WrongTarget);
+            }
+            Action::Revise {
+                post: id, replaces, ..
+            } => {
+                let post = posts.target(id, judgment)?;
+                post.judge_visible(judgment);
+                judgment.object_if(post.owner != author, Reason::NotOwner);
+                self.versions.judge(id, replaces, judgment);
+                let full = usize::from(post.revisions) >= limits::REVISIONS;
+                judgment.object_if(full, Reason::LimitReached);
+            }
+            Action::React {
+                post: id,
+                emoji,
+                on,
+            } => {
+                let post = posts.target(id, judgment)?;
+                post.judge_visible(judgment);
+                let given = posts.reactions.contains(&Print::of(&(id, emoji, author)));
+                judgment.object_if(given == *on, Reason::NoChange);
+                let is_new = *on && !posts.givers.contains_key(&Print::of(&(id, emoji)));
+                let full = usize::from(post.emojis) >= limits::EMOJIS;
+                judgment.object_if(is_new && full, Reason::LimitReached);
+            }
+            Action::Hide { post, on } => {
+                self.require(author, Permission::Hide, judgment);
+                let post = posts.target(post, judgment)?;
+                if let Some(seq) = post.retracted() {
+                    judgment.object_naming(Reason::Retracted, seq);
+                }
+                judgment.object_if(post.hidden().is_some() == *on, Reason::NoChange);
+            }
+            Action::Pin { list, post, below } => {
+                self.judge_place(request, post, below, judgment);
+                judgment.object_if(posts.is_pinned(list, post), Reason::NoChange);
+                let full = match posts.lists.get(list) {
+                    Some(pins) => pins.len() >= limits::PINS,
+                    None => posts.lists.len() >= limits::LISTS,
+                };
+                judgment.object_if(full, Reason::LimitReached);
+            }
+            Action::MovePin { list, post, below } => {
+                self.judge_place(request, post, below, judgment);
+                judgment.object_if(!posts.is_pinned(list, post), Reason::NotPinned);
+            }
+            Action::Unpin { list, post } => {
+                self.require(author, Permission::Pin, judgment);
+                posts.target(post, judgment);
+                judgment.object_if(!posts.is_pinned(list, post), Reason::NotPinned);
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// Objects unless the author may put `post` below `below` in a list.
+    fn judge_place(
+        &self,
+        request: &Request,
+        post: &EditId,
+        below: &Option<EditId>,
+        judgment: &mut Judgment,
+    ) {
+        self.require(request.author, Permission::Pin, judgment);
+        if let Some(post) = self.posts.target(post, judgment) {
+            post.judge_visible(judgment);
+        }
+        if let Some(below) = below {
+            self.posts.target(below, judgment);
+            judgment.object_if(below == post, Reason::WrongTarget);
+        }
+    }
+
+    pub(super) fn apply_to_posts(&mut self, request: &Request, entry: &Entry) -> Option<Effect> {
+        let posts = &mut self.posts;
+        let seq = u32::try_from(entry.seq).ok()?;
+        Some(match request.edit.action {
+            Action::Post {
+                channel,
+                content,
+                parent,
+            } => {
+                let channel = self.settings.channels.get_mut(&channel)?;
+                let at = PostAt {
+                    channel: channel.number,
+                    index: channel.posts,
+                };
+                channel.posts += 1;
+                let post = Post {
+                    owner: request.author,
+                    body: Print::of(&content.cid),
+                    at,
+                    retracted: 0,
+                    hidden: 0,
+                    revisions: 0,
+                    emojis: 0,
+                };
+                posts.all.insert(Print::of(&entry.id), post);
+                Effect::Post(Posted {
+                    at,
+                    cid: content.cid,
+                    size: content.size,
+                    parent: parent.and_then(|id| Some(posts.get(&id)?.at.index)),
+                })
+            }
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            } => {
+                self.versions.replace(&post, &replaces, entry);
+                let revised = posts.get_mut(&post)?;
+                revised.body = Print::of(&content.cid);
+                revised.revisions = revised.revisions.saturating_add(1);
+                Effect::Revise(Revised {
+                    at: revised.at,
+                    post,
+                    cid: content.cid,
+                    size: content.size,
+                })
+            }
+            Action::React {
+                post,
+                ref emoji,
+                on,
+            } => Effect::React(Reacted {
+                at: posts.react(&post, emoji, request.author, on)?,
+                member: self.people.number(request.author)?,
+                emoji: emoji.clone(),
+                on,
+                // Which page lists the member is no part of the rules.
+                overflow: matches!(entry.effect, Effect::React(Reacted { overflow: true, .. })),
+            }),
+            Action::Hide { post, on } => {
+                let hidden = posts.get_mut(&post)?;
+                hidden.hidden = if on { seq } else { 0 };
+                let at = hidden.at;
+                Effect::Hide { post, at, on }
+            }
+            Action::Retract { post } => {
+                let at = posts.get_mut(&post).map(|retracted| {
+                    retracted.retracted = seq;
+                    retracted.at
+                });
+                Effect::Retract { post, at }
+            }
+            Action::Pin {
+                ref list,
+                post,
+                below,
+            }
+            | Action::MovePin {
+                ref list,
+                post,
+                below,
+            } => {
+                posts.lists.entry(list.clone()).or_default().insert(post);
+                Effect::Pin {
+                    list: list.clone(),
+                    post,
+                    at: posts.get(&post)?.at,
+                    below,
+                }
+            }
+            Action::Unpin { ref list, post } => {
+                posts.lists.get_mut(list)?.remove(&post);
+                let list = list.clone();
+                Effect::Unpin { list, post }
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl Posts {
+    /// Adds a reaction or takes it away, and returns where the post is.
+    fn react(&mut self, id: &EditId, emoji: &String, member: Print, on: bool) -> Option<PostAt> {
+        let post = self.all.get_mut(&Print::of(id))?;
+        let (reaction, kind) = (Print::of(&(id, emoji, member)), Print::of(&(id, emoji)));
+        if on && self.reactions.insert(reaction) {
+            let givers = self.givers.entry(kind).or_default();
+            post.emojis = post.emojis.saturating_add((*givers == 0).into());
+            *givers += 1;
+        } else if !on && self.reactions.remove(&reaction) {
+            let givers = self.givers.get_mut(&kind)?;
+            *givers -= 1;
+            if *givers == 0 {
+                self.givers.remove(&kind);
+                post.emojis = post.emojis.saturating_sub(1);
+            }
+        }
+        Some(post.at)
+    }
+}

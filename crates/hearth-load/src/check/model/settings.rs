@@ -1,0 +1,249 @@
+//! The group's profile, invites, channels and roles.
+
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+use hearth_core::{
+    Action, ChannelNo, EditId, Effect, Entry, Invitation, Permission, Profile, PublicKey, Reason,
+    RoleNo, RoleSpec, Seq, limits,
+};
+
+use super::{Judgment, Model, Request};
+
+#[derive(Default)]
+pub(super) struct Settings {
+    /// The founding edit, which is the profile's first version.
+    founding: Option<EditId>,
+    open: bool,
+    invites: HashMap<EditId, Invite>,
+    pub(super) channels: HashMap<EditId, Channel>,
+    pub(super) roles: HashMap<EditId, Role>,
+}
+
+struct Invite {
+    key: PublicKey,
+    /// None are left once it is revoked.
+    uses: u32,
+    expires_ms: u64,
+}
+
+pub(super) struct Channel {
+    pub(super) number: ChannelNo,
+    name: String,
+    /// The entry that closed it.
+    pub(super) closed: Option<Seq>,
+    pub(super) posts: u32,
+}
+
+pub(super) struct Role {
+    pub(super) number: RoleNo,
+    pub(super) spec: RoleSpec,
+}
+
+impl Settings {
+    pub(super) fn found(&mut self, id: EditId, profile: &Profile) {
+        (self.founding, self.open) = (Some(id), profile.open);
+    }
+
+    /// Objects unless the group lets in someone who shows this.
+    pub(super) fn judge_entry(
+        &self,
+        invitation: Option<&Invitation>,
+        times_ms: &RangeInclusive<u64>,
+        judgment: &mut Judgment,
+    ) {
+        let Some(given) = invitation else {
+            return judgment.object_if(!self.open, Reason::InviteRequired);
+        };
+        let invite = self.invites.get(&given.invite);
+        let valid = invite.is_some_and(|invite| {
+            invite.key == given.key && invite.uses > 0 && *times_ms.end() < invite.expires_ms
+        });
+        judgment.object_if(!valid, Reason::InviteInvalid);
+    }
+
+    /// Counts a join against its invite, and returns the invite.
+    pub(super) fn use_invite(&mut self, invitation: Option<&Invitation>) -> Option<EditId> {
+        let id = invitation?.invite;
+        let invite = self.invites.get_mut(&id)?;
+        invite.uses = invite.uses.saturating_sub(1);
+        Some(id)
+    }
+
+    /// Objects if an open channel other than `own` has this name.
+    fn judge_channel_name(&self, name: &str, own: &EditId, judgment: &mut Judgment) {
+        let mut others = self.channels.iter().filter(|(id, _)| *id != own);
+        let taken = others.any(|(_, other)| other.closed.is_none() && other.name == name);
+        judgment.object_if(taken, Reason::NameTaken);
+    }
+}
+
+impl Model {
+    pub(super) fn judge_settings(&self, request: &Request, judgment: &mut Judgment) {
+        let (settings, author) = (&self.settings, request.author);
+        match &request.edit.action {
+            Action::SetProfile { replaces, .. } => {
+                self.require(author, Permission::Profile, judgment);
+                if let Some(founding) = &settings.founding {
+                    self.versions.judge(founding, replaces, judgment);
+                }
+            }
+            Action::CreateInvite { .. } => {
+                self.require(author, Permission::Invite, judgment);
+                let unspent = settings.invites.values().filter(|invite| invite.uses > 0);
+                if unspent.count() >= limits::INVITES {
+                    judgment.tolerate(Reason::LimitReached);
+                }
+            }
+            Action::RevokeInvite { invite } => {
+                self.require(author, Permission::Invite, judgment);
+                match settings.invites.get(invite) {
+                    Some(invite) => judgment.object_if(invite.uses == 0, Reason::InviteInvalid),
+                    None => judgment.object(Reason::WrongTarget),
+                }
+            }
+            Action::CreateChannel { name } => {
+                self.require(author, Permission::Channels, judgment);
+                settings.judge_channel_name(name, &request.id, judgment);
+                let full = settings.channels.len() >= limits::CHANNELS;
+                judgment.object_if(full, Reason::LimitReached);
+            }
+            Action::RenameChannel {
+                channel,
+                replaces,
+                name,
+            } => {
+                self.require(author, Permission::Channels, judgment);
+                self.judge_open(channel, judgment);
+                self.versions.judge(channel, replaces, judgment);
+                settings.judge_channel_name(name, channel, judgment);
+            }
+            Action::CloseChannel { channel } => {
+                self.require(author, Permission::Channels, judgment);
+                self.judge_open(channel, judgment);
+            }
+            Action::CreateRole { spec } => {
+                self.judge_spec(request, &request.id, spec, judgment);
+                let full = settings.roles.len() >= limits::ROLES;
+                judgment.object_if(full, Reason::LimitReached);
+            }
+            Action::ChangeRole {
+                role,
+                replaces,
+                spec,
+            } => {
+                self.judge_spec(request, role, spec, judgment);
+                self.versions.judge(role, replaces, judgment);
+                match settings.roles.get(role) {
+                    Some(role) => {
+                        let too_high = u32::from(role.spec.rank) >= self.rank(author);
+                        judgment.object_if(too_high, Reason::NotPermitted);
+                    }
+                    None => judgment.object(Reason::WrongTarget),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Objects unless `channel` is an open channel.
+    pub(super) fn judge_open(&self, channel: &EditId, judgment: &mut Judgment) {
+        match self.settings.channels.get(channel).map(|it| it.closed) {
+            Some(None) => {}
+            Some(Some(seq)) => judgment.object_naming(Reason::ChannelClosed, seq),
+            None => judgment.object(Reason::WrongTarget),
+        }
+    }
+
+    /// Nobody makes a role that ranks with them, or that can do what they cannot.
+    fn judge_spec(
+        &self,
+        request: &Request,
+        own: &EditId,
+        spec: &RoleSpec,
+        judgment: &mut Judgment,
+    ) {
+        let author = request.author;
+        for &permission in spec.permissions.iter().chain([&Permission::Roles]) {
+            self.require(author, permission, judgment);
+        }
+        let too_high = u32::from(spec.rank) >= self.rank(author);
+        judgment.object_if(too_high, Reason::NotPermitted);
+        let mut others = self.settings.roles.iter().filter(|(id, _)| *id != own);
+        let taken = others.any(|(_, other)| other.spec.name == spec.name);
+        judgment.object_if(taken, Reason::NameTaken);
+    }
+
+    pub(super) fn apply_to_settings(&mut self, request: &Request, entry: &Entry) -> Option<Effect> {
+        let settings = &mut self.settings;
+        Some(match request.edit.action.clone() {
+            Action::SetProfile { replaces, profile } => {
+                self.versions.replace(&settings.founding?, &replaces, entry);
+                settings.open = profile.open;
+                Effect::Profile { profile }
+            }
+            Action::CreateInvite { key, uses, expires } => {
+                let invite = Invite {
+                    key,
+                    uses,
+                    expires_ms: expires,
+                };
+                settings.invites.insert(entry.id, invite);
+                Effect::CreateInvite { key, uses, expires }
+            }
+            Action::RevokeInvite { invite } => {
+                settings.invites.get_mut(&invite)?.uses = 0;
+                Effect::RevokeInvite { invite }
+            }
+            Action::CreateChannel { name } => {
+                let channel = settings.channels.len() as ChannelNo;
+                let made = Channel {
+                    number: channel,
+                    name: name.clone(),
+                    closed: None,
+                    posts: 0,
+                };
+                settings.channels.insert(entry.id, made);
+                Effect::Channel { channel, name }
+            }
+            Action::RenameChannel {
+                channel,
+                replaces,
+                name,
+            } => {
+                self.versions.replace(&channel, &replaces, entry);
+                let renamed = settings.channels.get_mut(&channel)?;
+                renamed.name.clone_from(&name);
+                let channel = renamed.number;
+                Effect::Channel { channel, name }
+            }
+            Action::CloseChannel { channel } => {
+                let closed = settings.channels.get_mut(&channel)?;
+                closed.closed = Some(entry.seq);
+                let channel = closed.number;
+                Effect::CloseChannel { channel }
+            }
+            Action::CreateRole { spec } => {
+                let role = settings.roles.len() as RoleNo;
+                let made = Role {
+                    number: role,
+                    spec: spec.clone(),
+                };
+                settings.roles.insert(entry.id, made);
+                Effect::Role { role, spec }
+            }
+            Action::ChangeRole {
+                role,
+                replaces,
+                spec,
+            } => {
+                self.versions.replace(&role, &replaces, entry);
+                let changed = settings.roles.get_mut(&role)?;
+                changed.spec.clone_from(&spec);
+                let role = changed.number;
+                Effect::Role { role, spec }
+            }
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,429 @@
+//! Each story bends one thing in a true history, and names the property that must then fail.
+
+use hearth_core::wire::PostStatus;
+use hearth_core::{Cid, Content, Effect, Hash, Reason, Rejection};
+
+use super::*;
+use crate::check::record::Event;
+use crate::check::{Outage, Property, Trail};
+
+const SECOND: i64 = 1_000_000;
+const FIRST: PostAt = PostAt {
+    channel: 0,
+    index: 0,
+};
+
+/// The log: 1 founding, 2 channel, 3 Bob joins, 4 and 5 Bob posts, 6 he retracts 4, 7 he is banned.
+/// He then posts again, and is rejected.
+struct Story {
+    world: World,
+    channel: EditId,
+    posts: [EditId; 2],
+    rejected: EditId,
+}
+
+fn post(channel: EditId, text: &[u8]) -> Action {
+    Action::Post {
+        channel,
+        content: Content::of(text),
+        parent: None,
+    }
+}
+
+fn story() -> Story {
+    let (alice, bob) = (member(1), member(2));
+    let mut world = World::new(&alice);
+    let name = "general".into();
+    let channel = world.write(&alice, Action::CreateChannel { name });
+    world.write(&bob, Action::Join { invitation: None });
+    let posts = [b"one", b"two"].map(|text| world.write(&bob, post(channel, text)));
+    world.write(&bob, Action::Retract { post: posts[0] });
+    let (member, on) = (bob.author, true);
+    world.write(&alice, Action::Ban { member, on });
+    let rejected = world.write(&bob, post(channel, b"three"));
+    Story {
+        world,
+        channel,
+        posts,
+        rejected,
+    }
+}
+
+impl Story {
+    /// Changes every node's log alike, and numbers it afresh.
+    fn rewrite(&mut self, change: impl Fn(&mut Vec<Entry>)) {
+        let log = &mut self.world.ledger.entries;
+        change(log);
+        for (entry, seq) in log.iter_mut().zip(1..) {
+            (entry.seq, entry.time_ms) = (seq, seq);
+        }
+    }
+
+    fn forget_answer(&mut self, edit: EditId) {
+        let told = |event: &Event| matches!(event, Event::Answered { id, .. } if *id == edit);
+        self.world.records.retain(|record| !told(&record.event));
+    }
+
+    fn answer(&mut self, edit: EditId, verdict: Verdict) {
+        let record = Record::answered(self.world.group, edit, verdict, self.world.now_us + 1);
+        self.world.records.push(record);
+    }
+
+    fn reject_instead(&mut self, reason: Reason, cause: Option<Seq>) {
+        self.forget_answer(self.rejected);
+        self.answer(
+            self.rejected,
+            Verdict::Rejected(Rejection { reason, cause }),
+        );
+    }
+
+    fn read(&mut self, numbers: &[usize]) {
+        let mut trail = Trail::new(self.world.group, 1);
+        for seq in numbers {
+            trail.entry(&self.world.ledger.entries[seq - 1]);
+        }
+        self.world.records.push(trail.take());
+    }
+
+    fn show(&mut self, view: View) {
+        let record = Record::viewed(self.world.group, view);
+        self.world.records.push(record);
+    }
+
+    fn report(&self) -> Report {
+        self.world.check(&self.world.logs(), &Conditions::default())
+    }
+
+    #[track_caller]
+    fn breaks(&self, property: Property) {
+        let report = self.report();
+        assert!(report.broken.contains_key(&property), "{report}");
+    }
+
+    #[track_caller]
+    fn breaks_only(&self, property: Property) {
+        assert_only(&self.report(), property);
+    }
+}
+
+#[track_caller]
+fn assert_only(report: &Report, property: Property) {
+    assert!(report.broken.keys().eq([&property]), "{report}");
+}
+
+#[test]
+fn a_true_history_holds() {
+    let mut story = story();
+    story.read(&[1, 2, 3, 4, 5, 6, 7]);
+    let posts = [0, 1].map(|index| {
+        story
+            .world
+            .shown(PostAt { index, ..FIRST }, &[b"two".into()])
+    });
+    assert_eq!(posts[1].status, PostStatus::Available);
+    story.show(story.world.view(posts.into()));
+    let report = story.report();
+    assert!(report.holds(), "{report}");
+    let counts = (
+        report.entries,
+        report.rejections,
+        report.readers,
+        report.views,
+    );
+    assert_eq!(counts, (7, 1, 1, 1));
+}
+
+#[test]
+fn a_lost_entry_is_caught() {
+    let mut story = story();
+    story.rewrite(|log| drop(log.remove(4)));
+    story.breaks(Property::SavedMeansNumbered);
+}
+
+#[test]
+fn a_lost_tail_is_caught() {
+    let mut story = story();
+    story.world.write(&member(1), post(story.channel, b"last"));
+    story.rewrite(|log| log.truncate(7));
+    story.breaks_only(Property::SavedMeansNumbered);
+}
+
+#[test]
+fn a_repeated_entry_is_caught() {
+    let mut story = story();
+    story.rewrite(|log| log.push(log[4].clone()));
+    story.breaks(Property::OneVerdict);
+}
+
+#[test]
+fn reordered_entries_are_caught() {
+    let mut story = story();
+    story.rewrite(|log| log.swap(5, 6));
+    story.breaks(Property::SavedMeansNumbered);
+}
+
+#[test]
+fn an_entry_ahead_of_one_saved_before_it_was_sent_is_caught() {
+    let mut story = story();
+    let twins = [(); 2].map(|()| story.world.write(&member(1), post(story.channel, b"same")));
+    for (id, seq) in [(twins[0], 9), (twins[1], 8)] {
+        story.world.ledger.entries[seq as usize - 1].id = id;
+        for record in &mut story.world.records {
+            if let Event::Answered {
+                id: told, verdict, ..
+            } = &mut record.event
+                && *told == id
+            {
+                *verdict = Verdict::Saved(seq).into();
+            }
+        }
+    }
+    story.breaks_only(Property::Order);
+}
+
+#[test]
+fn a_retry_that_gets_a_new_number_is_caught() {
+    let mut story = story();
+    story.answer(story.posts[1], Verdict::Saved(8));
+    story.breaks_only(Property::OneVerdict);
+}
+
+#[test]
+fn a_gap_in_the_numbers_is_caught() {
+    let mut story = story();
+    story.world.ledger.entries[6].seq = 8;
+    story.breaks(Property::OneLog);
+}
+
+#[test]
+fn a_node_that_differs_or_lags_is_caught() {
+    let changes: [fn(&mut Vec<Entry>); 2] = [|log| log[3].time_ms += 1, |log| log.truncate(6)];
+    for change in changes {
+        let world = story().world;
+        let mut logs = world.logs();
+        change(&mut logs.0[2]);
+        assert_only(
+            &world.check(&logs, &Conditions::default()),
+            Property::OneLog,
+        );
+    }
+}
+
+#[test]
+fn an_entry_that_nobody_sent_is_caught() {
+    let mut story = story();
+    story.rewrite(|log| {
+        let id = EditId([9; 28]);
+        log.push(Entry {
+            id,
+            ..log[4].clone()
+        });
+    });
+    story.breaks_only(Property::Rules);
+}
+
+#[test]
+fn a_wrong_effect_is_caught() {
+    let mut story = story();
+    let post = story.posts[0];
+    story.rewrite(|log| log[5].effect = Effect::Retract { post, at: None });
+    story.breaks_only(Property::Rules);
+}
+
+#[test]
+fn a_post_by_a_banned_member_is_caught() {
+    let mut story = story();
+    let id = story.rejected;
+    story.rewrite(|log| {
+        let mut entry = Entry {
+            id,
+            ..log[4].clone()
+        };
+        if let Effect::Post(posted) = &mut entry.effect {
+            (posted.at.index, posted.cid, posted.size) = (2, Cid::of(b"three"), 5);
+        }
+        log.push(entry);
+    });
+    story.breaks(Property::OneVerdict);
+    story.forget_answer(id);
+    story.answer(id, Verdict::Saved(8));
+    story.breaks_only(Property::Rules);
+}
+
+#[test]
+fn an_edit_that_overtakes_its_after_is_caught() {
+    let (mut story, alice) = (story(), member(1));
+    let world = &mut story.world;
+    let first = world.draft(&alice, post(story.channel, b"same"), None, 1);
+    let second = world.draft(&alice, post(story.channel, b"same"), Some(first.id), 2);
+    world.submit(&alice, &[&first, &second]);
+    for (id, seq) in [(second.id, 8), (first.id, 9)] {
+        story.world.ledger.entries[seq as usize - 1].id = id;
+        story.forget_answer(id);
+        story.answer(id, Verdict::Saved(seq));
+    }
+    story.breaks_only(Property::Order);
+}
+
+#[test]
+fn an_edit_with_no_verdict_is_caught_unless_it_was_dropped() {
+    let mut story = story();
+    story.forget_answer(story.rejected);
+    story.breaks_only(Property::OneVerdict);
+    let dropped = Record::dropped(story.world.group, story.rejected);
+    story.world.records.push(dropped);
+    assert!(story.report().holds());
+}
+
+#[test]
+fn a_false_reason_or_cause_is_caught() {
+    let lies = [
+        (Reason::ChannelClosed, None),
+        (Reason::Banned, Some(6)),
+        (Reason::Banned, None),
+        (Reason::Banned, Some(8)),
+    ];
+    for (reason, cause) in lies {
+        let mut story = story();
+        story.reject_instead(reason, cause);
+        story.breaks_only(Property::TrueReasons);
+    }
+}
+
+#[test]
+fn a_reason_that_was_true_only_before_the_edit_was_sent_is_caught() {
+    let mut story = story();
+    story.reject_instead(Reason::NotMember, None);
+    story.breaks_only(Property::TrueReasons);
+
+    // Clocks this far apart cannot show that Bob had joined by then.
+    let loose = Conditions {
+        clock_error_us: SECOND,
+        ..Conditions::default()
+    };
+    assert!(story.world.check(&story.world.logs(), &loose).holds());
+}
+
+#[test]
+fn a_reader_that_skips_repeats_or_swaps_is_caught() {
+    for numbers in [&[1, 2, 4][..], &[1, 2, 2, 3], &[1, 3, 2, 4], &[2, 3]] {
+        let mut story = story();
+        story.read(numbers);
+        story.breaks_only(Property::OneLog);
+    }
+}
+
+#[test]
+fn a_reader_of_another_log_is_caught() {
+    let mut story = story();
+    let true_id = std::mem::replace(&mut story.world.ledger.entries[2].id, EditId([9; 28]));
+    story.read(&[1, 2, 3, 4]);
+    story.world.ledger.entries[2].id = true_id;
+    story.breaks_only(Property::OneLog);
+}
+
+#[test]
+fn a_reader_may_jump_forward_but_not_back_or_past_the_end() {
+    for (to, holds) in [(6, true), (2, false), (8, false)] {
+        let mut story = story();
+        let mut trail = Trail::new(story.world.group, 1);
+        trail.range(0, 3);
+        trail.jump(to);
+        story.world.records.push(trail.take());
+        assert_eq!(story.report().holds(), holds);
+    }
+}
+
+#[test]
+fn a_revived_post_is_caught() {
+    for (seq, holds) in [(5, true), (6, false), (7, false)] {
+        let mut story = story();
+        let post = ShownPost {
+            id: story.posts[0],
+            status: PostStatus::Available,
+            body: Some(Cid::of(b"one")),
+        };
+        story.show(View {
+            seq,
+            ..story.world.view(vec![post])
+        });
+        match holds {
+            true => assert!(story.report().holds()),
+            false => story.breaks_only(Property::RetractionWorks),
+        }
+    }
+}
+
+#[test]
+fn a_wrong_body_is_caught() {
+    let mut story = story();
+    story.show(story.world.view(vec![ShownPost {
+        id: story.posts[1],
+        status: PostStatus::Available,
+        body: Some(Cid::of(b"one")),
+    }]));
+    story.breaks_only(Property::ViewsAgree);
+}
+
+#[test]
+fn a_view_that_lags_must_say_stale_after_ten_seconds() {
+    for (at_s, stale, holds) in [(9, false, true), (11, true, true), (11, false, false)] {
+        let mut story = story();
+        story.show(View {
+            at_us: at_s * SECOND,
+            seq: 5,
+            stale,
+            ..View::default()
+        });
+        match holds {
+            true => assert!(story.report().holds()),
+            false => story.breaks_only(Property::Freshness),
+        }
+    }
+}
+
+#[test]
+fn settled_views_must_be_at_the_end_with_one_root() {
+    for (seq, root) in [(6, 1), (7, 2)] {
+        let mut story = story();
+        for (seq, root) in [(7, 1), (seq, root)] {
+            story.show(View {
+                seq,
+                root: Some(Hash([root; 32])),
+                settled: true,
+                ..View::default()
+            });
+        }
+        story.breaks_only(Property::ViewsAgree);
+    }
+}
+
+fn outage(from_us: i64, to_us: i64) -> Conditions {
+    Conditions {
+        clock_error_us: 0,
+        outages: vec![Outage {
+            groups: None,
+            from_us,
+            to_us,
+        }],
+    }
+}
+
+#[test]
+fn an_acknowledgment_without_a_majority_is_caught() {
+    let world = story().world;
+    let report = world.check(&world.logs(), &outage(3500, 4500));
+    assert_only(&report, Property::NoMajorityNoWrites);
+}
+
+#[test]
+fn a_view_that_stays_fresh_without_a_majority_is_caught() {
+    let mut story = story();
+    story.show(View {
+        at_us: 12 * SECOND,
+        ..story.world.view(Vec::new())
+    });
+    let world = story.world;
+    let report = world.check(&world.logs(), &outage(SECOND, 20 * SECOND));
+    assert_only(&report, Property::Freshness);
+}
