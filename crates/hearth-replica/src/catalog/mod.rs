@@ -9,11 +9,10 @@ mod plan;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use hearth_core::GroupId;
 use hearth_store::ShardId;
 pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, Plan, PlanError};
 use serde::{Deserialize, Serialize};
-
-type GroupId = [u8; 32];
 
 /// A node's number. It comes from the node's credentials, and so outlives its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,118 +1,286 @@
 //! All of a node's shards on Raft, as one object with no sockets, threads or clock.
-#![allow(unused_variables, dead_code)]
+//!
+//! A driver passes inputs to [`Consensus`], polls it, and carries out the [`Output`]: it sends
+//! packets, runs jobs on the write-ahead log, and gives tasks to the machine. Those three may be
+//! slow, and may run on other threads. Every decision is made here, so the server and the
+//! simulator run the same logic. Commands are opaque bytes.
+//!
+//! What is common to all shards is done once for the node: one heartbeat for each peer, one sync
+//! for each batch of writes, and one check that the disk has not gone back in time.
+//!
+//! A replica whose disk is empty, damaged, copied or old may have forgotten a vote or an
+//! acknowledgment, so it never takes part under its former identity. It takes a new one, catches
+//! up as a learner, and is swapped in by the shard's own majority. If there is no such majority,
+//! the shard waits for all of its nodes, and resumes from the most advanced log.
 
 mod config;
+mod host;
+mod inbox;
 mod io;
+mod keeper;
+mod log;
+mod members;
+mod packet;
+mod peers;
+mod replica;
+mod start;
+mod upkeep;
+mod witness;
+mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 pub use config::{Config, MAX_COMMAND_BYTES, MAX_PACKET_BYTES};
-use hearth_store::ShardId;
-use hearth_store::disk::Disk;
-use hearth_store::wal::{self, Wal};
+use hearth_store::{ShardId, wal};
+use host::Host;
+use inbox::Input;
 pub use io::{Event, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
+use packet::Message;
+pub use packet::Packet;
+use replica::Replica;
 
 use crate::NodeId;
-use crate::catalog::{self, Catalog, Plan, PlanError};
-
-/// All that one node has to say to another at one time.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Packet;
+use crate::catalog::{self, Catalog, Plan};
 
 /// A node's part in all its shards. Call any inputs, then [`Consensus::poll`].
-pub struct Consensus;
+pub struct Consensus {
+    host: Host,
+    record: start::Record,
+    /// The job that puts the present run on disk. No packet leaves before it is synced.
+    run_job: u64,
+    replicas: BTreeMap<ShardId, Replica>,
+    /// The shards that the next poll must look at.
+    touched: BTreeSet<ShardId>,
+    /// The shards that have no replica here, but that the machine holds state for.
+    leftovers: BTreeMap<ShardId, Leftover>,
+    /// Who claims to lead each shard. This counts for those that have no replica here.
+    hints: BTreeMap<ShardId, Hint>,
+    /// The routes as last announced.
+    routes: BTreeMap<ShardId, Route>,
+    keeper: keeper::Keeper,
+    inbox: Vec<Input>,
+    upkeep: upkeep::Upkeep,
+    /// The cluster that this node is waiting to found.
+    plan: Option<Plan>,
+}
+
+enum Leftover {
+    /// It is kept until a peer shows that there is something to rebuild from.
+    Kept,
+    Discarding,
+}
+
+struct Hint {
+    leader: NodeId,
+    term: u64,
+    heard_ms: u64,
+}
 
 impl Consensus {
-    /// Opens the write-ahead log in `disk`, a folder of its own, and recovers. `flushed` is the
-    /// machine's flushed index for each shard that it has intact state for. `seed` must be random.
-    pub fn open(
-        node: NodeId,
-        config: Config,
-        disk: Arc<dyn Disk>,
-        flushed: &BTreeMap<ShardId, u64>,
-        seed: u64,
-    ) -> Result<(Self, Wal), wal::Error> {
-        todo!()
-    }
-    /// Founds a cluster, once all of the plan's nodes are linked and none belongs to one. Only the
-    /// plan's lowest node acts on this, so all may be told.
-    pub fn found(&mut self, plan: Plan) -> Result<(), PlanError> {
-        todo!()
-    }
-    /// Whether this node belongs to a cluster.
-    pub fn has_cluster(&self) -> bool {
-        todo!()
-    }
     /// Packets can now be sent to `peer`.
     pub fn link_up(&mut self, peer: NodeId) {
-        todo!()
+        self.inbox.push(Input::LinkUp(peer));
     }
+
     /// The link to `peer` closed. Elections for the shards that it led start at once.
     pub fn link_down(&mut self, peer: NodeId) {
-        todo!()
+        self.inbox.push(Input::LinkDown(peer));
     }
+
     /// Takes a packet from an authenticated peer.
     pub fn receive(&mut self, from: NodeId, packet: Packet) {
-        todo!()
+        self.inbox.push(Input::Packet(from, packet));
     }
+
+    /// Takes the result of the last [`Output::job`].
+    pub fn job_done(&mut self, done: wal::Done) {
+        self.inbox.push(Input::JobDone(done));
+    }
+
     /// Proposes a command. The token comes back in [`Task::Apply`] or [`Event::Refused`].
     pub fn propose(&mut self, shard: ShardId, command: Bytes, token: Token) {
-        todo!()
+        self.request(shard, token, |replica, host| {
+            replica.propose(host, command, Some(token))
+        });
     }
+
     /// Asks a majority to confirm a read of this node's replica, leader or not. The token comes
     /// back in [`Task::Read`], [`Event::CatalogRead`] or [`Event::Refused`].
     pub fn read(&mut self, shard: ShardId, token: Token) {
-        todo!()
+        self.request(shard, token, |replica, host| replica.read(host, token));
     }
+
+    fn request(
+        &mut self,
+        shard: ShardId,
+        token: Token,
+        make: impl FnOnce(&mut Replica, &mut Host) -> Result<(), Refusal>,
+    ) {
+        let outcome = match self.replicas.get_mut(&shard) {
+            Some(replica) => make(replica, &mut self.host),
+            None => Err(self
+                .route(shard)
+                .leader
+                .map_or(Refusal::NoMajority, Refusal::Elsewhere)),
+        };
+        match outcome {
+            Ok(()) => drop(self.touched.insert(shard)),
+            Err(refusal) => self.host.refuse(token, refusal),
+        }
+    }
+
     /// Asks, from any node, for a change to the catalog, and keeps asking for five seconds. Success
     /// shows in [`Event::Catalog`].
     pub fn change_catalog(&mut self, change: catalog::Change) {
-        todo!()
+        self.keeper.wish(change, self.host.now_ms);
     }
-    /// Takes the result of the last [`Output::job`].
-    pub fn job_done(&mut self, done: wal::Done) {
-        todo!()
-    }
+
     /// Takes a report from the machine.
     pub fn report(&mut self, shard: ShardId, report: Report) {
-        todo!()
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            replica.report(&mut self.host, report);
+            self.touched.insert(shard);
+        } else if report == Report::Discarded {
+            self.leftovers.remove(&shard);
+        }
     }
-    /// Passes on every shard that this node leads, and takes no more, before a graceful stop.
-    pub fn hand_over(&mut self) {
-        todo!()
-    }
-    /// Whether no shard is left that this node leads and another could.
-    pub fn has_handed_over(&self) -> bool {
-        todo!()
-    }
-    /// The operator's word that shards which lost a majority's data may go on without it.
-    pub fn accept_loss(&mut self) {
-        todo!()
-    }
+
     /// Acts on all inputs since the last poll. `now_ms` is from a monotonic clock.
     pub fn poll(&mut self, now_ms: u64) -> Output {
-        todo!()
+        self.set_clock(now_ms);
+        for input in std::mem::take(&mut self.inbox) {
+            self.take_input(input);
+        }
+        self.run_timers();
+        self.found_if_due();
+        self.ask_for_catalog_changes();
+        loop {
+            while let Some(shard) = self.touched.pop_first() {
+                self.advance(shard);
+            }
+            if !self.run_catalog_tasks() {
+                break;
+            }
+        }
+        self.keeper.announce(&mut self.host);
+        self.start_job();
+        self.send_packets();
+        std::mem::take(&mut self.host.output)
     }
-    /// The time by which to poll again, if there is no input sooner.
-    pub fn next_poll_ms(&self) -> u64 {
-        todo!()
+
+    fn on_job_done(&mut self, done: wal::Done) {
+        let host = &mut self.host;
+        let loaded = host.writer.finish(done, host.now_ms);
+        host.peers.release(|job| host.writer.is_synced(job));
+        self.record
+            .witness
+            .note_synced(|job| host.writer.is_synced(job));
+        for (shard, replica) in &mut self.replicas {
+            if replica.on_synced(host) {
+                self.touched.insert(*shard);
+            }
+        }
+        for items in loaded {
+            if let Some(replica) = self.replicas.get_mut(&items.shard) {
+                self.touched.insert(items.shard);
+                replica.on_loaded(host, items);
+            }
+        }
     }
+
+    fn ask_for_catalog_changes(&mut self) {
+        let Some(leader) = self.route(ShardId::CATALOG).leader else {
+            return;
+        };
+        let changes = self.keeper.due_wishes(&self.host);
+        if leader == self.host.node {
+            self.propose_changes(changes);
+        } else if !changes.is_empty() {
+            self.host.peers.send(leader, Message::Catalog(changes));
+        }
+    }
+
+    fn advance(&mut self, shard: ShardId) {
+        match self.replicas.get_mut(&shard) {
+            Some(replica) if replica.broken => self.discard(shard),
+            Some(replica) => replica.advance(&mut self.host),
+            None => {}
+        }
+        let route = match self.replicas.get(&shard) {
+            Some(replica) => replica.route(&self.host),
+            None => Route {
+                leader: self.hints.get(&shard).map(|hint| hint.leader),
+                answers: false,
+            },
+        };
+        if self.routes.insert(shard, route).unwrap_or_default() != route {
+            self.host.output.events.push(Event::Route(shard, route));
+        }
+    }
+
+    /// Does the catalog's tasks, which the driver never sees, and says whether there were any.
+    fn run_catalog_tasks(&mut self) -> bool {
+        let is_catalogs = |(shard, _): &mut (ShardId, Task)| *shard == ShardId::CATALOG;
+        let tasks: Vec<_> = self.host.output.tasks.extract_if(.., is_catalogs).collect();
+        let any = !tasks.is_empty();
+        for (shard, task) in tasks {
+            if let Some(report) = self.keeper.run(&mut self.host, task) {
+                self.report(shard, report);
+            }
+        }
+        any
+    }
+
+    fn send_packets(&mut self) {
+        let host = &mut self.host;
+        let may_speak = host.writer.is_synced(self.run_job);
+        for (node, peer) in &mut host.peers.all {
+            let batches = peer.take_batches();
+            // A silenced node greets its peers as soon as it may.
+            peer.owed_packet = !may_speak;
+            if !(may_speak && peer.linked) {
+                continue;
+            }
+            let packet = |messages| Packet {
+                cluster: self.record.cluster,
+                testimony: self.record.witness.testify(*node),
+                fitness: host.fitness,
+                messages,
+            };
+            host.output
+                .packets
+                .extend(batches.into_iter().map(|batch| (*node, packet(batch))));
+        }
+    }
+
     /// This node's copy of the catalog.
     pub fn catalog(&self) -> &Arc<Catalog> {
-        todo!()
+        &self.host.catalog
     }
-    /// Where a shard's requests can go.
+
+    /// Where a shard's requests can go, as of the last poll.
     pub fn route(&self, shard: ShardId) -> Route {
-        todo!()
+        self.routes.get(&shard).copied().unwrap_or_default()
     }
+
     /// The state of each replica on this node.
     pub fn status(&self) -> BTreeMap<ShardId, ReplicaStatus> {
-        todo!()
+        let replicas = self.replicas.iter();
+        replicas
+            .map(|(shard, replica)| (*shard, replica.status()))
+            .collect()
     }
+
     /// Whether every shard has a leader, and every replica that belongs here votes and answers.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        let is_ready = |(shard, placement): (&ShardId, &catalog::Placement)| {
+            let route = self.route(*shard);
+            let is_settled = || self.replicas.get(shard).is_some_and(|r| r.status().settled);
+            route.leader.is_some()
+                && (!placement.nodes.contains(&self.host.node) || route.answers && is_settled())
+        };
+        self.catalog().is_founded() && self.catalog().placements().iter().all(is_ready)
     }
 }

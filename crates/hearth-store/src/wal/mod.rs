@@ -115,7 +115,7 @@ impl Wal {
             done.refused = Some(job);
         }
         let segments = &self.files.segments;
-        done.size_bytes = segments.iter().map(|segment| segment.size_bytes).sum();
+        done.size_bytes = self.size_bytes();
         done.free_bytes = self.disk.free_bytes()?;
         if segments.len() > 1 {
             done.oldest = Some(self.files.contents.last_indexes_in(segments[0].number));
@@ -230,13 +230,22 @@ impl Wal {
         Ok(written)
     }
 
-    /// Removes the oldest segment, unless that would take rewriting over a quarter of its size.
+    fn size_bytes(&self) -> u64 {
+        self.files
+            .segments
+            .iter()
+            .map(|segment| segment.size_bytes)
+            .sum()
+    }
+
+    /// Removes the oldest segment, unless that takes rewriting much. A shard that cannot be
+    /// compacted is rewritten at last, once it is a small part of the whole.
     fn reclaim(&mut self) -> Result<(), Error> {
         if self.files.segments.len() < 2 {
             return Ok(());
         }
         let oldest = self.files.mark.first_segment;
-        let mut budget_bytes = self.segment_bytes / 4;
+        let mut budget_bytes = (self.segment_bytes / 4).max(self.size_bytes() / 16);
         let mut loads = Vec::new();
         for (shard, _) in self.files.contents.last_indexes_in(oldest) {
             let log = &self.files.contents.logs[&shard];

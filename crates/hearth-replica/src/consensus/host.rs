@@ -1,0 +1,106 @@
+//! What a node's replicas share: its clock, disk, links and budgets.
+
+use std::sync::Arc;
+
+use hearth_store::ShardId;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::packet::{Body, Fitness, Message};
+use super::peers::Peers;
+use super::writer::Writer;
+use super::{Config, Event, Output, Refusal, Token};
+use crate::NodeId;
+use crate::catalog::Catalog;
+
+pub(super) struct Host {
+    pub(super) node: NodeId,
+    pub(super) config: Config,
+    /// Time since start-up, less the time that the process was frozen.
+    pub(super) now_ms: u64,
+    pub(super) rng: StdRng,
+    pub(super) peers: Peers,
+    pub(super) writer: Writer,
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) output: Output,
+    pub(super) fitness: Fitness,
+    /// Whether peers have had their chance to show that this node's disk is old.
+    pub(super) vouched: bool,
+    /// Whether the operator has lately accepted a loss of data.
+    pub(super) accepts_loss: bool,
+    /// The size of this node's proposals that the machine has yet to be given.
+    pub(super) proposed_bytes: usize,
+    /// The size of the commands that the machine has been given and has not applied.
+    pub(super) machine_bytes: usize,
+    /// Whether the logs hold more in memory than they should.
+    pub(super) cache_full: bool,
+    /// How many more snapshots may be fetched now.
+    pub(super) spare_fetches: usize,
+    /// How many more shards may go back to their preferred leader before the next heartbeat.
+    pub(super) spare_returns: usize,
+    /// The earliest time at which some replica may want to campaign.
+    pub(super) campaign_ms: Option<u64>,
+    last_serial: u64,
+}
+
+impl Host {
+    pub(super) fn new(node: NodeId, config: Config, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        Self {
+            node,
+            config,
+            now_ms: 0,
+            last_serial: rng.random_range(0..1 << 62),
+            rng,
+            peers: Peers::default(),
+            writer: Writer::default(),
+            catalog: Arc::default(),
+            output: Output::default(),
+            fitness: Fitness::Fit,
+            vouched: false,
+            accepts_loss: false,
+            proposed_bytes: 0,
+            machine_bytes: 0,
+            cache_full: false,
+            spare_fetches: 0,
+            spare_returns: 0,
+            campaign_ms: None,
+        }
+    }
+
+    /// A number that no run of any node has used, so a late answer cannot pass for a new one.
+    pub(super) fn serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
+    }
+
+    pub(super) fn is_present(&self, node: NodeId) -> bool {
+        node == self.node || self.peers.is_present(node, self.now_ms)
+    }
+
+    pub(super) fn is_disk_full(&self) -> bool {
+        self.writer.has_less_free_than(self.config.reserve_bytes)
+    }
+
+    /// Whether a follower should leave a leader's commands for later.
+    pub(super) fn is_choked(&self) -> bool {
+        self.is_disk_full() || self.writer.unsynced_bytes() > 2 * self.config.backlog_bytes
+    }
+
+    pub(super) fn send(&mut self, to: NodeId, shard: ShardId, body: Body) {
+        self.peers.send(to, Message::Shard(shard, body));
+    }
+
+    /// Sends a message once `job` is synced.
+    pub(super) fn send_after(&mut self, job: u64, to: NodeId, shard: ShardId, body: Body) {
+        if self.writer.is_synced(job) {
+            self.send(to, shard, body);
+        } else {
+            self.peers.hold(job, to, Message::Shard(shard, body));
+        }
+    }
+
+    pub(super) fn refuse(&mut self, token: Token, refusal: Refusal) {
+        self.output.events.push(Event::Refused(token, refusal));
+    }
+}

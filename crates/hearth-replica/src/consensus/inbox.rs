@@ -1,0 +1,191 @@
+//! Taking in packets and link changes: who is believed, and which replica each message is for.
+
+use hearth_store::ShardId;
+use rand::Rng;
+
+use super::packet::{Body, MAX_NUMBER, Message, Notice, Packet, Standing};
+use super::replica::Replica;
+use super::witness::Finding;
+use super::writer::encode;
+use super::{Consensus, Hint, Leftover, Task};
+use crate::NodeId;
+use crate::catalog::{Change, MAX_SHARDS};
+
+/// These wait for the next poll, which says what time it is.
+pub(super) enum Input {
+    LinkUp(NodeId),
+    LinkDown(NodeId),
+    Packet(NodeId, Packet),
+    JobDone(hearth_store::wal::Done),
+}
+
+impl Consensus {
+    pub(super) fn take_input(&mut self, input: Input) {
+        match input {
+            Input::LinkUp(node) if node != self.host.node => {
+                let peer = self.host.peers.all.entry(node).or_default();
+                (peer.linked, peer.owed_packet) = (true, true);
+            }
+            Input::LinkDown(node) if node != self.host.node => {
+                let peer = self.host.peers.all.entry(node).or_default();
+                (peer.linked, peer.heard_ms) = (false, None);
+                self.on_peer_gone(node);
+            }
+            Input::Packet(from, packet) if from != self.host.node => {
+                if self.believe(from, &packet) && self.host.vouched {
+                    for message in packet.messages {
+                        match message {
+                            Message::Shard(shard, body) => self.deliver(from, shard, body),
+                            Message::Catalog(changes) => self.propose_changes(changes),
+                        }
+                    }
+                }
+            }
+            Input::JobDone(done) => self.on_job_done(done),
+            Input::LinkUp(_) | Input::LinkDown(_) | Input::Packet(..) => {}
+        }
+    }
+
+    /// Reads a packet's header, and says whether its messages may be read.
+    fn believe(&mut self, from: NodeId, packet: &Packet) -> bool {
+        let (host, record) = (&mut self.host, &mut self.record);
+        let peer = host.peers.all.entry(from).or_default();
+        if let (Some(mine), Some(theirs)) = (record.cluster, packet.cluster)
+            && mine != theirs
+        {
+            if !std::mem::replace(&mut peer.foreign, true) {
+                tracing::error!("node {from} has another cluster's data folder, and is ignored");
+            }
+            return false;
+        }
+        record.cluster = record.cluster.or(packet.cluster);
+        let finding = record
+            .witness
+            .hear(from, packet.testimony, || host.rng.random());
+        if matches!(finding, Finding::Known | Finding::Restarted) {
+            peer.owed_packet |= peer.heard_ms.is_none();
+            (peer.heard_ms, peer.fitness) = (Some(host.now_ms), packet.fitness);
+        }
+        match finding {
+            Finding::Known => {}
+            Finding::Restarted => {
+                peer.owed_packet = true;
+                self.on_peer_gone(from);
+            }
+            // The peer gets this node's memory of it with the next heartbeat at the latest.
+            Finding::Unchecked => return false,
+            Finding::IAmOld => {
+                if !self.replicas.is_empty() {
+                    tracing::error!(
+                        "node {from} remembers more of this node than its disk holds; catching up before voting"
+                    );
+                }
+                for (shard, replica) in &mut self.replicas {
+                    replica.renew(host, true);
+                    self.touched.insert(*shard);
+                }
+                self.begin_run();
+                return false;
+            }
+        }
+        self.vouch_if_due();
+        true
+    }
+
+    fn on_peer_gone(&mut self, peer: NodeId) {
+        for (shard, replica) in &mut self.replicas {
+            replica.on_peer_gone(&mut self.host, peer);
+            self.touched.insert(*shard);
+        }
+        self.drop_hints(|hint| hint.leader == peer);
+    }
+
+    pub(super) fn drop_hints(&mut self, is_stale: impl Fn(&Hint) -> bool) {
+        let dropped = self.hints.extract_if(.., |_, hint| is_stale(hint));
+        self.touched.extend(dropped.map(|(shard, _)| shard));
+    }
+
+    fn deliver(&mut self, from: NodeId, shard: ShardId, body: Body) {
+        if shard.0 >= MAX_SHARDS && shard != ShardId::CATALOG {
+            return;
+        }
+        self.touched.insert(shard);
+        let mut is_wanted = matches!(body, Body::Survey { .. });
+        if let Body::Notice(notice) = &body {
+            if notice.leader.node() != from
+                || notice.leader.0 == 0
+                || !(1..MAX_NUMBER).contains(&notice.term)
+            {
+                return;
+            }
+            self.take_hint(shard, notice);
+            match (self.replicas.get(&shard), notice.standing) {
+                // Every node follows the catalog, even before its leader knows of the node.
+                (_, Standing::Stranger { .. }) if shard == ShardId::CATALOG => {}
+                (Some(replica), _) if replica.is_dismissed_by(notice) => {
+                    return self.discard(shard);
+                }
+                (None, Standing::Stranger { .. }) => return self.discard_leftover(shard),
+                (None, _) => is_wanted = true,
+                (Some(_), _) => {}
+            }
+        }
+        if is_wanted && !self.replicas.contains_key(&shard) {
+            self.discard_leftover(shard);
+            if !self.leftovers.contains_key(&shard) {
+                self.replicas
+                    .insert(shard, Replica::blank(&mut self.host, shard));
+            }
+        }
+        if let Some(replica) = self.replicas.get_mut(&shard).filter(|r| !r.broken) {
+            replica.receive(&mut self.host, from, body);
+        } else if let Body::Fetch { transfer, .. } = body {
+            self.host.send(from, shard, Body::NoChunk(transfer));
+        }
+    }
+
+    fn take_hint(&mut self, shard: ShardId, notice: &Notice) {
+        if self
+            .hints
+            .get(&shard)
+            .is_none_or(|hint| hint.term <= notice.term)
+        {
+            let hint = Hint {
+                leader: notice.leader.node(),
+                term: notice.term,
+                heard_ms: self.host.now_ms,
+            };
+            self.hints.insert(shard, hint);
+        }
+    }
+
+    /// Removes this node's replica of `shard`, and has the machine erase its state.
+    pub(super) fn discard(&mut self, shard: ShardId) {
+        if let Some(replica) = self.replicas.remove(&shard) {
+            tracing::info!(%shard, "discarding this node's replica");
+            replica.remove(&mut self.host);
+            self.leftovers.insert(shard, Leftover::Kept);
+            self.discard_leftover(shard);
+        }
+    }
+
+    fn discard_leftover(&mut self, shard: ShardId) {
+        if let Some(leftover @ Leftover::Kept) = self.leftovers.get_mut(&shard) {
+            *leftover = Leftover::Discarding;
+            self.host.output.tasks.push((shard, Task::Discard));
+        }
+    }
+
+    /// As the catalog's leader, proposes changes. If that is refused, their nodes will ask again.
+    pub(super) fn propose_changes(&mut self, mut changes: Vec<Change>) {
+        changes.retain(|change| self.host.catalog.lacks(change));
+        if let Some(replica) = self.replicas.get_mut(&ShardId::CATALOG)
+            && !changes.is_empty()
+            && replica
+                .propose(&mut self.host, encode(&changes), None)
+                .is_ok()
+        {
+            self.touched.insert(ShardId::CATALOG);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! What nodes say to each other.
+
+use bytes::Bytes;
+use hearth_store::ShardId;
+use hearth_store::wal::Item;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::log::{self, Position, kind};
+use super::members::{Members, ReplicaId};
+use super::witness::Testimony;
+use crate::catalog;
+
+/// No honest term or index comes near this, and sums of smaller ones cannot overflow.
+pub(super) const MAX_NUMBER: u64 = 1 << 62;
+
+/// All that one node has to say to another at one time. It is also the heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    /// The random name of the sender's cluster, once it has one.
+    pub(super) cluster: Option<u64>,
+    pub(super) testimony: Testimony,
+    pub(super) fitness: Fitness,
+    pub(super) messages: Vec<Message>,
+}
+
+impl Packet {
+    /// About how large this is when encoded.
+    pub fn size_bytes(&self) -> usize {
+        100 + self.messages.iter().map(Message::size_bytes).sum::<usize>()
+    }
+}
+
+/// Whether a node should be given shards to lead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Fitness {
+    /// It is stopping, or its disk or machine is stalled, or its disk is nearly full.
+    #[default]
+    Unfit,
+    /// It can stand in for one that is unfit.
+    Fit,
+    /// It has been fit for a while and has caught up, so its own shards should return to it.
+    Rested,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    Shard(ShardId, Body),
+    /// For the catalog's leader to propose.
+    Catalog(Vec<catalog::Change>),
+}
+
+impl Message {
+    pub(super) fn size_bytes(&self) -> usize {
+        64 + match self {
+            Self::Shard(_, Body::Raft(raft)) => raft.items.iter().map(|i| 16 + i.data.len()).sum(),
+            Self::Shard(_, Body::Chunk(chunk)) => 256 + chunk.bytes.len(),
+            Self::Shard(..) => 0,
+            Self::Catalog(changes) => 64 * changes.len(),
+        }
+    }
+}
+
+/// A message about one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Raft(RaftMessage),
+    Notice(Notice),
+    /// Tells the leader which identity the sender has now.
+    Identity(ReplicaId),
+    /// Asks the leader to confirm the sender's reads up to this number.
+    Read(u64),
+    /// Those reads may be answered once `index` is applied.
+    Confirmed {
+        read: u64,
+        index: u64,
+    },
+    /// Asks for a chunk of a snapshot. Chunk 0 starts one.
+    Fetch {
+        transfer: u64,
+        number: u64,
+    },
+    Chunk(Box<Chunk>),
+    /// The snapshot with this transfer number is gone.
+    NoChunk(u64),
+    /// Asks a replica of a leaderless shard for its claim, and perhaps for its vote in a term.
+    Survey {
+        round: u64,
+        vote: Option<(u64, ReplicaId)>,
+    },
+    Claim {
+        round: u64,
+        claim: Claim,
+    },
+}
+
+/// A leader's line in its node's heartbeat. It needs no answer while all is well.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Notice {
+    pub(super) term: u64,
+    pub(super) leader: ReplicaId,
+    pub(super) standing: Standing,
+}
+
+/// What the leader takes the receiving node for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Standing {
+    /// It has a replica with this identity, which has acknowledged `commit`.
+    Member {
+        id: ReplicaId,
+        commit: u64,
+        need: Need,
+    },
+    /// It should have a replica.
+    Wanted,
+    /// It should have none, as of this committed index.
+    Stranger { commit: u64 },
+}
+
+/// What a member seems to lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Need {
+    Nothing,
+    /// Items, perhaps lost on the way. An answer makes the leader send them again.
+    Items,
+    /// Items that the leader has compacted, up to this one.
+    Snapshot {
+        index: u64,
+        term: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Chunk {
+    pub(super) transfer: u64,
+    pub(super) number: u64,
+    pub(super) position: Position,
+    pub(super) bytes: Bytes,
+    pub(super) last: bool,
+}
+
+/// What a replica durably holds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub(super) id: ReplicaId,
+    pub(super) term: u64,
+    pub(super) vote: u64,
+    /// The term and index of its last item.
+    pub(super) last: (u64, u64),
+    /// Whether its node is known to have lost what it once acknowledged.
+    pub(super) lost: bool,
+    pub(super) accepts_loss: bool,
+}
+
+/// One of Raft's own messages. The fields mean what they do in the `raft` crate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RaftMessage {
+    /// A place in [`RAFT_TYPES`].
+    kind: u8,
+    pub(super) from: ReplicaId,
+    pub(super) to: ReplicaId,
+    term: u64,
+    index: u64,
+    log_term: u64,
+    commit: u64,
+    commit_term: u64,
+    reject_hint: Option<u64>,
+    context: Bytes,
+    items: Vec<Item>,
+}
+
+/// The only types that cross the network.
+const RAFT_TYPES: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub(super) fn from_raft(message: eraftpb::Message) -> Option<Self> {
+        Some(Self {
+            kind: RAFT_TYPES.iter().position(|t| *t == message.msg_type)? as u8,
+            from: ReplicaId(message.from),
+            to: ReplicaId(message.to),
+            term: message.term,
+            index: message.index,
+            log_term: message.log_term,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject_hint: message.reject.then_some(message.reject_hint),
+            items: message.entries.iter().map(log::to_item).collect(),
+            context: message.context,
+        })
+    }
+
+    /// Gives `None` for anything that no replica would send, as Raft may panic on it.
+    pub(super) fn into_raft(self) -> Option<eraftpb::Message> {
+        let msg_type = *RAFT_TYPES.get(usize::from(self.kind))?;
+        let terms = self.items.iter().map(|item| item.term);
+        let is_valid = |item: &Item| match item.kind {
+            kind::MEMBERS => item.term > 0 && Members::decode(&item.data).is_some(),
+            other => item.term > 0 && other < kind::MEMBERS,
+        };
+        let is_valid_append = (self.index == 0) == (self.log_term == 0)
+            && [self.log_term]
+                .into_iter()
+                .chain(terms)
+                .chain([self.term])
+                .is_sorted()
+            && self.items.iter().all(is_valid);
+        let is_valid = (1..MAX_NUMBER).contains(&self.term)
+            && self.index.max(self.reject_hint.unwrap_or(0)) < MAX_NUMBER
+            && self.from.0 != 0
+            && match msg_type {
+                MessageType::MsgAppend => is_valid_append,
+                _ => self.items.is_empty(),
+            };
+        if !is_valid {
+            return None;
+        }
+        let entries = (self.index + 1..).zip(self.items);
+        Some(eraftpb::Message {
+            msg_type,
+            from: self.from.0,
+            to: self.to.0,
+            term: self.term,
+            index: self.index,
+            log_term: self.log_term,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            context: self.context,
+            entries: entries.map(|(at, item)| log::to_entry(at, item)).collect(),
+            ..eraftpb::Message::default()
+        })
+    }
+}

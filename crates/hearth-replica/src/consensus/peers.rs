@@ -1,0 +1,95 @@
+//! The other nodes: whether they are there, and what is waiting to go to them.
+
+use std::collections::BTreeMap;
+
+use super::config::SILENCE_MS;
+use super::packet::{Fitness, Message};
+use crate::NodeId;
+
+/// The most messages that wait for a stalled disk. Further ones are dropped, as a link might.
+const MAX_HELD: usize = 1 << 16;
+/// A packet with more than one message is no larger than this.
+const PACKET_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub(super) struct Peer {
+    pub(super) linked: bool,
+    /// When its last believed packet came, unless the link has closed since.
+    pub(super) heard_ms: Option<u64>,
+    pub(super) fitness: Fitness,
+    /// Whether it gets a packet at the next poll even if there is no message.
+    pub(super) owed_packet: bool,
+    /// Whether it was found to belong to another cluster.
+    pub(super) foreign: bool,
+    outbox: Vec<Message>,
+}
+
+impl Peer {
+    /// Empties the outbox, into the messages of each packet to send.
+    pub(super) fn take_batches(&mut self) -> Vec<Vec<Message>> {
+        let mut batches: Vec<Vec<Message>> = Vec::new();
+        let mut size_bytes = 0;
+        for message in self.outbox.drain(..) {
+            size_bytes += message.size_bytes();
+            match batches.last_mut() {
+                Some(batch) if size_bytes <= PACKET_BYTES => batch.push(message),
+                _ => {
+                    size_bytes = message.size_bytes();
+                    batches.push(vec![message]);
+                }
+            }
+        }
+        if std::mem::take(&mut self.owed_packet) && batches.is_empty() {
+            batches.push(Vec::new());
+        }
+        batches
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Peers {
+    pub(super) all: BTreeMap<NodeId, Peer>,
+    /// Messages that wait for a job to be synced.
+    held: Vec<(u64, NodeId, Message)>,
+}
+
+impl Peers {
+    /// Whether `node` was heard from lately, on a link that is still open.
+    pub(super) fn is_present(&self, node: NodeId, now_ms: u64) -> bool {
+        let heard_ms = self.all.get(&node).and_then(|peer| peer.heard_ms);
+        heard_ms.is_some_and(|heard_ms| now_ms - heard_ms < SILENCE_MS)
+    }
+
+    pub(super) fn fitness(&self, node: NodeId, now_ms: u64) -> Fitness {
+        match self.all.get(&node) {
+            Some(peer) if self.is_present(node, now_ms) => peer.fitness,
+            _ => Fitness::Unfit,
+        }
+    }
+
+    pub(super) fn linked(&self) -> Vec<NodeId> {
+        let linked = self.all.iter().filter(|(_, peer)| peer.linked);
+        linked.map(|(node, _)| *node).collect()
+    }
+
+    pub(super) fn send(&mut self, to: NodeId, message: Message) {
+        if let Some(peer) = self.all.get_mut(&to).filter(|peer| peer.linked) {
+            peer.outbox.push(message);
+        }
+    }
+
+    pub(super) fn hold(&mut self, job: u64, to: NodeId, message: Message) {
+        if self.held.len() < MAX_HELD {
+            self.held.push((job, to, message));
+        }
+    }
+
+    /// Sends the held messages whose job is synced.
+    pub(super) fn release(&mut self, is_synced: impl Fn(u64) -> bool) {
+        let mut held = std::mem::take(&mut self.held);
+        for (_, to, message) in held.extract_if(.., |(job, ..)| is_synced(*job)) {
+            self.send(to, message);
+        }
+        self.held = held;
+    }
+}

@@ -1,0 +1,155 @@
+//! When to campaign.
+//!
+//! A follower drops its leader when their link closes, or after a silence. Until it does, it
+//! ignores candidates, and every campaign opens with a pre-vote, so one node's doubt deposes
+//! nobody. Successors stand in the order of the placement, so that they seldom split the vote.
+
+use raft::eraftpb::{Message, MessageType};
+use rand::Rng;
+
+use super::Replica;
+use crate::NodeId;
+use crate::consensus::config::SILENCE_MS;
+use crate::consensus::host::Host;
+use crate::consensus::packet::Fitness;
+
+/// The first successor waits this long, for the others to notice too.
+const FIRST_TURN_MS: u64 = 10;
+/// The time between one successor's turn and the next's.
+const TURN_MS: u64 = 50;
+/// The least time between one replica's pre-votes.
+const RETRY_MS: u64 = 100;
+/// The least time that a new term gets to produce a leader.
+const TERM_MS: u64 = 150;
+/// An unfit node lets the others go first by this much.
+const UNFIT_DELAY_MS: u64 = 500;
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// When the leader was last heard from.
+    pub(super) heard_ms: u64,
+    /// Since when there has been no leader.
+    pub(super) vacant_since_ms: Option<u64>,
+    /// When to campaign. Set exactly while there is no leader.
+    campaign_ms: Option<u64>,
+    /// The terms that have begun since there was one.
+    terms: u64,
+    /// The term and leader as last seen.
+    seen: (u64, u64),
+}
+
+impl Replica {
+    /// Keeps the timers in step with whether there is a leader.
+    pub(super) fn track_leader(&mut self, host: &mut Host) {
+        let seen = (self.raft.term, self.raft.leader_id);
+        if self.leader().is_none() {
+            self.election.vacant_since_ms.get_or_insert(host.now_ms);
+            if self.election.campaign_ms.is_none() {
+                self.await_election(host);
+            }
+        } else if self.election.seen != seen || self.election.campaign_ms.is_some() {
+            self.election = Election {
+                heard_ms: host.now_ms,
+                seen,
+                ..Election::default()
+            };
+            self.reads.ask_again();
+        }
+    }
+
+    /// Leaves time for an election that is under way: more on slow disks, and after failures.
+    pub(super) fn await_election(&mut self, host: &mut Host) {
+        if self.leader().is_none() {
+            let wait_ms = TERM_MS * (1 + self.election.terms.min(16) / 2)
+                + 3 * host.writer.took_ms.min(SILENCE_MS);
+            self.election.terms += 1;
+            let wait_ms = wait_ms + host.rng.random_range(0..wait_ms);
+            self.campaign_in(host, wait_ms);
+        }
+    }
+
+    /// Drops a leader that has gone silent.
+    pub(super) fn watch_leader(&mut self, host: &mut Host) {
+        if let Some(leader) = self.leader()
+            && !self.is_leading()
+            && host.now_ms - self.election.heard_ms >= SILENCE_MS
+        {
+            self.on_peer_gone(host, leader);
+        }
+    }
+
+    /// Acts on the news that `peer` has closed its link, restarted or gone silent.
+    pub(in crate::consensus) fn on_peer_gone(&mut self, host: &mut Host, peer: NodeId) {
+        if self.is_leading() {
+            self.probe(peer);
+        } else if self.leader() == Some(peer) {
+            self.raft.leader_id = 0;
+            self.election.vacant_since_ms = Some(host.now_ms);
+            self.take_turn(host, Some(peer));
+        }
+    }
+
+    /// Campaigns soon, after the nodes before this one in the placement, apart from `gone`.
+    pub(in crate::consensus) fn take_turn(&mut self, host: &mut Host, gone: Option<NodeId>) {
+        if self.leader().is_none() {
+            let nodes = self.members.placement.nodes.iter();
+            let before = nodes.take_while(|node| **node != host.node);
+            let turn = before.filter(|node| Some(**node) != gone).count() as u64;
+            self.campaign_in(host, FIRST_TURN_MS + turn * TURN_MS);
+        }
+    }
+
+    fn campaign_in(&mut self, host: &mut Host, mut wait_ms: u64) {
+        if host.fitness == Fitness::Unfit {
+            wait_ms += UNFIT_DELAY_MS;
+        }
+        self.election.campaign_ms = Some(host.now_ms + wait_ms);
+        self.request_wake(host);
+    }
+
+    fn request_wake(&self, host: &mut Host) {
+        host.campaign_ms = host
+            .campaign_ms
+            .into_iter()
+            .chain(self.election.campaign_ms)
+            .min();
+    }
+
+    /// Campaigns if it is time, and says whether it was.
+    pub(in crate::consensus) fn campaign_if_due(&mut self, host: &mut Host) -> bool {
+        if self.election.campaign_ms.is_none_or(|at| at > host.now_ms) {
+            self.request_wake(host);
+            return false;
+        }
+        let wait_ms = RETRY_MS + host.rng.random_range(0..RETRY_MS);
+        self.campaign_in(host, wait_ms);
+        if self.may_campaign(host) && self.members.has_majority(|id| host.is_present(id.node())) {
+            self.step_locally(MessageType::MsgHup, self.raft.id);
+            self.settle(host);
+        }
+        true
+    }
+
+    /// A candidate's log must be synced, so that the membership in effect is the committed one.
+    pub(super) fn may_campaign(&self, host: &Host) -> bool {
+        host.vouched
+            && self.members.votes(self.id())
+            && self.fetch.is_none()
+            && !self.survey.is_voting()
+            && self.raft.raft_log.persisted == self.log().last()
+            && host.writer.is_synced(self.vote_job)
+    }
+
+    pub(super) fn step_locally(&mut self, msg_type: MessageType, from: u64) {
+        self.step(Message {
+            msg_type,
+            from,
+            ..Message::default()
+        });
+    }
+
+    pub(super) fn step(&mut self, message: Message) {
+        // Raft fails only proposals, and those do not pass through here.
+        self.raft.step(message).expect("it is no proposal");
+    }
+}

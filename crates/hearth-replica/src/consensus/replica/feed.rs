@@ -1,0 +1,118 @@
+//! Giving committed items to the machine, no faster than it takes them.
+
+use std::collections::VecDeque;
+
+use super::Replica;
+use crate::consensus::Task;
+use crate::consensus::host::Host;
+use crate::consensus::log::kind;
+
+/// What a command counts for in the machine's backlog, beside its bytes.
+const OVERHEAD_BYTES: usize = 128;
+
+pub(super) struct Feed {
+    /// The machine has been given every task up to here.
+    pub(super) given_index: u64,
+    pub(super) flushed_index: u64,
+    /// The last checkpoint given. The next waits until it is flushed, which bounds frozen state.
+    checkpoint_index: u64,
+    /// The index and size of each command that is given and not yet applied.
+    unapplied: VecDeque<(u64, usize)>,
+    /// When the first of them became the first.
+    waiting_since_ms: u64,
+}
+
+impl Feed {
+    pub(super) fn new(flushed_index: u64, base_index: u64) -> Self {
+        Self {
+            given_index: flushed_index.max(base_index),
+            flushed_index,
+            checkpoint_index: 0,
+            unapplied: VecDeque::new(),
+            waiting_since_ms: 0,
+        }
+    }
+
+    pub(super) fn on_applied(&mut self, host: &mut Host, index: u64) {
+        while let Some((_, size_bytes)) = self.unapplied.pop_front_if(|(at, _)| *at <= index) {
+            host.machine_bytes -= size_bytes;
+            self.waiting_since_ms = host.now_ms;
+        }
+    }
+
+    /// Goes on from a snapshot.
+    pub(super) fn skip_to(&mut self, host: &mut Host, flushed_index: u64, base_index: u64) {
+        self.on_applied(host, u64::MAX);
+        *self = Self::new(flushed_index, base_index);
+    }
+
+    pub(super) fn has_applied(&self, index: u64) -> bool {
+        self.given_index >= index && self.unapplied.front().is_none_or(|(at, _)| *at > index)
+    }
+}
+
+impl Replica {
+    pub(super) fn feed_machine(&mut self, host: &mut Host) {
+        if self.fetch.is_some() {
+            return;
+        }
+        // Each shard may always have one batch out, so that none starves.
+        let mut room_bytes = host.config.backlog_bytes.saturating_sub(host.machine_bytes);
+        if self.feed.unapplied.is_empty() {
+            room_bytes = room_bytes.max(host.config.batch_bytes);
+        }
+        while self.feed.given_index < self.effective_index() {
+            let index = self.feed.given_index + 1;
+            let stub = self
+                .log()
+                .stub(index)
+                .expect("nothing is compacted before it is given");
+            if stub.kind == kind::CHECKPOINT {
+                if self.feed.checkpoint_index > self.feed.flushed_index {
+                    return;
+                }
+                self.feed.checkpoint_index = index;
+                host.output
+                    .tasks
+                    .push((self.shard, Task::Checkpoint { index }));
+            } else if stub.kind == kind::COMMAND {
+                if room_bytes == 0 {
+                    return;
+                }
+                let Some(command) = self.log().content(index).cloned() else {
+                    return self.load(host, index);
+                };
+                let size_bytes = command.len() + OVERHEAD_BYTES;
+                room_bytes = room_bytes.saturating_sub(size_bytes);
+                host.machine_bytes += size_bytes;
+                if self.feed.unapplied.is_empty() {
+                    self.feed.waiting_since_ms = host.now_ms;
+                }
+                self.feed.unapplied.push_back((index, size_bytes));
+                let token = self.proposals.take(host, index);
+                host.output.tasks.push((
+                    self.shard,
+                    Task::Apply {
+                        index,
+                        command,
+                        token,
+                    },
+                ));
+            }
+            self.feed.given_index = index;
+        }
+    }
+
+    /// How long the machine has applied nothing of what it was given.
+    pub(in crate::consensus) fn machine_stuck_ms(&self, now_ms: u64) -> u64 {
+        match self.feed.unapplied.is_empty() {
+            true => 0,
+            false => now_ms - self.feed.waiting_since_ms,
+        }
+    }
+
+    /// Whether the machine is so far behind that its commands come from disk or by snapshot.
+    pub(in crate::consensus) fn is_replaying(&self) -> bool {
+        self.fetch.is_some() || self.feed.given_index + 1 < self.log().first_cached()
+    }
+}

@@ -1,0 +1,187 @@
+//! Fetching a snapshot, one chunk at a time, when the leader has compacted what this replica lacks.
+//!
+//! The machine and the write-ahead log cannot change in one step. So the snapshot's position is
+//! synced first, as *incoming*; then the machine takes the last chunk; then the log is replaced.
+//! After a crash in between, recovery sees that the machine's flushed index is the incoming one,
+//! and finishes the job. Nothing is acknowledged before the machine holds the state.
+
+use raft::Unstable;
+
+use super::Replica;
+use crate::NodeId;
+use crate::consensus::Task;
+use crate::consensus::host::Host;
+use crate::consensus::log::{Log, Position};
+use crate::consensus::packet::{Body, Chunk, MAX_NUMBER};
+
+/// A chunk is asked for again after this long.
+const ASK_AGAIN_MS: u64 = 1_000;
+
+pub(super) struct Fetch {
+    source: NodeId,
+    transfer: u64,
+    /// The number of the chunk in hand or awaited.
+    number: u64,
+    stage: Stage,
+}
+
+enum Stage {
+    /// The chunk was asked for at this time.
+    Asking(u64),
+    /// The machine has a chunk that is not the last.
+    Importing,
+    /// The last chunk is here, and its position is being synced.
+    Saving(Chunk),
+    /// The machine has the last chunk.
+    Finishing(Position),
+}
+
+impl Fetch {
+    pub(super) fn incoming(&self) -> Option<&Position> {
+        match &self.stage {
+            Stage::Saving(Chunk { position, .. }) | Stage::Finishing(position) => Some(position),
+            Stage::Asking(_) | Stage::Importing => None,
+        }
+    }
+}
+
+impl Replica {
+    pub(in crate::consensus) fn is_fetching(&self) -> bool {
+        self.fetch.is_some()
+    }
+
+    pub(super) fn start_fetch(&mut self, host: &mut Host) {
+        if let Some(source) = self.leader()
+            && host.spare_fetches > 0
+            && !host.is_disk_full()
+        {
+            tracing::info!(shard = %self.shard, %source, "fetching a snapshot");
+            host.spare_fetches -= 1;
+            let transfer = host.serial();
+            self.ask(host, source, transfer, 0);
+        }
+    }
+
+    fn ask(&mut self, host: &mut Host, source: NodeId, transfer: u64, number: u64) {
+        host.send(source, self.shard, Body::Fetch { transfer, number });
+        self.fetch = Some(Fetch {
+            source,
+            transfer,
+            number,
+            stage: Stage::Asking(host.now_ms),
+        });
+    }
+
+    pub(super) fn beat_fetch(&mut self, host: &mut Host) {
+        if let Some(Fetch {
+            source,
+            transfer,
+            number,
+            stage: Stage::Asking(asked_ms),
+        }) = self.fetch
+        {
+            if !host.is_present(source) {
+                self.fetch = None;
+            } else if host.now_ms - asked_ms >= ASK_AGAIN_MS {
+                self.ask(host, source, transfer, number);
+            }
+        }
+    }
+
+    pub(super) fn on_no_chunk(&mut self, transfer: u64) {
+        self.fetch
+            .take_if(|f| f.transfer == transfer && matches!(f.stage, Stage::Asking(_)));
+    }
+
+    pub(super) fn on_chunk(&mut self, host: &mut Host, chunk: Chunk) {
+        let Position {
+            index,
+            term,
+            task_index,
+            members,
+        } = &chunk.position;
+        let is_valid = (1..MAX_NUMBER).contains(term) && task_index <= index && *index < MAX_NUMBER;
+        let is_news =
+            *index > self.raft.raft_log.committed && self.log().term_at(*index) != Some(*term);
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| {
+            (fetch.transfer, fetch.number) == (chunk.transfer, chunk.number)
+                && matches!(fetch.stage, Stage::Asking(_))
+        }) else {
+            return;
+        };
+        if !(is_valid && members.is_valid() && is_news) {
+            self.fetch = None;
+        } else if chunk.last {
+            // No item may be of a later term than the replica's own.
+            if *term > self.raft.term {
+                self.raft.become_follower(*term, 0);
+            }
+            fetch.stage = Stage::Saving(chunk);
+            self.settle(host);
+            self.save(host);
+        } else {
+            fetch.stage = Stage::Importing;
+            self.import(host, chunk);
+        }
+    }
+
+    fn import(&self, host: &mut Host, chunk: Chunk) {
+        let task = Task::Import {
+            index: chunk.position.task_index,
+            chunk: chunk.bytes,
+            first: chunk.number == 0,
+            last: chunk.last,
+        };
+        host.output.tasks.push((self.shard, task));
+    }
+
+    /// Gives the machine the last chunk, once its position is synced.
+    pub(super) fn advance_fetch(&mut self, host: &mut Host) {
+        if let Some(fetch) = &mut self.fetch
+            && let Stage::Saving(chunk) = &fetch.stage
+            && host.writer.is_synced(self.write_job)
+        {
+            let chunk = chunk.clone();
+            fetch.stage = Stage::Finishing(chunk.position.clone());
+            if chunk.position.task_index == 0 {
+                // The shard has never had a command.
+                self.on_imported(host, true);
+            } else {
+                self.import(host, chunk);
+            }
+        }
+    }
+
+    pub(super) fn on_imported(&mut self, host: &mut Host, accepted: bool) {
+        let Some(fetch) = self.fetch.take() else {
+            return;
+        };
+        match fetch.stage {
+            Stage::Importing if accepted => {
+                self.ask(host, fetch.source, fetch.transfer, fetch.number + 1)
+            }
+            Stage::Finishing(position) if accepted => self.install(host, position),
+            _ => {
+                tracing::warn!(shard = %self.shard, "a snapshot was not accepted");
+                self.save(host);
+            }
+        }
+    }
+
+    /// Replaces the log, which did not hold `position`, so nothing committed is lost with it.
+    fn install(&mut self, host: &mut Host, position: Position) {
+        let index = position.index;
+        self.abandon_proposals(host, 0);
+        self.end_exports(host, |_, _| true);
+        self.feed.skip_to(host, position.task_index, index);
+        self.unsynced.clear();
+        let log = &mut self.raft.raft_log;
+        log.store = Log::new(position, Vec::new(), Vec::new());
+        log.unstable = Unstable::new(index + 1, log.unstable.logger.clone());
+        (log.committed, log.persisted, log.applied) = (index, index, index);
+        Self::erase_items(host, self.shard);
+        self.settle(host);
+        self.save(host);
+        self.acknowledge_commit();
+    }
+}

@@ -1,0 +1,324 @@
+//! Leading: notices to every node, feeding followers that lag, stepping down and handing over.
+
+use std::collections::BTreeMap;
+
+use hearth_store::wal::Load;
+use raft::eraftpb::MessageType;
+use raft::{Progress, ProgressState};
+
+use super::Replica;
+use super::proposals::Unflushed;
+use super::reads::Rounds;
+use crate::NodeId;
+use crate::consensus::host::Host;
+use crate::consensus::members::{ReplicaId, wanted_nodes};
+use crate::consensus::packet::{Body, Fitness, Need, Notice, Standing};
+
+/// A hand-over, during which proposals wait, is called off after this long.
+const HAND_OVER_MS: u64 = 400;
+/// After one fails, the next waits this long.
+const HAND_OVER_PAUSE_MS: u64 = 1_000;
+/// A follower that acknowledges nothing for this many heartbeats is sent its items again.
+const RESEND_BEATS: u64 = 4;
+
+/// What only a leader keeps. It lasts for one term.
+pub(super) struct Lead {
+    term: u64,
+    /// The identity that each node last said it has.
+    pub(super) identities: BTreeMap<NodeId, ReplicaId>,
+    followers: BTreeMap<NodeId, Follower>,
+    /// The last index, as it was at the last heartbeat.
+    last_at_beat: u64,
+    /// The commit index then. A follower that has reached it is keeping up.
+    pub(super) commit_at_beat: u64,
+    /// When the present hand-over ends, or else when the next may start.
+    hand_over_ms: u64,
+    pub(super) unflushed: Unflushed,
+    pub(super) rounds: Rounds,
+}
+
+#[derive(Default)]
+struct Follower {
+    /// The highest commit index that it was sent.
+    told_commit: u64,
+    matched_at_beat: u64,
+    /// For how many heartbeats it has been behind and acknowledged nothing.
+    stuck_beats: u64,
+}
+
+impl Replica {
+    /// Starts or ends the [`Lead`], as Raft's role requires.
+    pub(super) fn track_leading(&mut self, host: &mut Host) {
+        let term = self.is_leading().then_some(self.raft.term);
+        if self.lead.as_ref().map(|lead| lead.term) == term {
+            return;
+        }
+        if self.lead.take().is_some() {
+            tracing::debug!(shard = %self.shard, "no longer leading");
+            self.abandon_proposals(host, self.effective_index());
+        }
+        if let Some(term) = term {
+            tracing::debug!(shard = %self.shard, term, "leading");
+            self.lead = Some(Lead {
+                term,
+                identities: BTreeMap::new(),
+                followers: BTreeMap::new(),
+                last_at_beat: 0,
+                commit_at_beat: self.raft.raft_log.committed,
+                hand_over_ms: 0,
+                unflushed: Unflushed::of(self.log(), host.now_ms),
+                rounds: Rounds::default(),
+            });
+        }
+    }
+
+    pub(super) fn on_identity(&mut self, id: ReplicaId) {
+        if let Some(lead) = &mut self.lead {
+            lead.identities.insert(id.node(), id);
+        }
+    }
+
+    /// Whether this leader has heard that the node of `id` now has another identity.
+    pub(super) fn is_given_up(&self, id: ReplicaId) -> bool {
+        let said = self
+            .lead
+            .as_ref()
+            .and_then(|lead| lead.identities.get(&id.node()));
+        said.is_some_and(|said| *said != id)
+    }
+
+    pub(super) fn matched(&self, id: ReplicaId) -> u64 {
+        self.raft
+            .prs()
+            .get(id.0)
+            .map_or(0, |progress| progress.matched)
+    }
+
+    /// The followers that could take items now.
+    fn live_followers(&self, host: &Host) -> impl Iterator<Item = (ReplicaId, &Progress)> {
+        let all = self
+            .raft
+            .prs()
+            .iter()
+            .map(|(id, progress)| (ReplicaId(*id), progress));
+        all.filter(|(id, _)| {
+            self.is_leading()
+                && *id != self.id()
+                && host.is_present(id.node())
+                && !self.is_given_up(*id)
+        })
+    }
+
+    /// Stops streaming to `peer`, as what is on the way may be lost.
+    pub(super) fn probe(&mut self, peer: NodeId) {
+        if let Some(id) = self.members.on(peer)
+            && let Some(progress) = self.raft.mut_prs().get_mut(id.0)
+            && progress.state == ProgressState::Replicate
+        {
+            progress.become_probe();
+        }
+    }
+
+    pub(super) fn beat_as_leader(&mut self, host: &mut Host) {
+        if !self.is_leading() {
+            return;
+        }
+        if !self
+            .members
+            .has_majority(|id| host.is_present(id.node()) && !self.is_given_up(id))
+        {
+            return self.step_down();
+        }
+        for peer in host.peers.linked() {
+            let need = self.assess(peer);
+            self.notify(host, peer, need);
+        }
+        self.hand_over_if_due(host);
+        let (last, commit) = (self.log().last(), self.raft.raft_log.committed);
+        if let Some(lead) = &mut self.lead {
+            (lead.last_at_beat, lead.commit_at_beat) = (last, commit);
+        }
+    }
+
+    /// What `peer` needs, going by its progress since the last heartbeat.
+    fn assess(&mut self, peer: NodeId) -> Need {
+        let progress = self
+            .members
+            .on(peer)
+            .and_then(|id| self.raft.prs().get(id.0));
+        let (Some(lead), Some(progress)) = (&mut self.lead, progress) else {
+            return Need::Nothing;
+        };
+        let follower = lead.followers.entry(peer).or_default();
+        let is_stuck =
+            progress.matched < lead.last_at_beat && progress.matched == follower.matched_at_beat;
+        follower.matched_at_beat = progress.matched;
+        follower.stuck_beats = if is_stuck {
+            follower.stuck_beats + 1
+        } else {
+            0
+        };
+        let (stuck_beats, log) = (follower.stuck_beats, self.raft.store());
+        if progress.next_idx <= log.base().index {
+            let (index, term) = (log.base().index, log.base().term);
+            return Need::Snapshot { index, term };
+        }
+        if stuck_beats != 1 && !(is_stuck && stuck_beats.is_multiple_of(RESEND_BEATS)) {
+            return Need::Nothing;
+        }
+        // Raft finds a loss by sending the next items, which it cannot while they are on disk.
+        if stuck_beats > 1 && progress.next_idx < log.first_cached() {
+            self.probe(peer);
+        }
+        Need::Items
+    }
+
+    fn notify(&mut self, host: &mut Host, peer: NodeId, need: Need) {
+        let committed = self.raft.raft_log.committed;
+        let standing = if let Some(id) = self.members.on(peer) {
+            let commit = committed.min(self.matched(id));
+            Standing::Member { id, commit, need }
+        } else if wanted_nodes(self.shard, self.placement(host), &host.catalog).contains(&peer) {
+            Standing::Wanted
+        } else {
+            // A leader that is not yet sure of the membership dismisses nobody.
+            let commit = if self.is_membership_sure() {
+                committed
+            } else {
+                0
+            };
+            Standing::Stranger { commit }
+        };
+        let notice = Notice {
+            term: self.raft.term,
+            leader: self.id(),
+            standing,
+        };
+        host.send_after(self.vote_job, peer, self.shard, Body::Notice(notice));
+        if let Some(lead) = &mut self.lead {
+            let follower = lead.followers.entry(peer).or_default();
+            if let Standing::Member { commit, .. } = standing {
+                follower.told_commit = commit;
+            }
+        }
+    }
+
+    /// Tells each node of a new leader, and each follower of new commits, without waiting for the
+    /// heartbeat.
+    pub(super) fn announce_commits(&mut self, host: &mut Host) {
+        let Some(lead) = &self.lead else { return };
+        let is_owed = |peer: &NodeId| {
+            let matched = self.members.on(*peer).map_or(0, |id| self.matched(id));
+            let commit = matched.min(self.raft.raft_log.committed);
+            lead.followers
+                .get(peer)
+                .is_none_or(|f| f.told_commit < commit)
+        };
+        let linked = host.peers.all.iter().filter(|(_, peer)| peer.linked);
+        let owed: Vec<NodeId> = linked.map(|(node, _)| *node).filter(is_owed).collect();
+        for peer in owed {
+            self.notify(host, peer, Need::Nothing);
+        }
+    }
+
+    /// The followers whose next item is on disk only, and that have nothing else on its way.
+    fn followers_fed_from_disk(&self, host: &Host) -> Vec<(ReplicaId, u64)> {
+        let on_disk = self.log().base().index + 1..self.log().first_cached();
+        let waits =
+            |p: &Progress| on_disk.contains(&p.next_idx) && !p.is_paused() && p.ins.count() == 0;
+        let waiting = self
+            .live_followers(host)
+            .filter(|(_, progress)| waits(progress));
+        waiting
+            .map(|(id, progress)| (id, progress.next_idx))
+            .collect()
+    }
+
+    pub(super) fn load_for_followers(&self, host: &mut Host) {
+        for (_, first_index) in self.followers_fed_from_disk(host) {
+            self.load(host, first_index);
+        }
+    }
+
+    pub(super) fn load(&self, host: &mut Host, first_index: u64) {
+        host.writer.load(Load {
+            shard: self.shard,
+            first_index,
+            max_bytes: host.config.batch_bytes,
+        });
+    }
+
+    pub(super) fn send_lent_items(&mut self, host: &Host) {
+        for (id, _) in self.followers_fed_from_disk(host) {
+            self.raft.send_append(id.0);
+        }
+    }
+
+    /// Drops from memory what the machine and all followers have had, or more if memory is short.
+    pub(super) fn evict(&mut self, host: &Host) {
+        let mut index = self.effective_index();
+        if !host.cache_full {
+            let sent = self
+                .live_followers(host)
+                .map(|(_, p)| p.next_idx.saturating_sub(1));
+            index = sent.fold(index.min(self.feed.given_index), u64::min);
+        }
+        self.raft.mut_store().evict(index);
+    }
+
+    /// Whether a follower still needs the item at `index`.
+    pub(in crate::consensus) fn is_needed_by_follower(&self, host: &Host, index: u64) -> bool {
+        self.live_followers(host)
+            .any(|(_, progress)| progress.matched < index)
+    }
+
+    /// The fit voter that is best placed to take over: one that keeps up, early in the placement.
+    fn successor(&self, host: &Host) -> Option<ReplicaId> {
+        let lead = self.lead.as_ref()?;
+        let nodes = &self.members.placement.nodes;
+        let is_able = |id: &ReplicaId| {
+            host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit
+                && !self.is_given_up(*id)
+                && self.matched(*id) >= lead.commit_at_beat
+        };
+        let turn = |id: &ReplicaId| nodes.iter().take_while(|node| **node != id.node()).count();
+        self.members
+            .voters
+            .iter()
+            .copied()
+            .filter(is_able)
+            .min_by_key(turn)
+    }
+
+    pub(in crate::consensus) fn could_hand_over(&self, host: &Host) -> bool {
+        let is_fit = |id: &ReplicaId| host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit;
+        self.is_leading() && self.members.voters.iter().any(is_fit)
+    }
+
+    /// Passes on the lead if this node is unfit or is leaving the shard, or if the node that
+    /// should lead is back.
+    fn hand_over_if_due(&mut self, host: &mut Host) {
+        let successor = self.successor(host);
+        let Some(lead) = self.lead.as_mut().filter(|l| l.hand_over_ms <= host.now_ms) else {
+            return;
+        };
+        if self.raft.lead_transferee.is_some() {
+            lead.hand_over_ms = host.now_ms + HAND_OVER_PAUSE_MS;
+            return self.raft.abort_leader_transfer();
+        }
+        let Some(successor) = successor else { return };
+        let must = host.fitness == Fitness::Unfit
+            || !self.members.voters.contains(&ReplicaId(self.raft.id));
+        let is_preferred = self.members.placement.nodes.first() == Some(&successor.node());
+        let is_rested = host.peers.fitness(successor.node(), host.now_ms) == Fitness::Rested;
+        // The founder starts out leading everything.
+        if !(must || is_preferred && lead.term == 1) {
+            if !(is_preferred && is_rested && host.spare_returns > 0) {
+                return;
+            }
+            host.spare_returns -= 1;
+        }
+        lead.hand_over_ms = host.now_ms + HAND_OVER_MS;
+        self.step_locally(MessageType::MsgTransferLeader, successor.0);
+    }
+}

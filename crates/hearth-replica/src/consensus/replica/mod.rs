@@ -1,0 +1,358 @@
+//! One node's part in one shard.
+//!
+//! The `raft` crate decides votes, appends and commits. It is never ticked: timing is per node, so
+//! an idle shard does no work and sends no message of its own. Each file here adds one concern to
+//! [`Replica`]. An input changes state and calls [`Replica::settle`]. Then, once for each poll,
+//! [`Replica::advance`] turns all that changed into writes, messages and tasks.
+//!
+//! Three rules keep Raft's promises across crashes:
+//! - Nothing is said in a term before that term and its vote are synced.
+//! - Acknowledgments and votes wait until all of the replica's writes are synced. A leader's
+//!   appends do not, but it counts itself towards a majority only for what it has synced.
+//! - An item takes effect, as a command or a membership, only when committed and synced here.
+
+mod election;
+mod export;
+mod feed;
+mod fetch;
+mod follow;
+mod lead;
+mod membership;
+mod proposals;
+mod reads;
+mod resume;
+mod saved;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hearth_store::ShardId;
+use hearth_store::wal::{Change, Items};
+use raft::eraftpb::{HardState, MessageType};
+use raft::{Raft, StateRole};
+
+use super::host::Host;
+use super::log::{self, Log};
+use super::members::{Members, ReplicaId};
+use super::packet::{Body, RaftMessage};
+use super::{ReplicaStatus, Report, Route};
+use crate::NodeId;
+use saved::Saved;
+
+/// The most appends that a follower may have yet to acknowledge. Then items pile into larger ones.
+const MAX_APPENDS_IN_FLIGHT: usize = 32;
+
+pub(super) struct Replica {
+    shard: ShardId,
+    raft: Raft<Log>,
+    /// The membership in effect, which Raft's always matches.
+    members: Members,
+    /// Whether this node is known to have lost what it acknowledged, and has not voted since.
+    lost: bool,
+    /// Whether it was found, while running, to contradict its leader. It is then removed.
+    pub(super) broken: bool,
+    /// Whether its state is fit to answer reads from.
+    caught_up: bool,
+    /// The term and vote that were last queued for the disk.
+    saved_vote: (u64, u64),
+    must_save: bool,
+    /// The job that makes that term and vote durable.
+    vote_job: u64,
+    /// The job that makes all of this replica's changes durable.
+    write_job: u64,
+    /// The job, last index and last term of each append that is not yet synced.
+    unsynced: VecDeque<(u64, u64, u64)>,
+    election: election::Election,
+    /// Present exactly while Raft leads.
+    lead: Option<lead::Lead>,
+    proposals: proposals::Proposals,
+    feed: feed::Feed,
+    reads: reads::Reads,
+    fetch: Option<fetch::Fetch>,
+    exports: BTreeMap<NodeId, export::Export>,
+    survey: resume::Survey,
+}
+
+impl Replica {
+    /// A replica with an empty log and a new identity. The machine must hold nothing of the shard.
+    pub(super) fn blank(host: &mut Host, shard: ShardId) -> Self {
+        let saved = Saved::blank(ReplicaId::fresh(host.node, &mut host.rng));
+        let mut replica = Self::new(host, shard, &saved, Log::default(), 0);
+        replica.save(host);
+        replica.vote_job = replica.write_job;
+        replica
+    }
+
+    fn new(host: &mut Host, shard: ShardId, saved: &Saved, log: Log, flushed: u64) -> Self {
+        let config = raft::Config {
+            id: saved.id.0,
+            pre_vote: true,
+            // With no ticks, this means only that a replica with a leader ignores candidates.
+            check_quorum: true,
+            // Notices carry the commit index, and need no answer.
+            skip_bcast_commit: true,
+            max_size_per_msg: host.config.batch_bytes as u64,
+            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+            ..raft::Config::default()
+        };
+        let base_index = log.base().index;
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&config, log, &logger).expect("the settings are valid");
+        raft.load_state(&HardState {
+            term: saved.term,
+            vote: saved.vote,
+            commit: saved.commit,
+            ..HardState::default()
+        });
+        let mut replica = Self {
+            shard,
+            raft,
+            members: Members::default(),
+            lost: saved.lost,
+            broken: false,
+            caught_up: false,
+            saved_vote: (saved.term, saved.vote),
+            must_save: false,
+            vote_job: 0,
+            write_job: 0,
+            unsynced: VecDeque::new(),
+            election: election::Election::default(),
+            lead: None,
+            proposals: proposals::Proposals::default(),
+            feed: feed::Feed::new(flushed, base_index),
+            reads: reads::Reads::default(),
+            fetch: None,
+            exports: BTreeMap::new(),
+            survey: resume::Survey::default(),
+        };
+        replica.settle(host);
+        replica.caught_up = replica.members.votes(replica.id());
+        replica
+    }
+
+    /// Gives up this replica's identity, as its disk may have forgotten something. It keeps its
+    /// log, which is a true if old one, and so has less to fetch as a learner.
+    pub(super) fn renew(&mut self, host: &mut Host, lost: bool) {
+        self.raft.id = ReplicaId::fresh(host.node, &mut host.rng).0;
+        self.raft.msgs.clear();
+        self.step_down();
+        self.raft.post_conf_change();
+        self.lost |= lost;
+        self.caught_up = false;
+        self.survey = resume::Survey::default();
+        self.settle(host);
+        self.save(host);
+        self.vote_job = self.write_job;
+    }
+
+    /// Ends this replica: answers all who wait on it, and removes it from the write-ahead log.
+    pub(super) fn remove(mut self, host: &mut Host) {
+        self.abandon_proposals(host, 0);
+        self.abandon_reads(host);
+        self.end_exports(host, |_, _| true);
+        self.feed.skip_to(host, u64::MAX, u64::MAX);
+        Self::erase(host, self.shard);
+    }
+
+    fn id(&self) -> ReplicaId {
+        ReplicaId(self.raft.id)
+    }
+
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    /// The last index that is both committed and synced here.
+    fn effective_index(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != 0).then(|| ReplicaId(self.raft.leader_id).node())
+    }
+
+    fn step_down(&mut self) {
+        self.raft.become_follower(self.raft.term, 0);
+    }
+
+    pub(super) fn receive(&mut self, host: &mut Host, from: NodeId, body: Body) {
+        match body {
+            Body::Raft(message) => self.on_raft(host, from, message),
+            Body::Notice(notice) => self.on_notice(host, notice),
+            Body::Identity(id) if id.node() == from && id.0 != 0 => self.on_identity(id),
+            Body::Identity(_) => {}
+            Body::Read(read) => self.on_read(from, read),
+            Body::Confirmed { read, index } => self.reads.confirm(read, index),
+            Body::Fetch { transfer, number } => self.on_fetch(host, from, transfer, number),
+            Body::Chunk(chunk) => self.on_chunk(host, *chunk),
+            Body::NoChunk(transfer) => self.on_no_chunk(transfer),
+            Body::Survey { round, vote } => self.on_survey(host, from, round, vote),
+            Body::Claim { round, claim } => self.survey.record(from, round, claim),
+        }
+        self.settle(host);
+    }
+
+    pub(super) fn report(&mut self, host: &mut Host, report: Report) {
+        match report {
+            Report::Applied(index) => self.feed.on_applied(host, index),
+            Report::Flushed(index) => self.feed.flushed_index = self.feed.flushed_index.max(index),
+            Report::Exported {
+                export,
+                index,
+                chunk,
+                last,
+            } => self.on_exported(host, export, index, chunk, last),
+            Report::Imported { accepted } => self.on_imported(host, accepted),
+            Report::Damaged => self.broken = true,
+            Report::Discarded => {}
+        }
+    }
+
+    /// Notes that a job is synced, and says whether that matters here.
+    pub(super) fn on_synced(&mut self, host: &mut Host) -> bool {
+        let waits = !self.unsynced.is_empty();
+        while let Some((_, index, term)) = self
+            .unsynced
+            .pop_front_if(|(job, ..)| host.writer.is_synced(*job))
+        {
+            self.raft.on_persist_entries(index, term);
+        }
+        if waits {
+            self.settle(host);
+        }
+        waits || self.fetch.is_some() || self.survey.is_open()
+    }
+
+    /// Puts items that were read back from disk to use.
+    pub(super) fn on_loaded(&mut self, host: &mut Host, items: Items) {
+        self.raft.mut_store().lent = Some(items);
+        self.send_lent_items(host);
+        self.feed_machine(host);
+        self.raft.mut_store().lent = None;
+    }
+
+    /// The work of each heartbeat.
+    pub(super) fn beat(&mut self, host: &mut Host) {
+        self.watch_leader(host);
+        self.beat_as_leader(host);
+        self.beat_reads(host);
+        self.beat_fetch(host);
+        self.end_exports(host, export::Export::is_abandoned);
+        self.beat_survey(host);
+        self.settle(host);
+    }
+
+    /// Brings everything in line with Raft's state.
+    fn settle(&mut self, host: &mut Host) {
+        self.store_new_items(host);
+        self.track_leading(host);
+        let log = &self.raft.raft_log;
+        let effective_index = log.committed.min(log.persisted);
+        if effective_index > log.applied {
+            self.raft.commit_apply(effective_index);
+        }
+        if self.adopt_members() {
+            self.must_save = true;
+            // A new membership can commit more, or end this replica's lead.
+            return self.settle(host);
+        }
+        if self.saved_vote != (self.raft.term, self.raft.vote) {
+            self.save(host);
+            self.vote_job = self.write_job;
+            self.await_election(host);
+        }
+        self.track_leader(host);
+    }
+
+    fn store_new_items(&mut self, host: &mut Host) {
+        let entries = self.raft.raft_log.unstable_entries();
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
+            return;
+        };
+        let (first_index, index, term) = (first.index, last.index, last.term);
+        let items: Vec<_> = entries.iter().map(log::to_item).collect();
+        self.raft.mut_store().append(first_index, &items);
+        self.raft.raft_log.stable_entries(index, term);
+        self.write_job = host.writer.push(Change::Append(Items {
+            shard: self.shard,
+            first_index,
+            items,
+        }));
+        // What is queued for an index that was just replaced says nothing of the new item there.
+        self.unsynced.retain(|(_, index, _)| *index < first_index);
+        self.unsynced.push_back((self.write_job, index, term));
+        // The commit index goes with every append, so that after a restart the membership in
+        // effect is at most one behind the newest in the log.
+        self.must_save = true;
+    }
+
+    /// Acts on all that has changed since the last poll.
+    pub(super) fn advance(&mut self, host: &mut Host) {
+        self.advance_fetch(host);
+        self.advance_survey(host);
+        self.reconcile_members(host);
+        self.append_proposals(host);
+        self.settle(host);
+        self.feed_machine(host);
+        self.advance_reads(host);
+        self.note_caught_up();
+        if self.must_save {
+            self.save(host);
+        }
+        self.send_raft_messages(host);
+        self.announce_commits(host);
+        self.load_for_followers(host);
+        self.evict(host);
+    }
+
+    fn send_raft_messages(&mut self, host: &mut Host) {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgTimeoutNow};
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let job = match message.msg_type {
+                MsgAppend | MsgHeartbeat | MsgHeartbeatResponse | MsgTimeoutNow => self.vote_job,
+                _ => self.write_job,
+            };
+            if let Some(message) = RaftMessage::from_raft(message)
+                && !self.is_given_up(message.to)
+            {
+                host.send_after(job, message.to.node(), self.shard, Body::Raft(message));
+            }
+        }
+    }
+
+    pub(super) fn is_leading(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub(super) fn cache_bytes(&self) -> usize {
+        self.log().cache_bytes()
+    }
+
+    pub(super) fn route(&self, host: &Host) -> Route {
+        Route {
+            leader: self.leader(),
+            answers: host.vouched && self.caught_up && self.fetch.is_none(),
+        }
+    }
+
+    pub(super) fn status(&self) -> ReplicaStatus {
+        let members = &self.members;
+        let voters: Vec<NodeId> = members.voters.iter().map(|id| id.node()).collect();
+        let placed = &members.placement.nodes;
+        ReplicaStatus {
+            term: self.raft.term,
+            first_index: self.log().base().index + 1,
+            last_index: self.log().last(),
+            commit_index: self.raft.raft_log.committed,
+            flushed_index: self.feed.flushed_index,
+            votes: members.votes(self.id()),
+            settled: members.outgoing.is_empty()
+                && voters.len() == placed.len()
+                && voters.iter().all(|node| placed.contains(node))
+                && !members
+                    .learners
+                    .iter()
+                    .any(|id| placed.contains(&id.node())),
+            voters,
+        }
+    }
+}

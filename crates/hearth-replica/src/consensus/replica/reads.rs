@@ -1,0 +1,198 @@
+//! Reads that a majority confirms, with no clocks involved.
+//!
+//! A replica gathers each poll's reads into a batch and asks the leader. The leader notes its
+//! commit index *after* the request arrives, and then hears from a majority that it still leads.
+//! So that index covers everything acknowledged before the batch, and before every earlier batch.
+//! The reads are answered once the machine has been given that much.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use hearth_store::ShardId;
+use raft::eraftpb::{Entry, Message, MessageType};
+
+use super::Replica;
+use crate::NodeId;
+use crate::consensus::host::Host;
+use crate::consensus::packet::Body;
+use crate::consensus::{Refusal, Task, Token};
+
+/// A read is refused after this long, which is enough to outlast a failover.
+const READ_MS: u64 = 2_000;
+/// The most reads that wait on one shard.
+const MAX_READS: usize = 1 << 16;
+/// The most rounds that a leader has under way. Further requests share the next.
+const MAX_ROUNDS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// Since the last poll.
+    fresh: Vec<Token>,
+    /// Oldest first.
+    batches: VecDeque<Batch>,
+    count: usize,
+    must_ask: bool,
+}
+
+struct Batch {
+    number: u64,
+    tokens: Vec<Token>,
+    since_ms: u64,
+    /// The index to wait for, once confirmed.
+    index: Option<u64>,
+}
+
+impl Reads {
+    pub(super) fn ask_again(&mut self) {
+        self.must_ask = true;
+    }
+
+    pub(super) fn confirm(&mut self, number: u64, index: u64) {
+        if let Some(last) = self.batches.iter().position(|batch| batch.number == number) {
+            for batch in self.batches.range_mut(..=last) {
+                batch.index.get_or_insert(index);
+            }
+        }
+    }
+
+    fn pop_if(&mut self, is_done: impl FnOnce(&mut Batch) -> bool) -> Option<Batch> {
+        let batch = self.batches.pop_front_if(is_done)?;
+        self.count -= batch.tokens.len();
+        Some(batch)
+    }
+}
+
+/// A leader's side: each node's newest request, and the rounds that are confirming earlier ones.
+#[derive(Default)]
+pub(super) struct Rounds {
+    requests: BTreeMap<NodeId, u64>,
+    under_way: VecDeque<(Bytes, BTreeMap<NodeId, u64>)>,
+}
+
+impl Replica {
+    pub(in crate::consensus) fn read(&mut self, host: &Host, token: Token) -> Result<(), Refusal> {
+        if !self.route(host).answers && self.shard != ShardId::CATALOG {
+            return Err(self.redirection(host));
+        }
+        if self.reads.count >= MAX_READS {
+            return Err(Refusal::Busy);
+        }
+        self.reads.count += 1;
+        self.reads.fresh.push(token);
+        Ok(())
+    }
+
+    pub(super) fn on_read(&mut self, from: NodeId, number: u64) {
+        if let Some(lead) = &mut self.lead {
+            lead.rounds.requests.insert(from, number);
+        }
+    }
+
+    pub(super) fn advance_reads(&mut self, host: &mut Host) {
+        if !self.reads.fresh.is_empty() {
+            self.reads.must_ask = true;
+            self.reads.batches.push_back(Batch {
+                number: host.serial(),
+                tokens: std::mem::take(&mut self.reads.fresh),
+                since_ms: host.now_ms,
+                index: None,
+            });
+        }
+        if std::mem::take(&mut self.reads.must_ask)
+            && let Some(newest) = self.reads.batches.back().filter(|b| b.index.is_none())
+        {
+            match self.leader() {
+                Some(_) if self.is_leading() => self.on_read(host.node, newest.number),
+                Some(leader) => host.send(leader, self.shard, Body::Read(newest.number)),
+                None => {}
+            }
+        }
+        self.finish_rounds(host);
+        self.start_round(host);
+        // A lone voter confirms at once.
+        self.finish_rounds(host);
+
+        let given_index = self.feed.given_index;
+        while let Some(batch) = self
+            .reads
+            .pop_if(|b| b.index.is_some_and(|at| at <= given_index))
+        {
+            let tasks = batch
+                .tokens
+                .into_iter()
+                .map(|t| (self.shard, Task::Read(t)));
+            host.output.tasks.extend(tasks);
+        }
+    }
+
+    fn start_round(&mut self, host: &mut Host) {
+        let Some(lead) = &mut self.lead else { return };
+        let rounds = &mut lead.rounds;
+        if rounds.requests.is_empty()
+            || rounds.under_way.len() >= MAX_ROUNDS
+            || !self.raft.commit_to_current_term()
+        {
+            return;
+        }
+        // A name is never used twice, or a late answer to the first use could confirm the second.
+        let name = Bytes::copy_from_slice(&host.serial().to_le_bytes());
+        rounds
+            .under_way
+            .push_back((name.clone(), std::mem::take(&mut rounds.requests)));
+        let entry = Entry {
+            data: name,
+            ..Entry::default()
+        };
+        self.step(Message {
+            msg_type: MessageType::MsgReadIndex,
+            entries: vec![entry].into(),
+            ..Message::default()
+        });
+    }
+
+    fn finish_rounds(&mut self, host: &mut Host) {
+        for state in std::mem::take(&mut self.raft.read_states) {
+            let Some(lead) = &mut self.lead else { return };
+            let under_way = &mut lead.rounds.under_way;
+            let Some(at) = under_way
+                .iter()
+                .position(|(name, _)| *name == state.request_ctx)
+            else {
+                continue;
+            };
+            for (node, read) in under_way.drain(..=at).flat_map(|(_, requests)| requests) {
+                let index = state.index;
+                if node == host.node {
+                    self.reads.confirm(read, index);
+                } else {
+                    host.send(node, self.shard, Body::Confirmed { read, index });
+                }
+            }
+        }
+    }
+
+    pub(super) fn beat_reads(&mut self, host: &mut Host) {
+        self.reads.ask_again();
+        if self.raft.pending_read_count() > 0 {
+            self.raft.ping();
+        }
+        while let Some(batch) = self.reads.pop_if(|b| host.now_ms - b.since_ms >= READ_MS) {
+            let refusal = batch.index.map_or(Refusal::NoMajority, |_| Refusal::Busy);
+            for token in batch.tokens {
+                host.refuse(token, refusal);
+            }
+        }
+    }
+
+    pub(super) fn abandon_reads(&mut self, host: &mut Host) {
+        let refusal = self.redirection(host);
+        let Reads { fresh, batches, .. } = std::mem::take(&mut self.reads);
+        for token in batches
+            .into_iter()
+            .flat_map(|batch| batch.tokens)
+            .chain(fresh)
+        {
+            host.refuse(token, refusal);
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Resuming a shard when too many replicas have given up their identities to leave a majority.
+//!
+//! A leaderless replica surveys every node that may have a vote. If all answer, and its log is the
+//! most advanced, it asks all of them for their vote in a new term. With every vote it leads, and
+//! imposes their present identities as the voters.
+//!
+//! No acknowledged command is lost. It was synced on a majority. Resuming requires that the nodes
+//! *known* to have lost data are a minority, so one of that majority still has it, and so does the
+//! most advanced log. There are never two leaders in a term: the voters are on the same nodes as
+//! before, a node has one live identity, and so any two majorities still share a vote.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_store::ShardId;
+use raft::StateRole;
+
+use super::Replica;
+use crate::NodeId;
+use crate::catalog::Placement;
+use crate::consensus::host::Host;
+use crate::consensus::log::kind;
+use crate::consensus::members::{Members, ReplicaId};
+use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
+use crate::consensus::writer::encode;
+
+/// A shard is surveyed once it has had no leader for this long, and again as often.
+const SURVEY_MS: u64 = 1_000;
+/// While a majority has kept its identities, it gets this long to elect a leader by itself.
+const PATIENCE_MS: u64 = 10_000;
+
+#[derive(Default)]
+pub(super) struct Survey {
+    round: Option<Round>,
+    /// Whether the operator was told that a majority lost data.
+    warned: bool,
+}
+
+struct Round {
+    number: u64,
+    since_ms: u64,
+    /// The term in which votes are asked for, in the second round.
+    term: Option<u64>,
+    claims: BTreeMap<NodeId, Claim>,
+}
+
+impl Survey {
+    pub(super) fn is_open(&self) -> bool {
+        self.round.is_some()
+    }
+
+    pub(super) fn is_voting(&self) -> bool {
+        self.round
+            .as_ref()
+            .is_some_and(|round| round.term.is_some())
+    }
+
+    pub(super) fn record(&mut self, from: NodeId, number: u64, claim: Claim) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.number == number)
+            && claim.id.node() == from
+            && claim.id.0 != 0
+            && claim.term < MAX_NUMBER
+        {
+            round.claims.insert(from, claim);
+        }
+    }
+}
+
+impl Replica {
+    /// Starts a shard's first replica, as its only voter. It takes no commands until it has
+    /// gathered the others.
+    pub(in crate::consensus) fn found(
+        host: &mut Host,
+        shard: ShardId,
+        placement: Placement,
+    ) -> Self {
+        let mut replica = Self::blank(host, shard);
+        replica.vote(1, replica.id());
+        replica.impose(host, vec![replica.id()], placement);
+        replica
+    }
+
+    /// The membership in effect, and those that may yet be.
+    fn possible_members(&self) -> impl Iterator<Item = &Members> {
+        let (first_index, _) = self.effective_members();
+        let possible = self
+            .log()
+            .memberships()
+            .filter(move |(index, _)| *index >= first_index);
+        possible.map(|(_, members)| members)
+    }
+
+    fn voting_nodes(&self) -> BTreeSet<NodeId> {
+        let voters = self.possible_members().flat_map(Members::all_voters);
+        voters.map(ReplicaId::node).collect()
+    }
+
+    /// How long the shard has had no leader.
+    fn vacant_ms(&self, host: &Host) -> u64 {
+        self.election
+            .vacant_since_ms
+            .map_or(0, |since_ms| host.now_ms - since_ms)
+    }
+
+    pub(super) fn beat_survey(&mut self, host: &mut Host) {
+        let limit_ms = SURVEY_MS + 4 * host.writer.took_ms;
+        self.survey
+            .round
+            .take_if(|round| host.now_ms - round.since_ms >= limit_ms);
+        if self.vacant_ms(host) >= SURVEY_MS && !self.survey.is_open() && host.vouched {
+            let nodes = self.voting_nodes();
+            if nodes.contains(&host.node) && nodes.iter().all(|node| host.is_present(*node)) {
+                self.open_round(host, None);
+            }
+        }
+    }
+
+    fn open_round(&mut self, host: &mut Host, term: Option<u64>) {
+        let (round, vote) = (host.serial(), term.map(|term| (term, self.id())));
+        for node in self.voting_nodes() {
+            host.send_after(
+                self.vote_job,
+                node,
+                self.shard,
+                Body::Survey { round, vote },
+            );
+        }
+        self.survey.round = Some(Round {
+            number: round,
+            since_ms: host.now_ms,
+            term,
+            claims: BTreeMap::new(),
+        });
+    }
+
+    pub(super) fn on_survey(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        round: u64,
+        vote: Option<(u64, ReplicaId)>,
+    ) {
+        if self.leader().is_some() || self.fetch.is_some() {
+            return;
+        }
+        if let Some((term, candidate)) = vote
+            && (self.raft.term + 1..MAX_NUMBER).contains(&term)
+        {
+            self.vote(term, candidate);
+            self.settle(host);
+        }
+        let claim = self.claim(host);
+        host.send_after(
+            self.write_job,
+            from,
+            self.shard,
+            Body::Claim { round, claim },
+        );
+    }
+
+    fn vote(&mut self, term: u64, candidate: ReplicaId) {
+        self.raft.become_follower(term, 0);
+        self.raft.vote = candidate.0;
+    }
+
+    fn claim(&self, host: &Host) -> Claim {
+        Claim {
+            id: self.id(),
+            term: self.raft.term,
+            vote: self.raft.vote,
+            last: (self.raft.raft_log.last_term(), self.log().last()),
+            lost: self.lost,
+            accepts_loss: host.accepts_loss,
+        }
+    }
+
+    /// Acts on a round once every claim is in.
+    pub(super) fn advance_survey(&mut self, host: &mut Host) {
+        if self.leader().is_some() || self.fetch.is_some() {
+            self.survey = Survey::default();
+        }
+        let Some(round) = &self.survey.round else {
+            return;
+        };
+        let claim_of = |node| match node == host.node {
+            true => Some((node, self.claim(host))),
+            false => Some((node, *round.claims.get(&node)?)),
+        };
+        let claims: Option<BTreeMap<_, _>> =
+            self.voting_nodes().into_iter().map(claim_of).collect();
+        let (Some(claims), term) = (claims, round.term) else {
+            return;
+        };
+        if !host.writer.is_synced(self.write_job) || !self.should_resume(host, &claims) {
+            return;
+        }
+        match term {
+            None => {
+                let term = claims.values().fold(0, |term, claim| claim.term.max(term)) + 1;
+                self.vote(term, self.id());
+                self.settle(host);
+                self.open_round(host, Some(term));
+            }
+            Some(term)
+                if claims
+                    .values()
+                    .all(|c| (c.term, c.vote) == (term, self.raft.id)) =>
+            {
+                tracing::warn!(shard = %self.shard, "resuming from the most advanced log");
+                let voters = claims.values().map(|claim| claim.id).collect();
+                self.survey = Survey::default();
+                self.impose(host, voters, self.members.placement.clone());
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn should_resume(&mut self, host: &Host, claims: &BTreeMap<NodeId, Claim>) -> bool {
+        let is_live = |id: ReplicaId| claims[&id.node()].id == id;
+        let is_stuck = !self.members.has_majority(is_live)
+            || self.vacant_ms(host) >= PATIENCE_MS && !self.members.all_voters().all(is_live);
+        let most_advanced = claims.iter().max_by_key(|(_, claim)| claim.last);
+        if !is_stuck || most_advanced.is_none_or(|(node, _)| *node != host.node) {
+            return false;
+        }
+        let has_lost = |id: &&ReplicaId| !is_live(**id) && claims[&id.node()].lost;
+        let has_kept = |half: &[ReplicaId]| half.iter().filter(has_lost).count() * 2 <= half.len();
+        if self
+            .possible_members()
+            .all(|m| has_kept(&m.voters) && has_kept(&m.outgoing))
+            || claims.values().any(|claim| claim.accepts_loss)
+        {
+            return true;
+        }
+        if !std::mem::replace(&mut self.survey.warned, true) {
+            tracing::error!(
+                shard = %self.shard,
+                "a majority of the replicas lost data, so writes have stopped; \
+                 bring back their disks, or accept the loss by starting a new epoch"
+            );
+        }
+        false
+    }
+
+    /// Leads the present term, in which all of `voters` have voted for this replica.
+    fn impose(&mut self, host: &mut Host, mut voters: Vec<ReplicaId>, placement: Placement) {
+        voters.sort();
+        let members = Members {
+            voters,
+            placement,
+            imposed_by: Some(self.id()),
+            ..Members::default()
+        };
+        let content = encode(&members);
+        self.set_members(members);
+        self.raft.state = StateRole::Candidate;
+        self.raft.become_leader();
+        self.append([(kind::MEMBERS, content)]);
+        self.settle(host);
+    }
+}

@@ -1,0 +1,152 @@
+//! What a replica keeps in the write-ahead log beside its items, and recovery from that.
+
+use bytes::Bytes;
+use hearth_store::ShardId;
+use hearth_store::wal::{Change, Error, Items, Load, Stub, Wal};
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::consensus::host::Host;
+use crate::consensus::log::{Log, Position, kind};
+use crate::consensus::members::{Members, ReplicaId};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Saved {
+    pub(super) id: ReplicaId,
+    pub(super) lost: bool,
+    pub(super) term: u64,
+    pub(super) vote: u64,
+    /// It may lag.
+    pub(super) commit: u64,
+    base: Position,
+    /// A snapshot that the machine may have taken in since this was written.
+    incoming: Option<Position>,
+}
+
+impl Saved {
+    pub(super) fn blank(id: ReplicaId) -> Self {
+        Self {
+            id,
+            lost: true,
+            term: 0,
+            vote: 0,
+            commit: 0,
+            base: Position::default(),
+            incoming: None,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn save(&mut self, host: &mut Host) {
+        let saved = Saved {
+            id: self.id(),
+            lost: self.lost,
+            term: self.raft.term,
+            vote: self.raft.vote,
+            commit: self.raft.raft_log.committed,
+            base: self.log().base().clone(),
+            incoming: self.fetch.as_ref().and_then(|f| f.incoming().cloned()),
+        };
+        self.write_job = host.writer.put(self.shard.0.into(), &saved);
+        self.saved_vote = (saved.term, saved.vote);
+        self.must_save = false;
+    }
+
+    /// Removes all of a shard from the write-ahead log.
+    pub(in crate::consensus) fn erase(host: &mut Host, shard: ShardId) {
+        host.writer.push(Change::Put(shard.0.into(), Bytes::new()));
+        Self::erase_items(host, shard);
+    }
+
+    pub(super) fn erase_items(host: &mut Host, shard: ShardId) {
+        host.writer.push(Change::Append(Items {
+            shard,
+            first_index: 1,
+            items: Vec::new(),
+        }));
+    }
+
+    /// Recovers a replica from its saved `value`, its items, and the machine's flushed index.
+    /// Gives `None` if they do not fit together, which means that one of them lost something.
+    pub(in crate::consensus) fn recover(
+        host: &mut Host,
+        wal: &Wal,
+        shard: ShardId,
+        value: &[u8],
+        (first_index, mut stubs): (u64, Vec<Stub>),
+        flushed: u64,
+    ) -> Result<Option<Self>, Error> {
+        let Ok(mut saved) = postcard::from_bytes::<Saved>(value) else {
+            return Ok(None);
+        };
+        if !stubs.is_empty() && first_index != saved.base.index + 1 {
+            return Ok(None);
+        }
+        let snapshot = saved.incoming.take().filter(|at| at.task_index == flushed);
+        let was_installing = snapshot.is_some();
+        if let Some(position) = snapshot {
+            saved.base = position;
+            stubs.clear();
+        }
+        let (base_index, last_index) = (saved.base.index, saved.base.index + stubs.len() as u64);
+        saved.commit = saved.commit.max(flushed).max(base_index);
+        if flushed < saved.base.task_index || saved.commit > last_index {
+            return Ok(None);
+        }
+
+        let load = |first_index, max_bytes| {
+            let load = Load {
+                shard,
+                first_index,
+                max_bytes,
+            };
+            wal.load(load).map(|loaded| loaded.items)
+        };
+        let committed = (saved.commit - base_index) as usize;
+        let mut tail = Vec::new();
+        if committed < stubs.len() {
+            tail = load(saved.commit + 1, usize::MAX)?;
+            stubs.truncate(committed);
+        }
+        let mut memberships = Vec::new();
+        for (stub, index) in stubs.iter().zip(base_index + 1..) {
+            if stub.kind == kind::MEMBERS {
+                let Some(members) = Members::decode(&load(index, 0)?[0].data) else {
+                    return Ok(None);
+                };
+                memberships.push((index, members));
+            }
+        }
+        let mut log = Log::new(saved.base.clone(), stubs, memberships);
+        log.append(saved.commit + 1, &tail);
+        let mut replica = Self::new(host, shard, &saved, log, flushed);
+        if was_installing {
+            Self::erase_items(host, shard);
+            replica.save(host);
+        }
+        Ok(Some(replica))
+    }
+
+    /// Drops items up to `wanted_index`, or as far short of it as the machine's flush requires.
+    pub(in crate::consensus) fn compact(&mut self, host: &mut Host, wanted_index: u64) {
+        if !self.exports.is_empty() && !host.is_disk_full() {
+            // Whoever is fetching the snapshot will need all that follows it.
+            return;
+        }
+        let log = self.log();
+        let limit = wanted_index
+            .min(self.feed.given_index)
+            .min(self.effective_index());
+        let is_task = |index: &u64| log.stub(*index).is_some_and(|s| kind::is_task(s.kind));
+        let unflushed = (self.feed.flushed_index.max(log.base().index) + 1..=limit).find(is_task);
+        let index = unflushed.map_or(limit, |index| index - 1);
+        if index > log.base().index
+            && let Some(base) = log.position(index)
+        {
+            self.raft.mut_store().compact(base);
+            host.writer.push(Change::Compact(self.shard, index));
+            self.save(host);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! How a node starts: recovery from its disk, and the founding of a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hearth_store::ShardId;
+use hearth_store::disk::Disk;
+use hearth_store::wal::{self, Condition, Recovered, Wal};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::host::Host;
+use super::keeper::Keeper;
+use super::replica::Replica;
+use super::upkeep::Upkeep;
+use super::witness::Witness;
+use super::writer::{encode, key};
+use super::{Config, Consensus, Leftover};
+use crate::NodeId;
+use crate::catalog::{Change, Plan, PlanError};
+
+/// What a node keeps about itself.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record {
+    node: NodeId,
+    /// The random name of its cluster, which it takes from the first peer that has one.
+    pub(super) cluster: Option<u64>,
+    pub(super) witness: Witness,
+}
+
+impl Consensus {
+    /// Opens the write-ahead log in `disk`, a folder of its own, and recovers. `flushed` is the
+    /// machine's flushed index for each shard that it has intact state for. `seed` must be random.
+    pub fn open(
+        node: NodeId,
+        config: Config,
+        disk: Arc<dyn Disk>,
+        flushed: &BTreeMap<ShardId, u64>,
+        seed: u64,
+    ) -> Result<(Self, Wal), wal::Error> {
+        let mut host = Host::new(node, config, seed);
+        let (wal, recovered) = Wal::open(disk, host.config.segment_bytes, host.rng.random())?;
+        let Recovered {
+            condition,
+            mut values,
+            mut logs,
+        } = recovered;
+
+        let record = values.remove(&key::NODE);
+        let record = record.and_then(|bytes| postcard::from_bytes::<Record>(&bytes).ok());
+        let is_anothers = record.as_ref().is_some_and(|record| record.node != node);
+        let mut record = record.unwrap_or(Record {
+            node,
+            cluster: None,
+            witness: Witness::default(),
+        });
+        if is_anothers {
+            tracing::warn!("this data folder was node {}'s", record.node);
+            (record.node, record.witness) = (node, Witness::default());
+        }
+        record.witness.start_run(host.rng.random());
+        match &condition {
+            Condition::Empty => tracing::info!("the data folder is empty; waiting for a cluster"),
+            Condition::Intact => {}
+            Condition::Copied => {
+                tracing::warn!("the data folder is a copy; catching up before voting")
+            }
+            Condition::Damaged(what) => {
+                tracing::error!("the write-ahead log is damaged ({what}); rebuilding from peers");
+            }
+        }
+
+        let (mut keeper, mut flushed) = (Keeper::default(), flushed.clone());
+        let catalog = values.remove(&key::CATALOG);
+        let catalog_index = catalog.and_then(|bytes| keeper.restore(&mut host, bytes));
+        flushed.extend(catalog_index.map(|index| (ShardId::CATALOG, index)));
+
+        let mut replicas = BTreeMap::new();
+        for (key, value) in values {
+            let shard = ShardId(key as u16);
+            let items = logs.remove(&shard).unwrap_or_default();
+            let flushed = flushed.get(&shard).copied().unwrap_or(0);
+            let Some(mut replica) =
+                Replica::recover(&mut host, &wal, shard, &value, items, flushed)?
+            else {
+                tracing::error!(%shard, "the log and the state do not fit; rebuilding from peers");
+                Replica::erase(&mut host, shard);
+                continue;
+            };
+            if condition == Condition::Copied || is_anothers {
+                replica.renew(&mut host, is_anothers);
+            }
+            replicas.insert(shard, replica);
+        }
+        flushed.retain(|shard, index| *index > 0 && !replicas.contains_key(shard));
+
+        let mut consensus = Self {
+            host,
+            record,
+            run_job: 0,
+            touched: replicas.keys().copied().collect::<BTreeSet<_>>(),
+            replicas,
+            leftovers: flushed.into_keys().map(|s| (s, Leftover::Kept)).collect(),
+            hints: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            keeper,
+            inbox: Vec::new(),
+            upkeep: Upkeep::default(),
+            plan: None,
+        };
+        consensus.begin_run();
+        Ok((consensus, wal))
+    }
+
+    /// Keeps the node silent until its new run is on disk.
+    pub(super) fn begin_run(&mut self) {
+        self.run_job = self.host.writer.put(key::NODE, &self.record);
+    }
+
+    /// Founds a cluster, once all of the plan's nodes are linked and none belongs to one. Only the
+    /// plan's lowest node acts on this, so all may be told.
+    pub fn found(&mut self, plan: Plan) -> Result<(), PlanError> {
+        plan.check()?;
+        if plan.nodes.keys().next() == Some(&self.host.node) {
+            self.plan = Some(plan);
+        }
+        Ok(())
+    }
+
+    /// Whether this node belongs to a cluster.
+    pub fn has_cluster(&self) -> bool {
+        self.record.cluster.is_some()
+    }
+
+    pub(super) fn found_if_due(&mut self) {
+        // Hearing from a node that has a cluster would have given this one the same.
+        if self.has_cluster() {
+            self.plan = None;
+        }
+        let host = &mut self.host;
+        let is_due = |plan: &mut Plan| plan.nodes.keys().all(|node| host.is_present(*node));
+        let Some(plan) = self.plan.take_if(is_due) else {
+            return;
+        };
+        if !self.leftovers.is_empty() {
+            return tracing::error!(
+                "not founding a cluster: the data folder holds another's groups"
+            );
+        }
+        tracing::info!("founding a cluster");
+        self.record.cluster = Some(host.rng.random());
+        for (shard, placement) in plan.placements() {
+            let mut replica = Replica::found(host, shard, placement);
+            if shard == ShardId::CATALOG {
+                replica.enqueue(host, encode(&vec![Change::Found(plan.clone())]), None);
+            }
+            self.replicas.insert(shard, replica);
+            self.touched.insert(shard);
+        }
+    }
+}

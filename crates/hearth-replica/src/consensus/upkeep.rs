@@ -1,0 +1,206 @@
+//! The node's clock, and what it does on each heartbeat: judging its own fitness, keeping memory
+//! and the write-ahead log within their budgets, and letting each replica see to its timers.
+
+use super::Consensus;
+use super::config::{BEAT_MS, SILENCE_MS};
+use super::packet::Fitness;
+use super::writer::key;
+
+/// A longer gap between polls counts as this long. The node was frozen or starved, and heard
+/// nothing because it was not listening, so it should not take its peers for dead.
+const MAX_STEP_MS: u64 = 250;
+/// After a start, peers get this long to show that the disk is old.
+const VOUCH_MS: u64 = 500;
+/// A disk that takes this long over one job is stalled.
+const DISK_STALL_MS: u64 = 1_200;
+/// A machine that applies nothing for this long is stalled.
+const MACHINE_STALL_MS: u64 = 5_000;
+/// A node gets its shards back once it has been fit for this long.
+const REST_MS: u64 = 2_000;
+/// The operator's acceptance of a loss holds for this long.
+const ACCEPT_LOSS_MS: u64 = 60_000;
+/// The most snapshots that a node fetches at once.
+const MAX_FETCHES: usize = 8;
+/// The most shards that a node returns to their preferred leaders on one heartbeat.
+const MAX_RETURNS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    /// The driver's time at the last poll.
+    polled_ms: Option<u64>,
+    next_beat_ms: u64,
+    /// When the node was last unfit or replaying.
+    weary_ms: u64,
+    /// Whether it is about to stop.
+    leaving: bool,
+    accepts_loss_until_ms: u64,
+}
+
+impl Consensus {
+    /// The time by which to poll again, if there is no input sooner.
+    pub fn next_poll_ms(&self) -> u64 {
+        let next_ms = self
+            .host
+            .campaign_ms
+            .unwrap_or(u64::MAX)
+            .min(self.upkeep.next_beat_ms);
+        self.upkeep.polled_ms.unwrap_or(0) + next_ms.saturating_sub(self.host.now_ms)
+    }
+
+    /// Passes on every shard that this node leads, and takes no more, before a graceful stop.
+    pub fn hand_over(&mut self) {
+        self.upkeep.leaving = true;
+        self.upkeep.next_beat_ms = self.host.now_ms;
+    }
+
+    /// Whether no shard is left that this node leads and another could.
+    pub fn has_handed_over(&self) -> bool {
+        self.replicas
+            .values()
+            .all(|replica| !replica.could_hand_over(&self.host))
+    }
+
+    /// The operator's word that shards which lost a majority's data may go on without it. Each
+    /// still waits for all of its nodes, which may be empty, and takes the most advanced log.
+    pub fn accept_loss(&mut self) {
+        self.upkeep.accepts_loss_until_ms = self.host.now_ms + ACCEPT_LOSS_MS;
+    }
+
+    pub(super) fn set_clock(&mut self, now_ms: u64) {
+        let last_ms = self.upkeep.polled_ms.replace(now_ms).unwrap_or(now_ms);
+        self.host.now_ms += now_ms.saturating_sub(last_ms).min(MAX_STEP_MS);
+    }
+
+    /// Lets the replicas take part, once every peer that may know better has spoken or is away.
+    pub(super) fn vouch_if_due(&mut self) {
+        let host = &mut self.host;
+        if !host.vouched
+            && (host.now_ms >= VOUCH_MS || self.record.witness.peers().all(|p| host.is_present(p)))
+        {
+            host.vouched = true;
+            for (shard, replica) in &mut self.replicas {
+                replica.take_turn(host, None);
+                self.touched.insert(*shard);
+            }
+        }
+    }
+
+    pub(super) fn run_timers(&mut self) {
+        self.vouch_if_due();
+        if self.host.now_ms >= self.upkeep.next_beat_ms {
+            self.upkeep.next_beat_ms = self.host.now_ms + BEAT_MS;
+            self.beat();
+        }
+        let host = &mut self.host;
+        let now_ms = host.now_ms;
+        if host.campaign_ms.take_if(|at| *at <= now_ms).is_some() {
+            for (shard, replica) in &mut self.replicas {
+                if replica.campaign_if_due(host) {
+                    self.touched.insert(*shard);
+                }
+            }
+        }
+    }
+
+    fn beat(&mut self) {
+        self.judge_fitness();
+        self.trim_log();
+        let (host, replicas) = (&mut self.host, &mut self.replicas);
+        let cache_bytes: usize = replicas.values().map(|r| r.cache_bytes()).sum();
+        host.cache_full = cache_bytes > host.config.cache_bytes;
+        let fetches = replicas.values().filter(|r| r.is_fetching()).count();
+        host.spare_fetches = MAX_FETCHES.saturating_sub(fetches);
+        host.spare_returns = MAX_RETURNS;
+        host.accepts_loss = host.now_ms < self.upkeep.accepts_loss_until_ms;
+        host.writer.retry();
+        host.writer.look |= host.is_disk_full();
+        for peer in host.peers.all.values_mut() {
+            peer.owed_packet = true;
+        }
+        for (shard, replica) in replicas {
+            replica.beat(host);
+            self.touched.insert(*shard);
+        }
+        let now_ms = host.now_ms;
+        self.drop_hints(|hint| now_ms - hint.heard_ms >= SILENCE_MS);
+    }
+
+    fn judge_fitness(&mut self) {
+        let (host, upkeep) = (&mut self.host, &mut self.upkeep);
+        let mut replicas = self.replicas.values();
+        let is_stalled = host.writer.busy_ms(host.now_ms) >= DISK_STALL_MS
+            || replicas
+                .clone()
+                .any(|r| r.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS);
+        let is_unfit = upkeep.leaving || is_stalled || host.is_disk_full();
+        if is_unfit && host.fitness != Fitness::Unfit && !upkeep.leaving {
+            let cause = if is_stalled {
+                "is stalled"
+            } else {
+                "is nearly full"
+            };
+            tracing::warn!("the disk {cause}; passing on this node's shards");
+        }
+        let is_alone = !host.peers.all.keys().any(|peer| host.is_present(*peer));
+        if is_unfit || is_alone || replicas.any(|replica| replica.is_replaying()) {
+            upkeep.weary_ms = host.now_ms;
+        }
+        host.fitness = match is_unfit {
+            true => Fitness::Unfit,
+            false if host.now_ms - upkeep.weary_ms < REST_MS => Fitness::Fit,
+            false => Fitness::Rested,
+        };
+    }
+
+    /// If the write-ahead log is over its budget, compacts what its oldest segment holds.
+    fn trim_log(&mut self) {
+        let host = &mut self.host;
+        let Some(space) = &host.writer.space else {
+            return;
+        };
+        let Some(oldest) = space.oldest.clone() else {
+            return;
+        };
+        let is_needed = |(shard, index): &(_, u64)| {
+            self.replicas
+                .get(shard)
+                .is_some_and(|r| r.is_needed_by_follower(host, *index))
+        };
+        let is_away = |node: &_| !host.is_present(*node);
+        let budget_bytes = if host.is_disk_full() {
+            0
+        } else if host.catalog.nodes().keys().any(is_away) || oldest.iter().any(is_needed) {
+            host.config.lagging_log_bytes
+        } else {
+            host.config.log_bytes
+        };
+        if space.log_bytes > budget_bytes {
+            for (shard, index) in oldest {
+                if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.compact(host, index);
+                }
+            }
+            host.writer.reclaim = true;
+        }
+    }
+
+    /// Hands out the next job. The node's record goes with each one that changes a replica, and
+    /// alone, on a heartbeat, if there is only news of peers. Such news does not count as
+    /// progress, or idle nodes would keep each other writing.
+    pub(super) fn start_job(&mut self) {
+        let (writer, witness) = (&mut self.host.writer, &mut self.record.witness);
+        if !writer.can_start() {
+            return;
+        }
+        let is_beat = self.upkeep.next_beat_ms == self.host.now_ms + BEAT_MS;
+        let is_progress = writer.has_changes();
+        if is_progress {
+            witness.record_job(writer.next_job());
+        }
+        if is_progress || is_beat && witness.has_news {
+            witness.has_news = false;
+            writer.put(key::NODE, &self.record);
+        }
+        self.host.output.job = writer.start(self.host.now_ms);
+    }
+}

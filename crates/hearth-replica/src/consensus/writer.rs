@@ -1,0 +1,158 @@
+//! Gathering work for the write-ahead log, which does one job at a time.
+//!
+//! Jobs are numbered. Whatever must not be said before a change is durable waits for the number
+//! that [`Writer::push`] gave.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hearth_store::ShardId;
+use hearth_store::wal::{Change, Done, Items, Job, Load};
+use serde::Serialize;
+
+/// The most reads that one job delays the next sync by.
+const MAX_LOADS_PER_JOB: usize = 8;
+
+/// The keys of the write-ahead log's values. Those below these are shards' numbers.
+pub(super) mod key {
+    pub(crate) const NODE: u32 = 1 << 16;
+    pub(crate) const CATALOG: u32 = NODE + 1;
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Bytes {
+    let bytes = postcard::to_stdvec(value).expect("plain data always encodes");
+    bytes.into()
+}
+
+#[derive(Default)]
+pub(super) struct Writer {
+    changes: Vec<Change>,
+    /// The size of the items in `changes`.
+    waiting_bytes: usize,
+    loads: VecDeque<Load>,
+    /// Whether the next job should try to remove a segment.
+    pub(super) reclaim: bool,
+    /// Whether to run a job even with nothing to do, to learn the free space.
+    pub(super) look: bool,
+    /// Whether the last job did not fit on the disk. It is tried again after [`Writer::retry`].
+    refused: bool,
+    paused: bool,
+    running: Option<Running>,
+    /// The number of the last job handed out.
+    started_job: u64,
+    synced_job: u64,
+    /// How long the last job took.
+    pub(super) took_ms: u64,
+    /// What the last job saw of the disk.
+    pub(super) space: Option<Space>,
+}
+
+struct Running {
+    since_ms: u64,
+    size_bytes: usize,
+    loads: Vec<Load>,
+}
+
+pub(super) struct Space {
+    pub(super) log_bytes: u64,
+    pub(super) free_bytes: u64,
+    /// Each shard's last index in the oldest segment, if there is a newer segment.
+    pub(super) oldest: Option<Vec<(ShardId, u64)>>,
+}
+
+impl Writer {
+    /// Queues a change, and gives the number of the job that will make it durable.
+    pub(super) fn push(&mut self, change: Change) -> u64 {
+        if let Change::Append(append) = &change {
+            self.waiting_bytes += append.items.iter().map(|i| i.data.len()).sum::<usize>();
+        }
+        self.changes.push(change);
+        self.next_job()
+    }
+
+    pub(super) fn put(&mut self, key: u32, value: &impl Serialize) -> u64 {
+        self.push(Change::Put(key, encode(value)))
+    }
+
+    pub(super) fn load(&mut self, load: Load) {
+        let running = self.running.iter().flat_map(|running| &running.loads);
+        if !running.chain(&self.loads).any(|other| *other == load) {
+            self.loads.push_back(load);
+        }
+    }
+
+    pub(super) fn next_job(&self) -> u64 {
+        self.started_job + 1
+    }
+
+    pub(super) fn is_synced(&self, job: u64) -> bool {
+        job <= self.synced_job
+    }
+
+    pub(super) fn unsynced_bytes(&self) -> usize {
+        self.waiting_bytes + self.running.as_ref().map_or(0, |job| job.size_bytes)
+    }
+
+    /// How long the disk has been at its present job.
+    pub(super) fn busy_ms(&self, now_ms: u64) -> u64 {
+        self.running.as_ref().map_or(0, |job| now_ms - job.since_ms)
+    }
+
+    pub(super) fn has_less_free_than(&self, bytes: u64) -> bool {
+        self.refused || self.space.as_ref().is_some_and(|s| s.free_bytes < bytes)
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    pub(super) fn can_start(&self) -> bool {
+        self.running.is_none() && !self.paused
+    }
+
+    pub(super) fn retry(&mut self) {
+        self.paused = false;
+    }
+
+    /// The next job, if there is work. The caller has checked [`Writer::can_start`].
+    pub(super) fn start(&mut self, now_ms: u64) -> Option<Job> {
+        if !(self.has_changes() || self.reclaim || self.look) && self.loads.is_empty() {
+            return None;
+        }
+        let count = self.loads.len().min(MAX_LOADS_PER_JOB);
+        let loads: Vec<Load> = self.loads.drain(..count).collect();
+        self.started_job += 1;
+        self.look = false;
+        self.running = Some(Running {
+            since_ms: now_ms,
+            size_bytes: std::mem::take(&mut self.waiting_bytes),
+            loads: loads.clone(),
+        });
+        Some(Job {
+            changes: std::mem::take(&mut self.changes),
+            loads,
+            reclaim: std::mem::take(&mut self.reclaim),
+        })
+    }
+
+    /// Takes a job's result, and gives what it loaded.
+    pub(super) fn finish(&mut self, done: Done, now_ms: u64) -> Vec<Items> {
+        let running = self.running.take().expect("a job is running");
+        self.took_ms = now_ms - running.since_ms;
+        self.refused = done.refused.is_some();
+        self.paused = self.refused;
+        if let Some(job) = done.refused {
+            self.changes.splice(..0, job.changes);
+            self.waiting_bytes += running.size_bytes;
+            self.loads.extend(job.loads);
+        } else {
+            self.synced_job = self.started_job;
+        }
+        self.space = Some(Space {
+            log_bytes: done.size_bytes,
+            free_bytes: done.free_bytes,
+            oldest: done.oldest,
+        });
+        done.loaded
+    }
+}
