@@ -104,7 +104,7 @@ pub(super) struct Model {
     people: People,
     settings: Settings,
     posts: Posts,
-    versions: Versions,
+
     /// What each member has taken back, and by which entry.
     withdrawn: HashMap<(Print, Own), Seq>,
     /// What outsiders have taken back at any time, with no entry to show for it.
@@ -140,7 +140,7 @@ impl Model {
             Reason::KeyRevoked,
             &mut judgment,
         );
-        self.judge_bar(request, Own::Edit(id), Reason::Abandoned, &mut judgment);
+
         if matches!(request.edit.action, Action::Post { .. }) {
             self.judge_bar(request, Own::Post(id), Reason::Retracted, &mut judgment);
         }
@@ -148,6 +148,7 @@ impl Model {
             self.judge_withdrawal(request, fates, &mut judgment);
             return judgment;
         }
+        self.judge_bar(request, Own::Edit(id), Reason::Abandoned, &mut judgment);
         self.people
             .judge_author(request, *times_ms.start(), &mut judgment);
         let mut targets_saved = true;
@@ -165,7 +166,7 @@ impl Model {
         }
         if targets_saved {
             self.judge_people(request, &times_ms, &mut judgment);
-            self.judge_settings(request, &mut judgment);
+            self.judge_settings(request, *times_ms.end(), &mut judgment);
             self.judge_posts(request, &mut judgment);
         }
         judgment
@@ -210,7 +211,7 @@ impl Model {
             }
             Action::Abandon { edit } => {
                 self.judge_bar(request, own, Reason::NoChange, judgment);
-                self.people.judge_membership(request.author, judgment);
+                judgment.object_if(!is_member, Reason::NotMember);
                 match fates.verdict(edit) {
                     Some(Verdict::Saved(seq)) => {
                         judgment.object_if(seq <= self.head, Reason::NoChange);
@@ -244,31 +245,5 @@ impl Model {
                 .or_else(|| self.apply_to_people(request, entry))
                 .or_else(|| self.apply_to_settings(request, entry)),
         }
-    }
-}
-
-/// The versions of everything that is changed by naming the version replaced. An object is named
-/// by its first version.
-#[derive(Default)]
-struct Versions {
-    /// The object of each later version.
-    objects: HashMap<Print, Print>,
-    /// The entry that replaced each version that is no longer current.
-    replaced_by: HashMap<Print, Seq>,
-}
-
-impl Versions {
-    fn judge(&self, object: &EditId, replaces: &EditId, judgment: &mut Judgment) {
-        let version = Print::of(replaces);
-        if replaces != object && self.objects.get(&version) != Some(&Print::of(object)) {
-            judgment.object(Reason::WrongTarget);
-        } else if let Some(&seq) = self.replaced_by.get(&version) {
-            judgment.object_naming(Reason::Conflict, seq);
-        }
-    }
-
-    fn replace(&mut self, object: &EditId, replaces: &EditId, entry: &Entry) {
-        self.objects.insert(Print::of(&entry.id), Print::of(object));
-        self.replaced_by.insert(Print::of(replaces), entry.seq);
     }
 }

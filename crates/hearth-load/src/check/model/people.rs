@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use hearth_core::{
-    Action, Did, EditId, Effect, Entry, MemberNo, Permission, Reason, Seq, Standing, limits,
+    Action, Did, EditId, Effect, Entry, MemberNo, Permission, Reason, RoleSpec, Seq, Standing,
+    limits,
 };
 
 use super::{Judgment, Model, Print, Request};
@@ -44,7 +45,7 @@ impl People {
     }
 
     /// Objects unless `who` is a current member.
-    pub(super) fn judge_membership(&self, who: Print, judgment: &mut Judgment) {
+    fn judge_membership(&self, who: Print, judgment: &mut Judgment) {
         let Some(person) = self.all.get(&who) else {
             return judgment.object(Reason::NotMember);
         };
@@ -120,6 +121,14 @@ impl Model {
         judgment.object_if(!permitted, Reason::NotPermitted);
     }
 
+    /// Nobody makes or hands out a role that ranks with them, or that can do what they cannot.
+    pub(super) fn require_above(&self, who: Print, spec: &RoleSpec, judgment: &mut Judgment) {
+        for &permission in spec.permissions.iter().chain([&Permission::Roles]) {
+            self.require(who, permission, judgment);
+        }
+        judgment.object_if(u32::from(spec.rank) >= self.rank(who), Reason::NotPermitted);
+    }
+
     pub(super) fn judge_people(
         &self,
         request: &Request,
@@ -131,7 +140,9 @@ impl Model {
         let moderate = |member: &Did, permission, judgment: &mut Judgment| {
             let target = Print::of(member);
             self.require(author, permission, judgment);
-            judgment.object_if(self.rank(target) >= self.rank(author), Reason::NotPermitted);
+            let outranked = people.knows(target) && self.rank(target) >= self.rank(author);
+            let own_role = target == author && permission == Permission::Roles;
+            judgment.object_if(outranked && !own_role, Reason::NotPermitted);
             target
         };
         match &request.edit.action {
@@ -163,8 +174,7 @@ impl Model {
                 let Some(spec) = self.settings.roles.get(role).map(|role| &role.spec) else {
                     return judgment.object(Reason::WrongTarget);
                 };
-                let too_high = u32::from(spec.rank) >= self.rank(author);
-                judgment.object_if(too_high, Reason::NotPermitted);
+                self.require_above(author, spec, judgment);
                 let person = people.all.get(&target);
                 let holds = person.is_some_and(|person| person.roles.contains(role));
                 judgment.object_if(holds == *on, Reason::NoChange);

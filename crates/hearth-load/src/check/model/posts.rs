@@ -9,6 +9,10 @@ use super::{Judgment, Model, Print, Request};
 #[derive(Default)]
 pub(super) struct Posts {
     all: HashMap<Print, Post>,
+    /// The post of each revision.
+    revisions: HashMap<Print, Print>,
+    /// The entry that replaced each version that is no longer current.
+    replaced_by: HashMap<Print, Seq>,
     /// Each (post, emoji, member) that is in force.
     reactions: HashSet<Print>,
     /// How many members give each (post, emoji).
@@ -67,6 +71,16 @@ impl Posts {
         post
     }
 
+    /// Objects unless `replaces` is the current version of `post`.
+    fn judge_version(&self, post: &EditId, replaces: &EditId, judgment: &mut Judgment) {
+        let version = Print::of(replaces);
+        if replaces != post && self.revisions.get(&version) != Some(&Print::of(post)) {
+            judgment.object(Reason::WrongTarget);
+        } else if let Some(&seq) = self.replaced_by.get(&version) {
+            judgment.object_naming(Reason::Conflict, seq);
+        }
+    }
+
     fn is_pinned(&self, list: &str, post: &EditId) -> bool {
         self.lists.get(list).is_some_and(|pins| pins.contains(post))
     }
@@ -90,7 +104,7 @@ impl Model {
                 let post = posts.target(id, judgment)?;
                 post.judge_visible(judgment);
                 judgment.object_if(post.owner != author, Reason::NotOwner);
-                self.versions.judge(id, replaces, judgment);
+                posts.judge_version(id, replaces, judgment);
                 let full = usize::from(post.revisions) >= limits::REVISIONS;
                 judgment.object_if(full, Reason::LimitReached);
             }
@@ -117,6 +131,9 @@ impl Model {
             }
             Action::Pin { list, post, below } => {
                 self.judge_place(request, post, below, judgment);
+                if let Some(post) = posts.get(post) {
+                    post.judge_visible(judgment);
+                }
                 judgment.object_if(posts.is_pinned(list, post), Reason::NoChange);
                 let full = match posts.lists.get(list) {
                     Some(pins) => pins.len() >= limits::PINS,
@@ -147,12 +164,9 @@ impl Model {
         judgment: &mut Judgment,
     ) {
         self.require(request.author, Permission::Pin, judgment);
-        if let Some(post) = self.posts.target(post, judgment) {
-            post.judge_visible(judgment);
-        }
+        self.posts.target(post, judgment);
         if let Some(below) = below {
             self.posts.target(below, judgment);
-            judgment.object_if(below == post, Reason::WrongTarget);
         }
     }
 
@@ -193,7 +207,10 @@ impl Model {
                 replaces,
                 content,
             } => {
-                self.versions.replace(&post, &replaces, entry);
+                posts
+                    .revisions
+                    .insert(Print::of(&entry.id), Print::of(&post));
+                posts.replaced_by.insert(Print::of(&replaces), entry.seq);
                 let revised = posts.get_mut(&post)?;
                 revised.body = Print::of(&content.cid);
                 revised.revisions = revised.revisions.saturating_add(1);

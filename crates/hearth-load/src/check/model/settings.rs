@@ -18,6 +18,8 @@ pub(super) struct Settings {
     invites: HashMap<EditId, Invite>,
     pub(super) channels: HashMap<EditId, Channel>,
     pub(super) roles: HashMap<EditId, Role>,
+    /// The current version of the profile and of each channel and role, if it is not the first.
+    versions: HashMap<EditId, (EditId, Seq)>,
 }
 
 struct Invite {
@@ -52,8 +54,11 @@ impl Settings {
         times_ms: &RangeInclusive<u64>,
         judgment: &mut Judgment,
     ) {
+        if self.open {
+            return;
+        }
         let Some(given) = invitation else {
-            return judgment.object_if(!self.open, Reason::InviteRequired);
+            return judgment.object(Reason::InviteRequired);
         };
         let invite = self.invites.get(&given.invite);
         let valid = invite.is_some_and(|invite| {
@@ -62,12 +67,23 @@ impl Settings {
         judgment.object_if(!valid, Reason::InviteInvalid);
     }
 
-    /// Counts a join against its invite, and returns the invite.
+    /// Counts a join against its invite, and returns the invite. An open group uses none up.
     pub(super) fn use_invite(&mut self, invitation: Option<&Invitation>) -> Option<EditId> {
-        let id = invitation?.invite;
+        let id = invitation.filter(|_| !self.open)?.invite;
         let invite = self.invites.get_mut(&id)?;
         invite.uses = invite.uses.saturating_sub(1);
         Some(id)
+    }
+
+    /// Objects unless `replaces` is the current version of `object`.
+    fn judge_version(&self, object: &EditId, replaces: &EditId, judgment: &mut Judgment) {
+        match self.versions.get(object) {
+            Some((current, seq)) if current != replaces => {
+                judgment.object_naming(Reason::Conflict, *seq)
+            }
+            Some(_) => {}
+            None => judgment.object_if(object != replaces, Reason::Conflict),
+        }
     }
 
     /// Objects if an open channel other than `own` has this name.
@@ -79,13 +95,13 @@ impl Settings {
 }
 
 impl Model {
-    pub(super) fn judge_settings(&self, request: &Request, judgment: &mut Judgment) {
+    pub(super) fn judge_settings(&self, request: &Request, now_ms: u64, judgment: &mut Judgment) {
         let (settings, author) = (&self.settings, request.author);
         match &request.edit.action {
             Action::SetProfile { replaces, .. } => {
                 self.require(author, Permission::Profile, judgment);
                 if let Some(founding) = &settings.founding {
-                    self.versions.judge(founding, replaces, judgment);
+                    settings.judge_version(founding, replaces, judgment);
                 }
             }
             Action::CreateInvite { .. } => {
@@ -97,9 +113,10 @@ impl Model {
             }
             Action::RevokeInvite { invite } => {
                 self.require(author, Permission::Invite, judgment);
-                match settings.invites.get(invite) {
-                    Some(invite) => judgment.object_if(invite.uses == 0, Reason::InviteInvalid),
-                    None => judgment.object(Reason::WrongTarget),
+                let invite = settings.invites.get(invite).filter(|it| it.uses > 0);
+                judgment.object_if(invite.is_none(), Reason::InviteInvalid);
+                if invite.is_some_and(|invite| invite.expires_ms <= now_ms) {
+                    judgment.tolerate(Reason::InviteInvalid);
                 }
             }
             Action::CreateChannel { name } => {
@@ -115,7 +132,7 @@ impl Model {
             } => {
                 self.require(author, Permission::Channels, judgment);
                 self.judge_open(channel, judgment);
-                self.versions.judge(channel, replaces, judgment);
+                settings.judge_version(channel, replaces, judgment);
                 settings.judge_channel_name(name, channel, judgment);
             }
             Action::CloseChannel { channel } => {
@@ -133,7 +150,7 @@ impl Model {
                 spec,
             } => {
                 self.judge_spec(request, role, spec, judgment);
-                self.versions.judge(role, replaces, judgment);
+                settings.judge_version(role, replaces, judgment);
                 match settings.roles.get(role) {
                     Some(role) => {
                         let too_high = u32::from(role.spec.rank) >= self.rank(author);
@@ -155,7 +172,7 @@ impl Model {
         }
     }
 
-    /// Nobody makes a role that ranks with them, or that can do what they cannot.
+    /// Objects unless the author may give the role `own` this definition.
     fn judge_spec(
         &self,
         request: &Request,
@@ -163,22 +180,17 @@ impl Model {
         spec: &RoleSpec,
         judgment: &mut Judgment,
     ) {
-        let author = request.author;
-        for &permission in spec.permissions.iter().chain([&Permission::Roles]) {
-            self.require(author, permission, judgment);
-        }
-        let too_high = u32::from(spec.rank) >= self.rank(author);
-        judgment.object_if(too_high, Reason::NotPermitted);
+        self.require_above(request.author, spec, judgment);
         let mut others = self.settings.roles.iter().filter(|(id, _)| *id != own);
         let taken = others.any(|(_, other)| other.spec.name == spec.name);
         judgment.object_if(taken, Reason::NameTaken);
     }
 
     pub(super) fn apply_to_settings(&mut self, request: &Request, entry: &Entry) -> Option<Effect> {
-        let settings = &mut self.settings;
+        let (settings, version) = (&mut self.settings, (entry.id, entry.seq));
         Some(match request.edit.action.clone() {
-            Action::SetProfile { replaces, profile } => {
-                self.versions.replace(&settings.founding?, &replaces, entry);
+            Action::SetProfile { profile, .. } => {
+                settings.versions.insert(settings.founding?, version);
                 settings.open = profile.open;
                 Effect::Profile { profile }
             }
@@ -206,12 +218,8 @@ impl Model {
                 settings.channels.insert(entry.id, made);
                 Effect::Channel { channel, name }
             }
-            Action::RenameChannel {
-                channel,
-                replaces,
-                name,
-            } => {
-                self.versions.replace(&channel, &replaces, entry);
+            Action::RenameChannel { channel, name, .. } => {
+                settings.versions.insert(channel, version);
                 let renamed = settings.channels.get_mut(&channel)?;
                 renamed.name.clone_from(&name);
                 let channel = renamed.number;
@@ -232,12 +240,8 @@ impl Model {
                 settings.roles.insert(entry.id, made);
                 Effect::Role { role, spec }
             }
-            Action::ChangeRole {
-                role,
-                replaces,
-                spec,
-            } => {
-                self.versions.replace(&role, &replaces, entry);
+            Action::ChangeRole { role, spec, .. } => {
+                settings.versions.insert(role, version);
                 let changed = settings.roles.get_mut(&role)?;
                 changed.spec.clone_from(&spec);
                 let role = changed.number;

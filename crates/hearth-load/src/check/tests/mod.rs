@@ -1,5 +1,6 @@
 //! The checker fails when it should, and the model agrees with the product's rules.
 
+mod random;
 mod stories;
 
 use hearth_core::rules::{self, Ledger, MemoryLedger};
