@@ -167,7 +167,7 @@ impl Content {
 pub struct RoleSpec {
     /// The role's name.
     pub name: String,
-    /// Members act only on members and roles of a lower rank. A member with no role has rank 0.
+    /// At least 1, since a member with no role has rank 0. Members act only on lower ranks.
     pub rank: u16,
     /// What holders may do, beyond what every member may.
     pub permissions: Vec<Permission>,
@@ -352,6 +352,11 @@ impl Edit {
                     spec.permissions.len(),
                     Permission::ALL.len(),
                 )?;
+                if spec.rank == 0 {
+                    return Err(Invalid::Shape(
+                        "a role's rank is at least 1; 0 is the rank of members with no role",
+                    ));
+                }
                 name(&spec.name)
             }
             Action::React { emoji, .. } => {

@@ -109,7 +109,8 @@ pub enum Effect {
     Revise(Revised),
     /// A reaction is added or taken away.
     React(Reacted),
-    /// The author's post is retracted. `at` is null if the post has not arrived, and never will.
+    /// The author's post is retracted. `at` is null if the post has not arrived; the id may then
+    /// be of someone else's post, which this does not touch, so erase by author and post together.
     Retract { post: EditId, at: Option<PostAt> },
     /// The author gives up on an edit that has no verdict yet.
     Abandon { edit: EditId },

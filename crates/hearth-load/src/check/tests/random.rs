@@ -92,7 +92,7 @@ impl Crowd {
         let all = Permission::ALL.into_iter();
         RoleSpec {
             name: self.word(12),
-            rank: self.rng.random_range(0..4),
+            rank: self.rng.random_range(1..5),
             permissions: all.filter(|_| self.rng.random_bool(0.75)).collect(),
         }
     }
