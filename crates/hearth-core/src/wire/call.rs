@@ -38,6 +38,24 @@ macro_rules! calls {
             }
         }
 
+        impl Reply {
+            /// Whether this is an answer that the server could not confirm to be current.
+            pub fn is_stale(&self) -> bool {
+                match self {
+                    $(Self::$name(output) => output.stale,)*
+                    Self::Problem(_) => false,
+                }
+            }
+
+            /// Says that this answer may no longer be current.
+            pub fn mark_stale(&mut self) {
+                match self {
+                    $(Self::$name(output) => output.stale = true,)*
+                    Self::Problem(_) => {}
+                }
+            }
+        }
+
         $(impl Method for $name {
             type Output = $output;
 
@@ -81,6 +99,14 @@ calls! {
     GetBodies -> Bodies,
     /// Stored verdicts.
     GetVerdicts -> Verdicts,
+}
+
+impl Call {
+    /// Whether only a reader of the group may ask this. Whoever holds a signed run may ask for its
+    /// verdicts.
+    pub fn needs_access(&self) -> bool {
+        !matches!(self, Self::GetVerdicts(get) if get.ids.is_empty() && !get.runs.is_empty())
+    }
 }
 
 /// Asks for a group's core.
