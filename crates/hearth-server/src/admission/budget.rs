@@ -1,0 +1,105 @@
+//! How much may be unanswered at once: for one sender, and for the whole node.
+//!
+//! Each class has a budget of memory, and each sender an allowance in each class. The second half
+//! of a budget is kept for senders who have little unanswered, so that a few who flood cannot shut
+//! the others out. Credit keeps well-behaved senders from ever being refused.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use serde::Serialize;
+
+use super::ticket::{CLASSES, Class, Size};
+
+/// The memory for each class.
+const CLASS_BYTES: [usize; CLASSES] = [16 << 20, 128 << 20, 64 << 20, 256 << 20];
+/// The memory for one sender in one class.
+const SENDER_BYTES: usize = 8 << 20;
+/// The edits that one sender may have unanswered in each class.
+const SENDER_EDITS: [usize; CLASSES] = [
+    4096,
+    4096,
+    4096,
+    MAX_CREDIT + hearth_core::limits::RUN_EDITS,
+];
+/// What counts as little, in the second half of a budget.
+const LITTLE: Size = Size {
+    edits: MIN_CREDIT,
+    bytes: 64 << 10,
+};
+
+/// The backlog edits that credit aims to have waiting, among all senders.
+const CREDIT_POOL: usize = 32_768;
+/// Less credit would cut runs short, and so cost more signatures.
+const MIN_CREDIT: usize = 64;
+const MAX_CREDIT: usize = 8192;
+
+/// What is unanswered on the whole node.
+#[derive(Default)]
+pub(super) struct Budget {
+    bytes: [AtomicUsize; CLASSES],
+    /// The senders that have backlog unanswered.
+    draining: AtomicUsize,
+    refused: AtomicUsize,
+}
+
+/// Admission's figures, for the operator.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Load {
+    /// The memory that unanswered submissions take.
+    pub unanswered_bytes: usize,
+    /// The connections that have backlog unanswered.
+    pub draining: usize,
+    /// The credit that each is given.
+    pub credit: u32,
+    /// The runs that were refused as busy since the node started.
+    pub refused_runs: usize,
+}
+
+impl Budget {
+    /// Counts `size` as unanswered, here and in the sender's `own` count, if there is room.
+    pub(super) fn take(&self, class: Class, size: Size, own: &mut Size) -> bool {
+        let (limit_bytes, used) = (CLASS_BYTES[class as usize], &self.bytes[class as usize]);
+        let has_little = own.edits < LITTLE.edits && own.bytes < LITTLE.bytes;
+        let open_bytes = if has_little {
+            limit_bytes
+        } else {
+            limit_bytes / 2
+        };
+        let fits = own.edits + size.edits <= SENDER_EDITS[class as usize]
+            && own.bytes < SENDER_BYTES
+            && used.load(Relaxed) + size.bytes <= open_bytes;
+        if !fits {
+            self.refused.fetch_add(1, Relaxed);
+            return false;
+        }
+        if class == Class::Backlog && own.edits == 0 {
+            self.draining.fetch_add(1, Relaxed);
+        }
+        used.fetch_add(size.bytes, Relaxed);
+        *own += size;
+        true
+    }
+
+    pub(super) fn release(&self, class: Class, size: Size, own: &mut Size) {
+        *own -= size;
+        self.bytes[class as usize].fetch_sub(size.bytes, Relaxed);
+        if class == Class::Backlog && own.edits == 0 {
+            self.draining.fetch_sub(1, Relaxed);
+        }
+    }
+
+    pub(super) fn credit(&self) -> u32 {
+        let share = CREDIT_POOL / (self.draining.load(Relaxed) + 1);
+        share.clamp(MIN_CREDIT, MAX_CREDIT) as u32
+    }
+
+    pub(super) fn load(&self) -> Load {
+        Load {
+            unanswered_bytes: self.bytes.iter().map(|bytes| bytes.load(Relaxed)).sum(),
+            draining: self.draining.load(Relaxed),
+            credit: self.credit(),
+            refused_runs: self.refused.load(Relaxed),
+        }
+    }
+}

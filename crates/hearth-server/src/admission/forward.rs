@@ -1,0 +1,237 @@
+//! Getting checked runs to their shard's leader, and their answers back.
+//!
+//! A batch is kept until it is answered, and is sent again as soon as its shard has another leader.
+//! That is always safe: if the first copy was committed after all, the second is given the stored
+//! verdicts. A shard's batches are always sent oldest first, so they are decided in order.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use foldhash::{HashMap, HashSet};
+use hearth_core::Wait;
+use hearth_core::wire::Outcome;
+use hearth_replica::{NodeId, ShardId};
+
+use super::ticket::{Courier, Ticket, retry};
+use super::window::Window;
+use crate::node::Node;
+use crate::node::proposal::{Fate, Proposal, Proposals};
+
+/// How long a shard may have no leader before its runs are handed back, so that their senders can
+/// try another node.
+const LEADER_WAIT: Duration = Duration::from_millis(400);
+/// How long a batch waits for its answers in all.
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// A batch that is this late stops filling the window, so that a frozen leader holds up only its
+/// own shards.
+const OVERDUE: Duration = Duration::from_millis(200);
+const NO_MAJORITY_DELAY_MS: u32 = 100;
+const DISK_FULL_DELAY_MS: u32 = 2000;
+
+struct Batch {
+    shard: ShardId,
+    tickets: Vec<Ticket>,
+    /// Its part of `Forwarder::counted_edits`.
+    counted_edits: usize,
+    made: Instant,
+    /// The node that has it and has not answered.
+    sent_to: Option<NodeId>,
+    /// Whether the last answer was that the leader is busy.
+    was_busy: bool,
+}
+
+pub(super) struct Forwarder<'a> {
+    node: &'a Node,
+    /// By id, which is the order that they were made in.
+    batches: BTreeMap<u64, Batch>,
+    /// Batches with this id or a higher one have never been looked at for sending.
+    first_new_id: u64,
+    next_id: u64,
+    /// The number of gates. A batch's id, modulo this, is its gate's number.
+    id_step: u64,
+    /// Shards with a batch that waits to be sent again. Their newer ones wait behind it.
+    held: HashSet<ShardId>,
+    /// Since when each shard has been found with no leader.
+    leaderless: HashMap<ShardId, Instant>,
+    window: Window,
+    counted_edits: usize,
+}
+
+impl<'a> Forwarder<'a> {
+    pub(super) fn new(node: &'a Node, gate: usize, gates: usize) -> Self {
+        // Ids start at random, so that an answer to an earlier process matches nothing.
+        let next_id = (rand::random::<u64>() >> 8) * gates as u64 + gate as u64;
+        Self {
+            node,
+            batches: BTreeMap::new(),
+            first_new_id: next_id,
+            next_id,
+            id_step: gates as u64,
+            held: Default::default(),
+            leaderless: Default::default(),
+            window: Window::new(Instant::now()),
+            counted_edits: 0,
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// How many more edits may be sent now. Ask only when some are waiting.
+    pub(super) fn room(&mut self) -> usize {
+        let room = self.window.edits.saturating_sub(self.counted_edits);
+        // A few large batches cost less than many small ones.
+        if room < self.window.edits / 8 {
+            self.window.note_full();
+            return 0;
+        }
+        room
+    }
+
+    /// Makes a batch for each shard, and sends them.
+    pub(super) fn forward(&mut self, mut tickets: Vec<(ShardId, Ticket)>, courier: &mut Courier) {
+        let now = Instant::now();
+        tickets.sort_by_key(|(shard, _)| *shard);
+        let mut tickets = tickets.into_iter().peekable();
+        while let Some(&(shard, _)) = tickets.peek() {
+            let same_shard = std::iter::from_fn(|| tickets.next_if(|(next, _)| *next == shard));
+            let tickets: Vec<_> = same_shard.map(|(_, ticket)| ticket).collect();
+            let counted_edits = tickets.iter().map(|ticket| ticket.size.edits).sum();
+            self.counted_edits += counted_edits;
+            let batch = Batch {
+                shard,
+                tickets,
+                counted_edits,
+                made: now,
+                sent_to: None,
+                was_busy: false,
+            };
+            self.batches.insert(self.next_id, batch);
+            self.next_id += self.id_step;
+        }
+        self.send_from(self.first_new_id, now, courier);
+    }
+
+    /// Sends again each batch that its shard's leader does not have, and gives up on old ones.
+    pub(super) fn review(&mut self, courier: &mut Courier) {
+        self.held.clear();
+        let node = self.node;
+        self.leaderless
+            .retain(|shard, _| node.route(*shard).leader.is_none());
+        self.send_from(0, Instant::now(), courier);
+    }
+
+    /// Takes a node's word on a batch.
+    pub(super) fn settle(&mut self, from: NodeId, id: u64, fate: Fate, courier: &mut Courier) {
+        let Some(batch) = self.batches.get_mut(&id) else {
+            return;
+        };
+        match fate {
+            Fate::Applied(answers) => {
+                let now = Instant::now();
+                self.window.note_answer(now - batch.made, now);
+                let mut answers = answers.into_iter();
+                self.answer(id, courier, |ticket| match answers.next() {
+                    Some(answers) if answers.len() == ticket.size.edits => {
+                        Outcome::Answers(answers)
+                    }
+                    // The leader runs another version, which cannot read this run.
+                    _ => retry(Wait::Busy, DISK_FULL_DELAY_MS),
+                });
+            }
+            _ if batch.sent_to != Some(from) => {}
+            Fate::DiskFull => self.answer(id, courier, |_| retry(Wait::Busy, DISK_FULL_DELAY_MS)),
+            Fate::NotLeader | Fate::Busy => {
+                (batch.sent_to, batch.was_busy) = (None, matches!(fate, Fate::Busy));
+                self.held.insert(batch.shard);
+            }
+        }
+    }
+
+    fn send_from(&mut self, first_id: u64, now: Instant, courier: &mut Courier) {
+        let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
+        let mut given_up = Vec::new();
+        for (&id, batch) in self.batches.range_mut(first_id..) {
+            let (shard, age) = (batch.shard, now - batch.made);
+            if age > OVERDUE {
+                self.counted_edits -= std::mem::take(&mut batch.counted_edits);
+            }
+            let leader = self.node.route(shard).leader;
+            let is_lost = leader.is_none()
+                && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
+            if is_lost || age > ANSWER_WAIT {
+                let is_busy = batch.was_busy && !is_lost;
+                given_up.push((
+                    id,
+                    if is_busy {
+                        Wait::Busy
+                    } else {
+                        Wait::NoMajority
+                    },
+                ));
+            } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard)) {
+                if batch.sent_to.replace(leader) != Some(leader) {
+                    let runs = batch.tickets.iter();
+                    let runs = runs.map(|ticket| ticket.submission.run.clone()).collect();
+                    parcels
+                        .entry(leader)
+                        .or_default()
+                        .push(Proposal { id, shard, runs });
+                }
+            } else {
+                batch.sent_to = None;
+                self.held.insert(shard);
+            }
+        }
+        self.first_new_id = self.next_id;
+
+        for (id, why) in given_up {
+            self.answer(id, courier, |_| retry(why, NO_MAJORITY_DELAY_MS));
+        }
+        for (leader, proposals) in parcels {
+            self.send(leader, proposals);
+        }
+    }
+
+    fn send(&mut self, leader: NodeId, proposals: Vec<Proposal>) {
+        /// After a failover there may be more than one parcel holds.
+        const PARCEL_BYTES: usize = 4 << 20;
+
+        let mut proposals = proposals.into_iter().peekable();
+        let mut is_reachable = true;
+        while proposals.peek().is_some() {
+            let mut size_bytes = 0;
+            let fits = |proposal: &Proposal| {
+                let fits = size_bytes < PARCEL_BYTES;
+                size_bytes += proposal.runs.iter().map(|run| run.len()).sum::<usize>();
+                fits
+            };
+            let mut fits = fits;
+            let parcel = Proposals(std::iter::from_fn(|| proposals.next_if(&mut fits)).collect());
+            is_reachable = is_reachable && self.node.peers().send(leader, &parcel).is_ok();
+            for proposal in parcel.0.iter().filter(|_| !is_reachable) {
+                self.batches
+                    .entry(proposal.id)
+                    .and_modify(|batch| batch.sent_to = None);
+                self.held.insert(proposal.shard);
+            }
+        }
+    }
+
+    fn answer(
+        &mut self,
+        id: u64,
+        courier: &mut Courier,
+        mut outcome: impl FnMut(&Ticket) -> Outcome,
+    ) {
+        let Some(batch) = self.batches.remove(&id) else {
+            return;
+        };
+        self.counted_edits -= batch.counted_edits;
+        for ticket in batch.tickets {
+            let outcome = outcome(&ticket);
+            courier.answer(ticket, outcome);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Founding a group: the one write that needs the catalog, which must first give it a shard.
+//!
+//! The founding run waits here meanwhile, and so do any that follow it, so that a client can send a
+//! new group's first edits all at once.
+
+use std::time::{Duration, Instant};
+
+use foldhash::{HashMap, HashSet};
+use hearth_core::wire::{Outcome, Problem, ProblemCode};
+use hearth_core::{Action, Did, GroupId, Run, Wait};
+use hearth_replica::ShardId;
+use hearth_replica::catalog::{Catalog, Change};
+
+use super::ticket::{Courier, Ticket, retry};
+use crate::Config;
+use crate::node::Node;
+
+/// How long a founding waits for the catalog.
+const CATALOG_WAIT: Duration = Duration::from_secs(5);
+/// The same, while the catalog has no leader.
+const LEADER_WAIT: Duration = Duration::from_millis(400);
+/// The most groups that one gate founds at a time.
+const FOUNDINGS: usize = 1024;
+/// How long a client is told to wait before it tries again.
+const RETRY_DELAY_MS: u32 = 100;
+
+/// Who may found groups.
+pub(super) struct Founders {
+    anyone: bool,
+    members: HashSet<Did>,
+}
+
+impl Founders {
+    pub(super) fn new(config: &Config) -> Self {
+        Self {
+            anyone: config.anyone_may_found,
+            members: config.founders.iter().copied().collect(),
+        }
+    }
+}
+
+/// Runs whose groups have no shard yet.
+pub(super) struct Foundings<'a> {
+    node: &'a Node,
+    founders: &'a Founders,
+    /// For each group, when the catalog was asked, and the runs in their order.
+    waiting: HashMap<GroupId, (Instant, Vec<Ticket>)>,
+}
+
+impl<'a> Foundings<'a> {
+    pub(super) fn new(node: &'a Node, founders: &'a Founders) -> Self {
+        let waiting = Default::default();
+        Self {
+            node,
+            founders,
+            waiting,
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Gives the ticket back with its shard, or else keeps it or answers it.
+    pub(super) fn place(
+        &mut self,
+        ticket: Ticket,
+        catalog: &Catalog,
+        courier: &mut Courier,
+    ) -> Option<(ShardId, Ticket)> {
+        let group = ticket.group;
+        if let Some((_, tickets)) = self.waiting.get_mut(&group) {
+            tickets.push(ticket);
+        } else if let Some(shard) = catalog.shard_of(&group) {
+            return Some((shard, ticket));
+        } else if !ticket.founds {
+            courier.answer(ticket, retry(Wait::UnknownGroup, RETRY_DELAY_MS));
+        } else if self.waiting.len() >= FOUNDINGS {
+            courier.answer(ticket, retry(Wait::Busy, RETRY_DELAY_MS));
+        } else if let Err(problem) = self.check(&ticket) {
+            courier.answer(ticket, Outcome::Refused(problem));
+        } else {
+            self.node.change_catalog(Change::AddGroup(group));
+            self.waiting.insert(group, (Instant::now(), vec![ticket]));
+        }
+        None
+    }
+
+    /// The runs whose groups now have a shard. Those that have waited too long are answered.
+    pub(super) fn release(
+        &mut self,
+        catalog: &Catalog,
+        courier: &mut Courier,
+    ) -> Vec<(ShardId, Ticket)> {
+        let has_leader = self.node.route(ShardId::CATALOG).leader.is_some();
+        let wait = if has_leader {
+            CATALOG_WAIT
+        } else {
+            LEADER_WAIT
+        };
+        let mut placed = Vec::new();
+        self.waiting.retain(|group, (asked, tickets)| {
+            if let Some(shard) = catalog.shard_of(group) {
+                placed.extend(tickets.drain(..).map(|ticket| (shard, ticket)));
+            } else if asked.elapsed() > wait {
+                for ticket in tickets.drain(..) {
+                    courier.answer(ticket, retry(Wait::NoMajority, RETRY_DELAY_MS));
+                }
+            }
+            !tickets.is_empty()
+        });
+        placed
+    }
+
+    fn check(&self, ticket: &Ticket) -> Result<(), Problem> {
+        let open = Run::open(&ticket.submission.run)?;
+        let (author, ours) = (open.run.author, self.node.host_key().public());
+        if !matches!(open.edits[0].1.action, Action::Found { host, .. } if host == ours) {
+            return Err(ProblemCode::InvalidRequest.because(format!(
+                "this founding names another host; to found a group here, name the key {ours}"
+            )));
+        }
+        if !self.founders.anyone && !self.founders.members.contains(&author) {
+            return Err(ProblemCode::Forbidden.because(format!(
+                "{author} may not found groups here; ask the operator to add it to `founders`"
+            )));
+        }
+        Ok(open.verify()?)
+    }
+}

@@ -1,0 +1,131 @@
+//! Admission: from a client's socket to its shard's leader, and the answer back.
+//!
+//! ```text
+//! submitter ──► queue ──► check ──► forward ──► leader
+//! (allowances)  (fair)   (signatures) (window, resends)
+//! ```
+//!
+//! Under overload the backlog stays in the clients' outboxes. A connection's [`Submitter`] gives it
+//! credit, and refuses what is past its allowance before any signature is checked. What it lets in
+//! waits in a queue that is fair between classes, groups and senders. A *gate*, which is one thread,
+//! takes from that queue only as fast as the replicas answer, so that the only long queue is the
+//! one in which a retraction or a live edit can overtake.
+//!
+//! All of a connection's runs pass through one gate, and so keep their order.
+
+mod budget;
+mod check;
+mod forward;
+mod founding;
+mod gate;
+mod queue;
+mod submitter;
+mod ticket;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::available_parallelism;
+
+use axum::body::Body;
+use axum::routing::post;
+use axum::{Json, Router};
+use budget::Budget;
+pub use budget::Load;
+use founding::Founders;
+use gate::{Gate, Inbox};
+use hearth_core::wire::Submit;
+pub use submitter::Submitter;
+
+use crate::Config;
+use crate::api::xrpc::{self, Failure};
+use crate::node::proposal::Fates;
+use crate::node::{Node, Threads};
+
+/// A node's way in for edits.
+pub struct Admission {
+    node: Arc<Node>,
+    founders: Founders,
+    budget: Arc<Budget>,
+    /// One for each gate.
+    inboxes: Vec<Inbox>,
+    next_sender: AtomicU64,
+}
+
+impl Admission {
+    pub(crate) fn new(node: &Arc<Node>, config: &Config) -> Arc<Self> {
+        // Checking signatures is at most half of a node's work.
+        let gates = available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
+        let admission = Arc::new(Self {
+            node: node.clone(),
+            founders: Founders::new(config),
+            budget: Default::default(),
+            inboxes: (0..gates).map(|_| Inbox::default()).collect(),
+            next_sender: 0.into(),
+        });
+        let this = admission.clone();
+        node.peers().on_message(move |from, Fates(fates)| {
+            let mut by_gate: Vec<_> = this.inboxes.iter().map(|_| Vec::new()).collect();
+            for (id, fate) in fates {
+                by_gate[(id % gates as u64) as usize].push((from, id, fate));
+            }
+            for (inbox, fates) in this.inboxes.iter().zip(by_gate) {
+                inbox.add_fates(fates);
+            }
+        });
+        admission
+    }
+
+    pub(crate) fn start(self: &Arc<Self>, threads: &mut Threads) -> anyhow::Result<()> {
+        for number in 0..self.inboxes.len() {
+            let admission = self.clone();
+            threads.spawn("gate", move |_| {
+                Gate::new(&admission, number).run();
+                Ok(())
+            })?;
+        }
+        let this = self.clone();
+        let (mut routes, mut catalogs) = (self.node.watch_routes(), self.node.watch_catalog());
+        tokio::spawn(async move {
+            while tokio::select! {
+                changed = routes.changed() => changed.is_ok(),
+                changed = catalogs.changed() => changed.is_ok(),
+            } {
+                this.inboxes.iter().for_each(Inbox::reroute);
+            }
+        });
+        Ok(())
+    }
+
+    pub(crate) fn stop(&self) {
+        self.inboxes.iter().for_each(Inbox::stop);
+    }
+
+    /// How many backlog edits a connection may have unanswered now.
+    pub fn credit(&self) -> u32 {
+        self.budget.credit()
+    }
+
+    /// What is waiting, and what was refused.
+    pub fn load(&self) -> Load {
+        self.budget.load()
+    }
+
+    /// The part of a new connection that takes its submissions.
+    pub fn submitter(self: &Arc<Self>) -> Submitter {
+        Submitter::new(
+            self.clone(),
+            self.next_sender.fetch_add(1, Ordering::Relaxed),
+        )
+    }
+
+    /// The XRPC method `submit`.
+    pub fn routes(self: &Arc<Self>) -> Router {
+        let admission = self.clone();
+        let submit = move |body: Body| async move {
+            let submit: Submit = xrpc::input(body).await?;
+            Ok::<_, Failure>(Json(admission.submitter().submit_and_wait(submit).await))
+        };
+        Router::new().route("/xrpc/example.hearth.submit", post(submit))
+    }
+}

@@ -1,0 +1,150 @@
+//! The fair queue: which waiting run goes next.
+//!
+//! Classes share the gate by weight, so none starves, and one that asks for less than its share
+//! hardly waits at all. Inside a class, groups take turns, and inside a group, senders do. A
+//! sender's runs for one group and class keep their order.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+
+use foldhash::HashMap;
+use hearth_core::GroupId;
+
+use super::ticket::{CLASSES, Class, Ticket};
+
+/// Each class's share while all are busy. Backlog is sure of a sixteenth.
+const WEIGHTS: [u64; CLASSES] = [16, 8, 6, 2];
+/// The cost that a group or sender may run up in one turn.
+const TURN_COST: i64 = 32;
+
+/// What a run costs the cluster: its signature, its edits and its bytes.
+fn cost(ticket: &Ticket) -> i64 {
+    (1 + ticket.size.edits + ticket.size.bytes / 4096) as i64
+}
+
+/// Tickets that can be taken out one by one.
+trait Line: Default {
+    fn pop(&mut self) -> Option<Ticket>;
+    fn is_empty(&self) -> bool;
+}
+
+impl Line for VecDeque<Ticket> {
+    fn pop(&mut self) -> Option<Ticket> {
+        self.pop_front()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.is_empty()
+    }
+}
+
+/// Lines that take turns of equal cost. A line that overspends its turn owes that from its next.
+struct Turns<K, L> {
+    /// Each line, none of them empty, with what is left of its turn.
+    lines: HashMap<K, (i64, L)>,
+    /// The keys of `lines`. It is the first one's turn.
+    order: VecDeque<K>,
+}
+
+impl<K, L> Default for Turns<K, L> {
+    fn default() -> Self {
+        Self {
+            lines: Default::default(),
+            order: Default::default(),
+        }
+    }
+}
+
+impl<K: Copy + Eq + Hash, L: Line> Turns<K, L> {
+    /// The line for `key`, to which the caller must add a ticket.
+    fn line(&mut self, key: K) -> &mut L {
+        let (_, line) = self.lines.entry(key).or_insert_with(|| {
+            self.order.push_back(key);
+            (TURN_COST, L::default())
+        });
+        line
+    }
+}
+
+impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
+    fn pop(&mut self) -> Option<Ticket> {
+        loop {
+            let Entry::Occupied(mut entry) = self.lines.entry(*self.order.front()?) else {
+                unreachable!("every key in the order has a line");
+            };
+            let (left, line) = entry.get_mut();
+            if *left <= 0 {
+                *left += TURN_COST;
+                self.order.rotate_left(1);
+                continue;
+            }
+            let ticket = line.pop()?;
+            *left -= cost(&ticket);
+            if line.is_empty() {
+                entry.remove();
+                self.order.pop_front();
+            }
+            return Some(ticket);
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+}
+
+type Groups = Turns<GroupId, Turns<u64, VecDeque<Ticket>>>;
+
+/// All the runs that wait at one gate.
+#[derive(Default)]
+pub(super) struct Queue {
+    classes: [Groups; CLASSES],
+    /// Short backlogs, which have the first call on their class's share.
+    short: Groups,
+    /// For each class, the cost that it was served, over its weight. The lowest goes next.
+    served: [u64; CLASSES],
+    /// The same for the class that went last. An idle class cannot save up from before this.
+    now: u64,
+}
+
+impl Queue {
+    pub(super) fn push(&mut self, ticket: Ticket) {
+        let class = ticket.class as usize;
+        self.served[class] = self.served[class].max(self.now);
+        let groups = if ticket.short {
+            &mut self.short
+        } else {
+            &mut self.classes[class]
+        };
+        groups
+            .line(ticket.group)
+            .line(ticket.sender.id)
+            .push_back(ticket);
+    }
+
+    pub(super) fn pop(&mut self) -> Option<Ticket> {
+        let waiting = (0..CLASSES).filter(|class| self.has(*class));
+        let class = waiting.min_by_key(|class| self.served[*class])?;
+        let ticket = if self.has_short(class) {
+            self.short.pop()
+        } else {
+            self.classes[class].pop()
+        }?;
+        self.now = self.served[class];
+        self.served[class] += cost(&ticket) as u64 * 48 / WEIGHTS[class];
+        Some(ticket)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        !(0..CLASSES).any(|class| self.has(class))
+    }
+
+    fn has(&self, class: usize) -> bool {
+        !self.classes[class].is_empty() || self.has_short(class)
+    }
+
+    fn has_short(&self, class: usize) -> bool {
+        class == Class::Backlog as usize && !self.short.is_empty()
+    }
+}

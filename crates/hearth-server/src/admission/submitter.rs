@@ -1,0 +1,220 @@
+//! The part of a connection that takes submissions and sends their answers.
+//!
+//! It reads only a run's outline, which is enough to queue or refuse it. The rest of the decoding,
+//! the hashes and the signatures wait until the run's turn comes.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hearth_core::wire::{Answered, Answers, AttachedBody, ClientMessage, Outcome};
+use hearth_core::wire::{ServerMessage, Submission, Submit};
+use hearth_core::{Edit, GroupId, Invalid, Run, Wait, cbor, limits};
+use serde::Deserialize;
+
+use super::Admission;
+use super::ticket::{Class, Sender, Size, Ticket, retry};
+use crate::api::Part;
+
+/// The connection is not read while this many answers wait for a client that does not take them.
+const UNSENT_ANSWERS: usize = 16_384;
+/// The most runs that one message answers.
+const MESSAGE_ANSWERS: usize = 4096;
+/// A backlog of up to this many edits is short.
+const SHORT_EDITS: usize = 16;
+/// Backlog that comes after a pause this long is a new one.
+const BACKLOG_PAUSE: Duration = Duration::from_secs(10);
+/// How long a sender who is refused as busy should wait, at most.
+const BUSY_DELAY_MS: u32 = 500;
+
+/// One connection's way in for edits.
+pub struct Submitter {
+    admission: Arc<Admission>,
+    sender: Arc<Sender>,
+    /// How many edits the present backlog has had, and when the last came.
+    backlog: (usize, Instant),
+}
+
+impl Submitter {
+    pub(super) fn new(admission: Arc<Admission>, id: u64) -> Self {
+        Self {
+            sender: Sender::new(id, admission.budget.clone()),
+            admission,
+            backlog: (0, Instant::now()),
+        }
+    }
+
+    /// Submits runs, and waits for all their answers.
+    pub(super) async fn submit_and_wait(mut self, submit: Submit) -> Answers {
+        let (count, mut runs) = (submit.runs.len(), Vec::new());
+        self.submit(submit);
+        while runs.len() < count {
+            runs.extend(poll_fn(|cx| self.poll_answers(cx)).await);
+        }
+        let credit = self.admission.credit();
+        Answers { runs, credit }
+    }
+
+    fn submit(&mut self, Submit { runs }: Submit) {
+        let (mut tickets, mut refusals) = (Vec::with_capacity(runs.len()), Vec::new());
+        for submission in runs {
+            let token = submission.token;
+            match self.ticket_for(submission) {
+                Ok(ticket) => tickets.push(ticket),
+                Err(invalid) => refusals.push((token, Outcome::Refused(invalid.into()))),
+            }
+        }
+
+        let mut mailbox = self.sender.mailbox.lock();
+        tickets.retain(|ticket| {
+            let own = &mut mailbox.unanswered[ticket.class as usize];
+            let fits = self.sender.budget.take(ticket.class, ticket.size, own);
+            if !fits {
+                refusals.push((ticket.submission.token, retry(Wait::Busy, BUSY_DELAY_MS)));
+            }
+            fits
+        });
+        let refusals = refusals.into_iter();
+        mailbox
+            .answers
+            .extend(refusals.map(|(token, outcome)| Answered { token, outcome }));
+        drop(mailbox);
+
+        self.mark_short(&mut tickets);
+        let inboxes = &self.admission.inboxes;
+        inboxes[self.sender.id as usize % inboxes.len()].add_tickets(tickets);
+    }
+
+    fn ticket_for(&self, submission: Submission) -> Result<Ticket, Invalid> {
+        let outline = Outline::of(&submission.run)?;
+        let bodies = submission.bodies.iter();
+        let body_bytes: usize = bodies
+            .map(|body| size_of::<AttachedBody>() + body.bytes.len())
+            .sum();
+        Ok(Ticket {
+            sender: self.sender.clone(),
+            group: outline.group,
+            founds: outline.founds,
+            class: match (outline.urgent, submission.backlog) {
+                (true, false) => Class::Urgent,
+                (true, true) => Class::UrgentBacklog,
+                (false, false) => Class::Live,
+                (false, true) => Class::Backlog,
+            },
+            short: false,
+            size: Size {
+                edits: outline.edits,
+                bytes: size_of::<Ticket>() + submission.run.len() + body_bytes,
+            },
+            submission,
+        })
+    }
+
+    /// Only the start of a backlog can be short, so short runs never overtake their sender's own.
+    fn mark_short(&mut self, tickets: &mut [Ticket]) {
+        let is_backlog = |ticket: &&mut Ticket| ticket.class == Class::Backlog;
+        let backlog = tickets.iter_mut().filter(is_backlog);
+        let edits: usize = backlog.map(|ticket| ticket.size.edits).sum();
+        if edits == 0 {
+            return;
+        }
+        let (earlier_edits, then) = self.backlog;
+        let unanswered = self.sender.mailbox.lock().unanswered[Class::Backlog as usize];
+        let is_new = then.elapsed() > BACKLOG_PAUSE && unanswered.edits <= edits;
+        self.backlog = (
+            edits + if is_new { 0 } else { earlier_edits },
+            Instant::now(),
+        );
+        if self.backlog.0 <= SHORT_EDITS {
+            let backlog = tickets.iter_mut().filter(is_backlog);
+            backlog.for_each(|ticket| ticket.short = true);
+        }
+    }
+
+    fn poll_answers(&self, cx: &mut Context) -> Poll<Vec<Answered>> {
+        let mut mailbox = self.sender.mailbox.lock();
+        match mailbox.answers.len() {
+            0 => {
+                mailbox.waker.get_or_insert_with(|| cx.waker().clone());
+                Poll::Pending
+            }
+            ..=MESSAGE_ANSWERS => Poll::Ready(std::mem::take(&mut mailbox.answers)),
+            _ => Poll::Ready(mailbox.answers.drain(..MESSAGE_ANSWERS).collect()),
+        }
+    }
+}
+
+impl Part for Submitter {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        let ClientMessage::Submit(submit) = message else {
+            return Some(message);
+        };
+        self.submit(submit);
+        None
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+        self.poll_answers(cx).map(|runs| {
+            let credit = self.admission.credit();
+            ServerMessage::Answers(Answers { runs, credit })
+                .encode()
+                .into()
+        })
+    }
+
+    fn is_full(&self) -> bool {
+        self.sender.mailbox.lock().answers.len() >= UNSENT_ANSWERS
+    }
+}
+
+impl Drop for Submitter {
+    fn drop(&mut self) {
+        self.sender.gone.store(true, Ordering::Relaxed);
+    }
+}
+
+/// What it takes to queue a run.
+struct Outline {
+    group: GroupId,
+    founds: bool,
+    edits: usize,
+    /// Whether every edit is a withdrawal or moderation.
+    urgent: bool,
+}
+
+impl Outline {
+    fn of(run: &[u8]) -> Result<Self, Invalid> {
+        #[derive(Deserialize)]
+        struct Fields<'a> {
+            group: GroupId,
+            #[serde(borrow)]
+            edits: Vec<&'a serde_bytes::Bytes>,
+        }
+
+        Invalid::within("a run's size in bytes", run.len(), limits::RUN_BYTES)?;
+        let is_urgent = |edit: &Edit| edit.action.class() != hearth_core::Class::Ordinary;
+        if let Ok(Fields { group, edits }) = cbor::decode(run)
+            && (1..=limits::RUN_EDITS).contains(&edits.len())
+        {
+            let decodes_urgent =
+                |edit: &&serde_bytes::Bytes| cbor::decode(edit).is_ok_and(|edit| is_urgent(&edit));
+            return Ok(Self {
+                group,
+                founds: false,
+                edits: edits.len(),
+                urgent: edits.iter().all(decodes_urgent),
+            });
+        }
+        // It is either a founding, whose group is its hash, or malformed, and this says how.
+        let open = Run::open(run)?;
+        Ok(Self {
+            group: open.group,
+            founds: open.run.group.is_none(),
+            edits: open.edits.len(),
+            urgent: false,
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! A submission that was let in, and the sender that awaits its answer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
+
+use hearth_core::wire::{Answered, Outcome, Submission};
+use hearth_core::{GroupId, Retry, Wait};
+use parking_lot::Mutex;
+
+use super::budget::Budget;
+
+/// How a run is served under overload. Each class has its own budget, allowance and share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Class {
+    /// Retractions and moderation that a member is waiting on.
+    Urgent,
+    /// The same, queued while offline.
+    UrgentBacklog,
+    /// Other edits that a member is waiting on.
+    Live,
+    /// Other edits that were queued while offline.
+    Backlog,
+}
+
+/// How many classes there are.
+pub(super) const CLASSES: usize = 4;
+
+/// An amount of submitted work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Size {
+    pub(super) edits: usize,
+    /// The memory that it takes.
+    pub(super) bytes: usize,
+}
+
+impl std::ops::AddAssign for Size {
+    fn add_assign(&mut self, other: Self) {
+        self.edits += other.edits;
+        self.bytes += other.bytes;
+    }
+}
+
+impl std::ops::SubAssign for Size {
+    fn sub_assign(&mut self, other: Self) {
+        self.edits -= other.edits;
+        self.bytes -= other.bytes;
+    }
+}
+
+/// One connection, as the gates see it.
+pub(super) struct Sender {
+    pub(super) id: u64,
+    pub(super) budget: Arc<Budget>,
+    pub(super) mailbox: Mutex<Mailbox>,
+    /// Whether the connection has closed.
+    pub(super) gone: AtomicBool,
+    /// Whether it has sent a bad signature. Its runs then share no batch with others'.
+    pub(super) suspect: AtomicBool,
+}
+
+#[derive(Default)]
+pub(super) struct Mailbox {
+    /// Answers that are yet to be sent.
+    pub(super) answers: Vec<Answered>,
+    /// What is unanswered, in each class.
+    pub(super) unanswered: [Size; CLASSES],
+    /// Wakes the connection's task.
+    pub(super) waker: Option<Waker>,
+}
+
+impl Sender {
+    pub(super) fn new(id: u64, budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            budget,
+            mailbox: Default::default(),
+            gone: false.into(),
+            suspect: false.into(),
+        })
+    }
+
+    pub(super) fn is_gone(&self) -> bool {
+        self.gone.load(Ordering::Relaxed)
+    }
+}
+
+/// A submission that counts against its budgets until it is answered.
+pub(super) struct Ticket {
+    pub(super) sender: Arc<Sender>,
+    pub(super) submission: Submission,
+    /// The group that the run claims to be for.
+    pub(super) group: GroupId,
+    /// Whether it founds that group.
+    pub(super) founds: bool,
+    pub(super) class: Class,
+    /// Whether it is part of a backlog so short that it goes before the long ones.
+    pub(super) short: bool,
+    pub(super) size: Size,
+}
+
+/// Wakes each connection once, after all its answers of one batch are in its mailbox.
+#[derive(Default)]
+pub(super) struct Courier(Vec<Waker>);
+
+impl Courier {
+    pub(super) fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+        let (class, token) = (ticket.class, ticket.submission.token);
+        let mut mailbox = ticket.sender.mailbox.lock();
+        let unanswered = &mut mailbox.unanswered[class as usize];
+        ticket.sender.budget.release(class, ticket.size, unanswered);
+        mailbox.answers.push(Answered { token, outcome });
+        self.0.extend(mailbox.waker.take());
+    }
+
+    pub(super) fn wake(&mut self) {
+        self.0.drain(..).for_each(Waker::wake);
+    }
+}
+
+/// Tells the sender to try again after half to all of `delay_ms`, so that many do not return together.
+pub(super) fn retry(why: Wait, delay_ms: u32) -> Outcome {
+    Outcome::Retry(Retry {
+        why,
+        delay_ms: rand::random_range(delay_ms / 2..=delay_ms),
+        edit: None,
+    })
+}

@@ -1,0 +1,185 @@
+//! One client's WebSocket: one task, and no buffer or queue that grows while the client is slow.
+//!
+//! Each turn reads what has arrived and offers it to the parts. Then, if the last write is done,
+//! it asks the parts in turn for what they have, and writes all of that with one system call.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use hearth_core::limits::CLIENT_MESSAGE_BYTES;
+use hearth_core::wire::{Beat, ClientMessage, Problem, ProblemCode, ServerMessage};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
+
+use super::{Part, Service};
+
+/// A turn reads and writes about this much at most, and then lets other connections run.
+const TURN_BYTES: usize = 128 << 10;
+/// What a message counts for beyond its bytes.
+const MESSAGE_BYTES: usize = 1 << 10;
+/// Reading stops while this many pongs wait for a client that does not read.
+const UNSENT_PONGS: usize = 16;
+/// A client that is silent for this long is pinged, and is dropped if it is silent as long again.
+const SILENCE: Duration = Duration::from_secs(60);
+/// How long a client is given to take its last message.
+const FAREWELL_WAIT: Duration = Duration::from_secs(5);
+
+/// Why a connection ends.
+enum End {
+    Gone,
+    Refused(Problem),
+}
+
+impl From<Error> for End {
+    fn from(_: Error) -> Self {
+        Self::Gone
+    }
+}
+
+struct Connection<S> {
+    socket: WebSocketStream<S>,
+    parts: Vec<Box<dyn Part>>,
+    unsent_pongs: usize,
+    /// How many spells of [`SILENCE`] have begun since the client last sent anything.
+    silences: u8,
+}
+
+pub(super) async fn serve<S: AsyncRead + AsyncWrite + Unpin>(stream: S, service: &dyn Service) {
+    let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
+    let mut connection = Connection {
+        socket: ServerBuilder::new().limits(limits).serve(stream),
+        parts: service.parts(),
+        unsent_pongs: 0,
+        silences: 0,
+    };
+    let Err(end) = connection.run(ServerMessage::Hello(service.hello())).await;
+    connection.parts.clear();
+    if let End::Refused(problem) = end {
+        // If the socket itself refused the message, it has its own reason queued.
+        connection
+            .queue(ServerMessage::Error(problem).encode())
+            .ok();
+        timeout(FAREWELL_WAIT, connection.socket.close()).await.ok();
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    async fn run(&mut self, hello: ServerMessage) -> Result<std::convert::Infallible, End> {
+        self.queue(hello.encode())?;
+        let mut silence = pin!(sleep(SILENCE));
+        loop {
+            tokio::select! {
+                biased;
+                turn = poll_fn(|cx| self.poll_turn(cx)) => {
+                    turn?;
+                    tokio::task::yield_now().await;
+                }
+                () = &mut silence => {
+                    self.silences += 1;
+                    match self.silences {
+                        1 => {}
+                        2 => self.socket.start_send_unpin(Message::ping(""))?,
+                        _ => return Err(End::Gone),
+                    }
+                    silence.as_mut().reset(Instant::now() + SILENCE);
+                }
+            }
+        }
+    }
+
+    /// Reads and writes. It is ready if there is more to do at once.
+    fn poll_turn(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
+        let more_to_read = self.read(cx)?;
+        let was_full = self.is_full();
+        let more_to_write = self.write(cx)?;
+        if more_to_write || (more_to_read || was_full) && !self.is_full() {
+            return Poll::Ready(Ok(()));
+        }
+        Poll::Pending
+    }
+
+    fn is_full(&self) -> bool {
+        self.unsent_pongs >= UNSENT_PONGS || self.parts.iter().any(|part| part.is_full())
+    }
+
+    /// Gives `true` if it stopped before the socket was empty.
+    fn read(&mut self, cx: &mut Context) -> Result<bool, End> {
+        let refused = |message: &str| End::Refused(ProblemCode::InvalidRequest.because(message));
+        let mut read_bytes = 0;
+        while read_bytes < TURN_BYTES && !self.is_full() {
+            let message = match self.socket.poll_next_unpin(cx) {
+                Poll::Pending => return Ok(false),
+                Poll::Ready(None | Some(Err(Error::Io(_)))) => return Err(End::Gone),
+                Poll::Ready(Some(Err(error))) => return Err(refused(&error.to_string())),
+                Poll::Ready(Some(Ok(message))) => message,
+            };
+            self.silences = 0;
+            read_bytes += MESSAGE_BYTES + message.as_payload().len();
+            if message.is_text() {
+                return Err(refused(
+                    "messages are DAG-CBOR; send them as binary, not text",
+                ));
+            } else if message.is_ping() {
+                self.unsent_pongs += 1;
+            } else if message.is_close() {
+                self.parts.clear();
+            } else if message.is_binary() {
+                match ClientMessage::decode(message.as_payload()) {
+                    Ok(Some(message)) => self.receive(message)?,
+                    Ok(None) => {}
+                    Err(invalid) => return Err(End::Refused(invalid.into())),
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn receive(&mut self, message: ClientMessage) -> Result<(), End> {
+        let mut parts = self.parts.iter_mut();
+        match parts.try_fold(message, |message, part| part.receive(message)) {
+            None => Ok(()),
+            Some(ClientMessage::Error(_)) => Err(End::Gone),
+            Some(ClientMessage::Ping(Beat { token })) => {
+                self.unsent_pongs += 1;
+                self.queue(ServerMessage::Pong(Beat { token }).encode())
+            }
+            Some(_) => Err(End::Refused(ProblemCode::InvalidRequest.because(
+                "this server does not take that kind of message; send it to a group server",
+            ))),
+        }
+    }
+
+    /// Gives `true` if the socket has room and the parts may have more.
+    fn write(&mut self, cx: &mut Context) -> Result<bool, End> {
+        if self.socket.poll_flush_unpin(cx)?.is_pending() {
+            return Ok(false);
+        }
+        self.unsent_pongs = 0;
+        let mut queued_bytes = 0;
+        loop {
+            let before_bytes = queued_bytes;
+            for at in 0..self.parts.len() {
+                if let Poll::Ready(bytes) = self.parts[at].poll_send(cx) {
+                    queued_bytes += MESSAGE_BYTES + bytes.len();
+                    self.queue(bytes)?;
+                }
+            }
+            let is_drained = queued_bytes == before_bytes;
+            if is_drained || queued_bytes >= TURN_BYTES {
+                let has_room = queued_bytes == 0 || self.socket.poll_flush_unpin(cx)?.is_ready();
+                return Ok(has_room && !is_drained);
+            }
+        }
+    }
+
+    fn queue(&mut self, bytes: impl Into<Bytes>) -> Result<(), End> {
+        Ok(self
+            .socket
+            .start_send_unpin(Message::binary(bytes.into()))?)
+    }
+}

@@ -1,0 +1,208 @@
+//! Accepting clients: TCP, TLS if it is set up, HTTP, and the upgrade to a WebSocket.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
+use axum::extract::Request;
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use hearth_core::wire::{CONNECT_PATH, ProblemCode};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::xrpc::Failure;
+use super::{Service, connection};
+use crate::{Tls, credentials};
+
+/// Room for a region's personal servers to return in the same second.
+const BACKLOG: u32 = 16_384;
+/// How long a client may take over TLS, or over the head of its next request.
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
+/// The largest head of a request.
+const HEAD_BYTES: usize = 64 << 10;
+/// Descriptors that clients may not take, so that the node can still open its files and links.
+const SPARE_DESCRIPTORS: u64 = 2048;
+
+/// A bound socket for clients.
+pub struct Listener {
+    socket: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    /// Binds `address`. It must be called inside the runtime that is to serve.
+    pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self> {
+        Ok(Self {
+            tls: tls.map(acceptor).transpose()?,
+            socket: bind(address)?,
+        })
+    }
+
+    /// The address that was bound.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Serves clients until it is dropped. Open connections last as long as the runtime.
+    pub async fn serve(self, service: Arc<dyn Service>) {
+        let router = router(service);
+        let places = Arc::new(tokio::sync::Semaphore::new(connection_limit()));
+        loop {
+            let (stream, _) = accept(&self.socket).await;
+            let Ok(place) = places.clone().try_acquire_owned() else {
+                // Closing at once sends the client on to another node.
+                continue;
+            };
+            let (router, place) = (router.clone(), Place(Arc::new(place)));
+            match self.tls.clone() {
+                None => tokio::spawn(serve_http(stream, router, place)),
+                Some(tls) => tokio::spawn(async move {
+                    if let Ok(Ok(stream)) = timeout(HANDSHAKE_WAIT, tls.accept(stream)).await {
+                        serve_http(stream, router, place).await;
+                    }
+                }),
+            };
+        }
+    }
+}
+
+/// Counts one socket against the limit, through its upgrade too.
+#[derive(Clone)]
+struct Place(
+    #[expect(dead_code, reason = "held until dropped")] Arc<tokio::sync::OwnedSemaphorePermit>,
+);
+
+fn connection_limit() -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let descriptors = limit.current.unwrap_or(u64::MAX).min(1 << 20);
+    (descriptors - SPARE_DESCRIPTORS.min(descriptors / 2)) as usize
+}
+
+fn router(service: Arc<dyn Service>) -> Router {
+    let (described, routes) = (service.clone(), service.routes());
+    let unknown = |method: Method, uri: Uri| async move {
+        let message = format!("there is no method {method} {}", uri.path());
+        Failure(ProblemCode::NotFound.because(message))
+    };
+    routes
+        .route(
+            "/xrpc/example.hearth.describeServer",
+            get(move || async move { Json(described.hello()) }),
+        )
+        .route(
+            CONNECT_PATH,
+            get(move |request| async move { upgrade(request, service) }),
+        )
+        .method_not_allowed_fallback(unknown)
+        .fallback(unknown)
+        .with_state(())
+}
+
+async fn serve_http<S>(stream: S, router: Router, place: Place)
+where
+    S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+{
+    use hyper::service::{Service as _, service_fn};
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request| {
+        request.extensions_mut().insert(place.clone());
+        router.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new())
+        .header_read_timeout(HANDSHAKE_WAIT)
+        .max_buf_size(HEAD_BYTES);
+    let serving = http.serve_connection(TokioIo::new(stream), service);
+    if let Err(error) = serving.with_upgrades().await {
+        tracing::debug!(%error, "an HTTP connection failed");
+    }
+}
+
+/// The server's half of RFC 6455's opening handshake.
+fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, Failure> {
+    let field = |name| Some(request.headers().get(name)?.as_bytes());
+    let is_upgrade = field(header::UPGRADE).is_some_and(|to| to.eq_ignore_ascii_case(b"websocket"))
+        && field(header::SEC_WEBSOCKET_VERSION) == Some(b"13");
+    let key = field(header::SEC_WEBSOCKET_KEY).filter(|_| is_upgrade);
+    let key = key.ok_or_else(|| {
+        ProblemCode::InvalidRequest.because("this method is a WebSocket; connect with version 13")
+    })?;
+    let salted = [key, b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11"].concat();
+    let proof = data_encoding::BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, &salted).as_ref());
+
+    let place = request.extensions_mut().remove::<Place>();
+    let upgrading = hyper::upgrade::on(&mut request);
+    tokio::spawn(async move {
+        if let Ok(stream) = upgrading.await {
+            connection::serve(TokioIo::new(stream), &*service).await;
+        }
+        drop(place);
+    });
+    let headers = [
+        (header::CONNECTION, "upgrade"),
+        (header::UPGRADE, "websocket"),
+        (header::SEC_WEBSOCKET_ACCEPT, &proof),
+    ];
+    Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
+}
+
+fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(&tls.certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the certificate {}", tls.certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(&tls.key)
+        .with_context(|| format!("cannot read the key {}", tls.key.display()))?;
+    let config = rustls::ServerConfig::builder_with_provider(credentials::provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .context("the certificate and key in [tls] do not belong together")?;
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4(),
+        SocketAddr::V6(_) => TcpSocket::new_v6(),
+    }
+}
+
+pub(crate) fn bind(address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = socket_for(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {address}; free it, or choose another"))
+}
+
+/// The next caller. A failure, such as a lack of descriptors, is waited out.
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, caller)) => {
+                stream.set_nodelay(true).ok();
+                return (stream, caller);
+            }
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}

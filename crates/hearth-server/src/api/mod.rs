@@ -1,0 +1,44 @@
+//! What clients talk to: HTTP for XRPC methods, and one WebSocket each for everything else.
+//!
+//! Nothing here knows what stands behind it. A node and a relay each implement [`Service`], and
+//! make every connection out of [`Part`]s.
+
+mod connection;
+mod listener;
+pub mod xrpc;
+
+use std::task::{Context, Poll};
+
+use axum::Router;
+use bytes::Bytes;
+use hearth_core::wire::{ClientMessage, Hello};
+pub use listener::Listener;
+pub(crate) use listener::{accept, bind, socket_for};
+
+/// What a [`Listener`] serves.
+pub trait Service: Send + Sync + 'static {
+    /// The first message of a connection, and the answer to `describeServer`.
+    fn hello(&self) -> Hello;
+    /// The parts of a new connection. Messages are offered to them in this order.
+    fn parts(&self) -> Vec<Box<dyn Part>>;
+    /// The XRPC methods, but for `describeServer` and `connect`.
+    fn routes(&self) -> Router;
+}
+
+/// One concern of one connection, such as its submissions or its feeds. It is dropped when the
+/// connection closes. All its methods run on the connection's task, and must not block.
+pub trait Part: Send {
+    /// Takes a message that is for this part, and gives back any other.
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage>;
+
+    /// The next encoded [`ServerMessage`](hearth_core::wire::ServerMessage), which is written
+    /// without a copy. This is asked only while the socket has room, so a slow client needs no
+    /// queue. It is always asked again after [`Part::receive`].
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes>;
+
+    /// Whether so much is unanswered that the connection should read no more. It reads on once
+    /// this is false after a [`Part::poll_send`].
+    fn is_full(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,129 @@
+//! The commands `hearth server` and `hearth cluster`.
+
+use std::path::{PathBuf, absolute};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use hearth_core::Did;
+use hearth_replica::catalog::DEFAULT_SHARDS;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::{Addresses, Layout};
+use crate::{Config, Server, Tls};
+
+/// Runs one node of a group server, until SIGTERM or Ctrl-C.
+#[derive(Debug, Args)]
+pub struct ServerArgs {
+    /// The node's configuration, as written by `hearth cluster init`.
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+}
+
+impl ServerArgs {
+    /// Runs the node. It returns an error if the node had to stop by itself.
+    pub fn run(self) -> Result<()> {
+        raise_descriptor_limit();
+        let config = Config::load(&self.config)?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().build()?.block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let server = Server::start(config)?;
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                () = server.failed() => {}
+            }
+            server.stop()
+        })
+    }
+}
+
+/// Every connection takes a descriptor, and the usual soft limit is about a thousand.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // macOS reports no maximum, but refuses more than this.
+    let current = maximum.or(Some(10_240));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files; raise it with `ulimit -n`");
+    }
+}
+
+/// Forms a cluster of group servers.
+#[derive(Debug, Args)]
+pub struct ClusterArgs {
+    #[command(subcommand)]
+    command: ClusterCommand,
+}
+
+#[derive(Debug, Subcommand)]
+enum ClusterCommand {
+    /// Writes the configuration, credentials and data folder of each node of a new cluster.
+    Init(InitArgs),
+}
+
+#[derive(Debug, Args)]
+struct InitArgs {
+    /// The folder to write node-1/, node-2/ and so on into.
+    #[arg(long, value_name = "FOLDER")]
+    dir: PathBuf,
+    /// One node's three addresses, each IP:PORT. Repeat it for each node. Add a fourth, HOST:PORT,
+    /// if other nodes must dial another address than PEER.
+    #[arg(long = "node", value_name = "CLIENT,PEER,ADMIN", required = true)]
+    nodes: Vec<Addresses>,
+    /// How many nodes hold each group: 1, 3 or 5 [default: 3, or 1 with fewer nodes]
+    #[arg(long)]
+    replicas: Option<usize>,
+    /// How many replicated logs the groups are spread over.
+    #[arg(long, default_value_t = DEFAULT_SHARDS)]
+    shards: u16,
+    /// A member who may found groups. Repeat it for each.
+    #[arg(long = "founder", value_name = "DID")]
+    founders: Vec<Did>,
+    /// Lets everyone who can connect found groups.
+    #[arg(long, conflicts_with = "founders")]
+    anyone_may_found: bool,
+    /// The PEM certificate chain to show to clients.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// Its PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Says that a proxy ends clients' TLS.
+    #[arg(long)]
+    behind_proxy: bool,
+}
+
+impl ClusterArgs {
+    /// Runs the command.
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            ClusterCommand::Init(args) => args.run(),
+        }
+    }
+}
+
+impl InitArgs {
+    fn run(self) -> Result<()> {
+        let mut layout = Layout::new(self.nodes);
+        layout.replicas = self.replicas.unwrap_or(layout.replicas);
+        layout.shards = self.shards;
+        layout.config.founders = self.founders;
+        layout.config.anyone_may_found = self.anyone_may_found;
+        layout.config.behind_proxy = self.behind_proxy;
+        if let (Some(certificate), Some(key)) = (self.tls_certificate, self.tls_key) {
+            let (certificate, key) = (absolute(certificate)?, absolute(key)?);
+            layout.config.tls = Some(Tls { certificate, key });
+        }
+        let paths = layout.write(&self.dir)?;
+        println!("The cluster is founded once all its nodes have started. Start each with:");
+        for path in paths {
+            println!("  hearth server --config {}", path.display());
+        }
+        if layout.config.founders.is_empty() && !layout.config.anyone_may_found {
+            println!("Nobody may found groups yet: add DIDs to `founders` in each file.");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! A node's settings: one TOML file.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use hearth_core::Did;
+use serde::{Deserialize, Serialize};
+
+/// A node's settings. In the file, paths are relative to the file's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Config {
+    /// The folder for all that the node stores.
+    pub data: PathBuf,
+    /// The folder with the node's keys and certificates, which must outlive `data`.
+    pub credentials: PathBuf,
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// Where other nodes connect. Links to them leave from this IP address too.
+    pub peer_listen: SocketAddr,
+    /// Where the operator asks for status. It must be a loopback address.
+    pub admin_listen: SocketAddr,
+    /// The members who may found groups.
+    pub founders: Vec<Did>,
+    /// Whether everyone else may too.
+    pub anyone_may_found: bool,
+    /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
+    pub behind_proxy: bool,
+    /// The size that the write-ahead log is compacted down to.
+    pub log_mib: u32,
+    /// The same while a peer is away. One that misses more catches up by snapshot.
+    pub lagging_log_mib: u32,
+    /// The certificate for clients.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tls: Option<Tls>,
+    /// Each node's number, and the `host:port` that it is dialled at.
+    pub peers: BTreeMap<u16, String>,
+}
+
+/// What a listener shows to clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// A PEM file with the certificate chain.
+    pub certificate: PathBuf,
+    /// A PEM file with its private key.
+    pub key: PathBuf,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let loopback = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let consensus = hearth_replica::consensus::Config::default();
+        Self {
+            data: "data".into(),
+            credentials: "credentials".into(),
+            listen: loopback(7700),
+            peer_listen: loopback(7701),
+            admin_listen: loopback(7702),
+            founders: Vec::new(),
+            anyone_may_found: false,
+            behind_proxy: false,
+            log_mib: (consensus.log_bytes >> 20) as u32,
+            lagging_log_mib: (consensus.lagging_log_bytes >> 20) as u32,
+            tls: None,
+            peers: BTreeMap::new(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads and checks the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || {
+            let mut config: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            let folder = folder_of(path)?;
+            config.paths().for_each(|path| *path = folder.join(&*path));
+            config.check()?;
+            anyhow::Ok(config)
+        };
+        read().with_context(|| format!("cannot use the configuration {}", path.display()))
+    }
+
+    /// Writes the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let (mut config, folder) = (self.clone(), folder_of(path)?);
+        for path in config.paths() {
+            *path = path.strip_prefix(&folder).unwrap_or(path).into();
+        }
+        fs::write(path, toml::to_string_pretty(&config)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Refuses settings that are not safe.
+    pub fn check(&self) -> Result<()> {
+        ensure!(
+            self.listen.ip().is_loopback() || self.tls.is_some() || self.behind_proxy,
+            "`listen` is {}, which other machines can reach, so it needs TLS; add [tls] with \
+             `certificate` and `key`, or set `behind_proxy = true` if a proxy ends TLS",
+            self.listen
+        );
+        ensure!(
+            self.admin_listen.ip().is_loopback(),
+            "`admin_listen` is {}, but it has no authentication; use a loopback address",
+            self.admin_listen
+        );
+        ensure!(
+            !self.credentials.starts_with(&self.data),
+            "`credentials` is inside `data`, and would be lost with it; move it out"
+        );
+        ensure!(
+            (1..=self.lagging_log_mib).contains(&self.log_mib),
+            "`log_mib` must be at least 1, and at most `lagging_log_mib`"
+        );
+        Ok(())
+    }
+
+    /// The budgets for consensus.
+    pub(crate) fn consensus(&self) -> hearth_replica::consensus::Config {
+        let usual = hearth_replica::consensus::Config::default();
+        let log_bytes = u64::from(self.log_mib) << 20;
+        hearth_replica::consensus::Config {
+            log_bytes,
+            lagging_log_bytes: u64::from(self.lagging_log_mib) << 20,
+            segment_bytes: usual.segment_bytes.min(log_bytes / 4),
+            ..usual
+        }
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let tls = self.tls.iter_mut();
+        let tls = tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        [&mut self.data, &mut self.credentials]
+            .into_iter()
+            .chain(tls)
+    }
+}
+
+fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
+    let mut folder = std::path::absolute(file)?;
+    folder.pop();
+    Ok(folder)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(text: &str) -> String {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, text).unwrap();
+        format!("{:#}", Config::load(file.path()).unwrap_err())
+    }
+
+    #[test]
+    fn a_saved_file_loads_the_same() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("config.toml");
+        let config = Config {
+            data: folder.path().join("data"),
+            credentials: "/etc/hearth".into(),
+            peers: [(1, "one:7701".into())].into(),
+            ..Config::default()
+        };
+        config.save(&path).unwrap();
+        assert!(
+            fs::read_to_string(&path)
+                .unwrap()
+                .contains("data = \"data\"")
+        );
+        assert_eq!(Config::load(&path).unwrap(), config);
+    }
+
+    #[test]
+    fn an_unknown_key_is_named() {
+        assert!(refusal("lisen = 1").contains("unknown field `lisen`"));
+    }
+
+    #[test]
+    fn unsafe_settings_are_refused() {
+        assert!(refusal("listen = '0.0.0.0:1'").contains("needs TLS"));
+        assert!(refusal("admin_listen = '0.0.0.0:1'").contains("loopback"));
+        assert!(refusal("credentials = 'data/keys'").contains("move it out"));
+    }
+}

@@ -1,0 +1,17 @@
+//! The group server: sockets and threads around a node's replicas.
+//!
+//! An edit comes in through [`api`], is checked and queued by [`admission`], and is replicated and
+//! applied by [`node`]. [`Server`] joins the parts.
+
+mod admin;
+pub mod admission;
+pub mod api;
+pub mod cli;
+pub mod cluster;
+mod config;
+mod credentials;
+pub mod node;
+mod server;
+
+pub use config::{Config, Tls};
+pub use server::Server;

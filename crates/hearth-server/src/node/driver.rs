@@ -1,0 +1,216 @@
+//! The consensus thread's loop: take all inputs, poll once, and hand out the work.
+//!
+//! Its queue of inputs needs no bound of its own. Links are read by this same thread, so they wait
+//! while it works, and every other sender has a bounded number of requests outstanding.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, SystemTime};
+
+use crate::node::machine::Command;
+use foldhash::HashMap;
+use hearth_replica::catalog::Change;
+use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Report, Task, Token};
+use hearth_replica::{NodeId, ShardId};
+use hearth_store::wal;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use super::proposal::{Origin, Proposals, Replies};
+use super::strangers::Strangers;
+use super::{Lane, Node, Status, peers};
+
+/// The name of a parcel that holds a [`Packet`].
+const PACKET: &str = "raft";
+
+pub(super) enum Input {
+    Packet(NodeId, Packet),
+    LinkUp(NodeId),
+    LinkDown(NodeId),
+    Propose(NodeId, Proposals),
+    Read(ShardId, oneshot::Sender<Result<(), Refusal>>),
+    ChangeCatalog(Change),
+    Synced(wal::Done),
+    Report(ShardId, Report),
+    Status(oneshot::Sender<Status>),
+    HandOver(oneshot::Sender<()>),
+    Stop,
+}
+
+/// Who waits for a token to come back.
+pub(super) enum Waiter {
+    Proposal(Origin),
+    Read(oneshot::Sender<Result<(), Refusal>>),
+}
+
+/// One task for the apply thread.
+pub(super) struct Work {
+    pub(super) shard: ShardId,
+    pub(super) task: Task,
+    pub(super) waiter: Option<Waiter>,
+}
+
+pub(super) struct Driver {
+    pub(super) node: Arc<Node>,
+    pub(super) consensus: Consensus,
+    pub(super) jobs: Sender<wal::Job>,
+    pub(super) work: Sender<Vec<Work>>,
+    pub(super) strangers: Arc<Strangers>,
+    /// Whether the plan for founding is still in the data folder.
+    pub(super) has_plan: bool,
+    pub(super) waiters: HashMap<Token, Waiter>,
+    pub(super) next_token: Token,
+    pub(super) handing_over: Option<oneshot::Sender<()>>,
+}
+
+/// Has packets and proposals from other nodes passed to the consensus thread.
+pub(super) fn listen(node: &Node) {
+    let inputs = node.inputs.clone();
+    node.peers.on_parcel(PACKET, move |from, _, payload| {
+        let packet = postcard::from_bytes(payload).ok()?;
+        inputs.send(Input::Packet(from, packet)).ok();
+        Some(())
+    });
+    let inputs = node.inputs.clone();
+    node.peers.on_message(move |from, proposals| {
+        inputs.send(Input::Propose(from, proposals)).ok();
+    });
+}
+
+impl Driver {
+    pub(super) async fn run(
+        mut self,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) -> anyhow::Result<()> {
+        let started = Instant::now();
+        let mut taken = Vec::new();
+        loop {
+            self.poll(started.elapsed().as_millis() as u64)?;
+            let wake_at = started + Duration::from_millis(self.consensus.next_poll_ms());
+            let _ = timeout_at(wake_at, inputs.recv_many(&mut taken, usize::MAX)).await;
+            // This gives the links their turn, so that what has reached the sockets is heard before
+            // any peer is taken for silent, and shares this poll.
+            tokio::task::yield_now().await;
+            let arrived = std::iter::from_fn(|| inputs.try_recv().ok());
+            taken.extend(arrived);
+            for input in taken.drain(..) {
+                if matches!(input, Input::Stop) {
+                    return Ok(());
+                }
+                self.take(input);
+            }
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Packet(from, packet) => self.consensus.receive(from, packet),
+            Input::LinkUp(peer) => self.consensus.link_up(peer),
+            Input::LinkDown(peer) => self.consensus.link_down(peer),
+            Input::Propose(from, proposals) => self.propose(from, proposals),
+            Input::Read(shard, reader) => {
+                let token = self.token_for(Waiter::Read(reader));
+                self.consensus.read(shard, token);
+            }
+            Input::ChangeCatalog(change) => self.consensus.change_catalog(change),
+            Input::Synced(done) => self.consensus.job_done(done),
+            Input::Report(shard, report) => self.consensus.report(shard, report),
+            Input::Status(asker) => {
+                let (ready, replicas) = (self.consensus.is_ready(), self.consensus.status());
+                asker.send(Status { ready, replicas }).ok();
+            }
+            Input::HandOver(asker) => {
+                self.consensus.hand_over();
+                self.handing_over = Some(asker);
+            }
+            Input::Stop => {}
+        }
+    }
+
+    fn propose(&mut self, node: NodeId, proposals: Proposals) {
+        let time_ms = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_millis() as u64;
+        for proposal in proposals.0 {
+            let (shard, id) = (proposal.shard, proposal.id);
+            let strangers = self.strangers.allowance(shard);
+            let command =
+                Command::encode(time_ms, strangers, proposal.runs.iter().map(|run| &run[..]));
+            let token = self.token_for(Waiter::Proposal(Origin { node, id }));
+            self.consensus.propose(shard, command, token);
+        }
+    }
+
+    fn token_for(&mut self, waiter: Waiter) -> Token {
+        self.next_token += 1;
+        self.waiters.insert(self.next_token, waiter);
+        self.next_token
+    }
+
+    fn poll(&mut self, now_ms: u64) -> anyhow::Result<()> {
+        let output = self.consensus.poll(now_ms);
+        // A send to a thread fails only if that has failed, and so is stopping the node.
+        if let Some(job) = output.job {
+            self.jobs.send(job).ok();
+        }
+        for (peer, packet) in output.packets {
+            let parcel = postcard::to_extend(&packet, peers::label(PACKET, 0))?;
+            let peers = &self.node.peers;
+            peers.send_parcel(peer, Lane::Quick, parcel.into()).ok();
+        }
+        // Routes go first, so that reads of a shard stop before its state is discarded.
+        self.announce(output.events);
+        if !output.tasks.is_empty() {
+            let work = output.tasks.into_iter().map(|(shard, task)| {
+                let token = match task {
+                    Task::Apply { token, .. } => token,
+                    Task::Read(token) => Some(token),
+                    _ => None,
+                };
+                let waiter = token.and_then(|token| self.waiters.remove(&token));
+                Work {
+                    shard,
+                    task,
+                    waiter,
+                }
+            });
+            self.work.send(work.collect()).ok();
+        }
+
+        if self.has_plan && self.consensus.is_ready() {
+            self.node.folder.remove_plan()?;
+            self.has_plan = false;
+        }
+        if let Some(asker) = self
+            .handing_over
+            .take_if(|_| self.consensus.has_handed_over())
+        {
+            asker.send(()).ok();
+        }
+        Ok(())
+    }
+
+    fn announce(&mut self, events: Vec<Event>) {
+        let mut replies = Replies::default();
+        for event in events {
+            match event {
+                Event::Refused(token, refusal) => match self.waiters.remove(&token) {
+                    Some(Waiter::Proposal(origin)) => replies.push(origin, refusal.into()),
+                    Some(Waiter::Read(reader)) => drop(reader.send(Err(refusal))),
+                    None => {}
+                },
+                Event::CatalogRead(token) => {
+                    if let Some(Waiter::Read(reader)) = self.waiters.remove(&token) {
+                        reader.send(Ok(())).ok();
+                    }
+                }
+                Event::Catalog(catalog) => drop(self.node.catalog.send_replace(catalog)),
+                Event::Route(shard, route) => self.node.routes.send_modify(|routes| {
+                    routes.insert(shard, route);
+                }),
+            }
+        }
+        replies.send(&self.node.peers);
+    }
+}

@@ -1,0 +1,197 @@
+//! Keeping a link open to every other node, on each lane.
+//!
+//! Of two nodes, the one with the higher number dials, so a new node needs no change to the
+//! others' settings. It opens with its number and the lane in the clear, which lets the listener
+//! pass the socket to the right thread. Then comes mutual TLS, and each side checks that the
+//! other's certificate is from the cluster's authority and names the number that it expects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_replica::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsStream;
+
+use super::Node;
+use super::driver::Input;
+use super::link::{Lane, Outlet};
+use crate::{api, credentials};
+
+/// Names the protocol and its version.
+const GREETING: [u8; 7] = *b"hearth\x01";
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
+/// Callers past this many, not yet known to be nodes, are hung up on.
+const HANDSHAKES: usize = 256;
+const REDIAL_WAIT: Duration = Duration::from_millis(100);
+
+type Stream = TlsStream<BufReader<TcpStream>>;
+
+pub(super) struct Mesh {
+    pub(super) node: Arc<Node>,
+    /// The addresses in the settings, which go before the catalog's.
+    pub(super) addresses: BTreeMap<u16, String>,
+    /// Where dialled links leave from.
+    pub(super) source: IpAddr,
+    /// The consensus thread, for [`Lane::Quick`].
+    pub(super) quick: Handle,
+    /// The server's main threads, for [`Lane::Bulk`].
+    pub(super) bulk: Handle,
+}
+
+impl Mesh {
+    pub(super) fn start(self, listener: TcpListener) {
+        let mesh = Arc::new(self);
+        mesh.bulk.spawn(mesh.clone().listen(listener));
+        mesh.bulk.spawn(mesh.clone().dial_all());
+    }
+
+    fn runtime(&self, lane: Lane) -> &Handle {
+        match lane {
+            Lane::Quick => &self.quick,
+            Lane::Bulk => &self.bulk,
+        }
+    }
+
+    async fn dial_all(self: Arc<Self>) {
+        let mut catalogs = self.node.watch_catalog();
+        let mut dialled = BTreeSet::new();
+        loop {
+            let catalog = catalogs.borrow_and_update().clone();
+            let configured = self.addresses.keys().copied().map(NodeId);
+            for peer in configured.chain(catalog.nodes().keys().copied()) {
+                if peer < self.node.id() && dialled.insert(peer) {
+                    for lane in [Lane::Quick, Lane::Bulk] {
+                        let dialling = self.clone().keep_dialling(peer, lane);
+                        self.runtime(lane).spawn(dialling);
+                    }
+                }
+            }
+            if catalogs.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn keep_dialling(self: Arc<Self>, peer: NodeId, lane: Lane) {
+        let mut last_failure = None;
+        loop {
+            let dialled = timeout(HANDSHAKE_WAIT, self.dial(peer, lane)).await;
+            match dialled.unwrap_or_else(|late| Err(late.into())) {
+                Ok(stream) => self.serve(peer, lane, stream).await,
+                Err(error) => {
+                    let is_news = last_failure.replace(error.kind()) != Some(error.kind());
+                    if is_news && lane == Lane::Quick {
+                        tracing::info!(%peer, %error, "cannot reach a node yet");
+                    }
+                }
+            }
+            sleep(REDIAL_WAIT).await;
+        }
+    }
+
+    async fn dial(&self, peer: NodeId, lane: Lane) -> io::Result<Stream> {
+        let in_catalog = || Some(self.node.catalog().nodes().get(&peer)?.address.clone());
+        let name = self.addresses.get(&peer.0).cloned().or_else(in_catalog);
+        let found = lookup_host(name.unwrap_or_default()).await?;
+        let address = found.min_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
+        let address = address.ok_or(io::ErrorKind::NotFound)?;
+        let socket = api::socket_for(address)?;
+        let can_reach = address.ip().is_loopback() || !self.source.is_loopback();
+        if address.is_ipv4() == self.source.is_ipv4() && can_reach {
+            socket.bind(SocketAddr::new(self.source, 0))?;
+        }
+        let mut stream = TcpSocket::connect(socket, address).await?;
+        stream.set_nodelay(true)?;
+        let me = self.node.id().0.to_le_bytes();
+        let opening = [&GREETING[..], &[lane as u8], &me].concat();
+        stream.write_all(&opening).await?;
+        let connector = &self.node.credentials.connector;
+        let connecting = connector.connect(credentials::name_of(peer), buffered(stream));
+        let mut stream = connecting.await?;
+        // The other side checks our certificate last, and sends one byte if it is content.
+        stream.read_u8().await?;
+        Ok(stream.into())
+    }
+
+    async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+        loop {
+            let (stream, caller) = api::accept(&listener).await;
+            let Ok(permit) = handshakes.clone().try_acquire_owned() else {
+                continue;
+            };
+            let mesh = self.clone();
+            tokio::spawn(async move {
+                if let Ok(Err(error)) = timeout(HANDSHAKE_WAIT, mesh.answer(stream)).await {
+                    tracing::debug!(%caller, %error, "refused a link");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn answer(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
+        let mut opening = [0; GREETING.len() + 3];
+        stream.read_exact(&mut opening).await?;
+        let [greeting @ .., lane, low, high] = opening;
+        let peer = NodeId(u16::from_le_bytes([low, high]));
+        let lane = match lane {
+            0 if greeting == GREETING => Lane::Quick,
+            1 if greeting == GREETING => Lane::Bulk,
+            _ => return Err(io::Error::other("the caller is not a node of this version")),
+        };
+        let (stream, mesh) = (stream.into_std()?, self.clone());
+        let handshake = self.runtime(lane).spawn(async move {
+            let stream = timeout(HANDSHAKE_WAIT, mesh.authenticate(peer, stream)).await??;
+            tokio::spawn(async move { mesh.serve(peer, lane, stream).await });
+            Ok(())
+        });
+        handshake.await?
+    }
+
+    async fn authenticate(&self, peer: NodeId, stream: std::net::TcpStream) -> io::Result<Stream> {
+        let stream = buffered(TcpStream::from_std(stream)?);
+        let mut stream = self.node.credentials.acceptor.accept(stream).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let is_named = chain
+            .first()
+            .is_some_and(|own| credentials::names(own, peer));
+        if !is_named || peer <= self.node.id() {
+            return Err(io::Error::other("the certificate is for another node"));
+        }
+        stream.write_u8(1).await?;
+        stream.flush().await?;
+        Ok(stream.into())
+    }
+
+    async fn serve(&self, peer: NodeId, lane: Lane, stream: Stream) {
+        let (peers, outlet) = (self.node.peers(), Arc::new(Outlet::default()));
+        peers.attach(peer, lane, outlet.clone());
+        if lane == Lane::Quick {
+            tracing::info!(%peer, "linked to a node");
+            self.node.tell(Input::LinkUp(peer));
+        }
+        let deliver = |parcel| {
+            if peers.deliver(peer, parcel).is_none() {
+                tracing::warn!(%peer, "ignored a message that this version cannot read");
+            }
+        };
+        let error = outlet.serve(stream, deliver).await;
+        if peers.detach(peer, lane, &outlet) && lane == Lane::Quick {
+            tracing::warn!(%peer, %error, "lost the link to a node");
+            self.node.tell(Input::LinkDown(peer));
+        }
+    }
+}
+
+/// Left to itself, TLS reads from the socket 4 KB at a time.
+fn buffered(stream: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(128 << 10, stream)
+}

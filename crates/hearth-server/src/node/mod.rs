@@ -1,0 +1,211 @@
+//! One node: its replicas, the threads that drive them, and its links to the other nodes.
+//!
+//! Four threads do the work, and each hands on a whole batch at a time:
+//!
+//! | Thread | Its job |
+//! |---|---|
+//! | `consensus` | Runs Raft for all shards, and itself reads and writes the quick links. |
+//! | `wal` | Writes and syncs the write-ahead log. |
+//! | `apply` | Decides and applies committed commands, and answers proposals. |
+//! | `flush` | Makes checkpoints durable, and moves snapshots. |
+//!
+//! An error on any of them stops the node: after a failed sync, only a restart can find out what
+//! the disk holds. The rest of the server sees all this through [`Node`].
+
+mod apply;
+mod driver;
+mod folder;
+mod link;
+pub mod machine;
+mod mesh;
+mod peers;
+pub(crate) mod proposal;
+mod strangers;
+mod threads;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::node::machine::{Applied, Checkpointed, Machine};
+use driver::Input;
+pub(crate) use folder::Folder;
+use foldhash::HashMap;
+use hearth_core::{GroupId, SecretKey};
+use hearth_replica::catalog::{Catalog, Change};
+use hearth_replica::consensus::{Refusal, ReplicaStatus, Route};
+use hearth_replica::{NodeId, ShardId};
+use hearth_store::disk::Disk;
+pub use link::Lane;
+pub use peers::{Message, Peers, Request, Unreachable};
+pub(crate) use threads::{Opened, Threads};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::credentials::Credentials;
+
+/// Each shard's route. One that is missing has the default.
+pub type Routes = HashMap<ShardId, Route>;
+
+/// Hears of changes to this node's state. Its methods hold up the thread that calls them.
+#[expect(unused_variables, reason = "by default, nothing is done")]
+pub trait Observer: Send + Sync {
+    /// A command was applied, and readers of the machine can see its entries.
+    fn applied(&self, shard: ShardId, applied: &Applied) {}
+    /// A flush is about to become real, after which its commands are never applied again.
+    fn before_flush(&self, shard: ShardId) -> std::io::Result<()> {
+        Ok(())
+    }
+    /// A checkpoint is durable.
+    fn checkpointed(&self, shard: ShardId, checkpointed: &Checkpointed) {}
+    /// The shard's state is about to be erased, or replaced by a snapshot.
+    fn before_replace(&self, shard: ShardId) -> std::io::Result<()> {
+        Ok(())
+    }
+    /// The shard's state was erased or replaced.
+    fn replaced(&self, shard: ShardId) {}
+}
+
+/// How the node's replicas stand.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Whether every shard has a leader, and every replica here votes and answers.
+    pub ready: bool,
+    /// Each replica on this node.
+    pub replicas: BTreeMap<ShardId, ReplicaStatus>,
+}
+
+/// What the rest of the server can ask of the node.
+pub struct Node {
+    credentials: Credentials,
+    peers: Arc<Peers>,
+    machine: Machine,
+    inputs: mpsc::UnboundedSender<Input>,
+    catalog: watch::Sender<Arc<Catalog>>,
+    routes: watch::Sender<Routes>,
+    /// The first error that the node cannot go on after.
+    failure: watch::Sender<Option<String>>,
+    /// Last, so that it is unlocked only after the machine's files are closed.
+    folder: Folder,
+}
+
+impl Node {
+    /// This node's number.
+    pub fn id(&self) -> NodeId {
+        self.credentials.id
+    }
+
+    /// The key that signs frames and checkpoints.
+    pub fn host_key(&self) -> &SecretKey {
+        &self.credentials.host_key
+    }
+
+    /// A secret for the purpose that `label` names, the same on every node of the cluster.
+    pub fn secret(&self, label: &str) -> [u8; 32] {
+        self.credentials.secret(label)
+    }
+
+    /// The data folder. Each part of the server keeps a folder of its own inside.
+    pub fn data(&self) -> &dyn Disk {
+        &self.folder.disk
+    }
+
+    /// The links to other nodes.
+    pub fn peers(&self) -> &Arc<Peers> {
+        &self.peers
+    }
+
+    /// The state of this node's replicas. Answer from a shard only while [`Route::answers`].
+    pub fn machine(&self) -> &Machine {
+        &self.machine
+    }
+
+    /// This node's copy of the catalog. It may lag: [`Node::confirm`] on [`ShardId::CATALOG`]
+    /// brings it up to date.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
+    /// Tells of each change to the catalog.
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.catalog.subscribe()
+    }
+
+    /// The host's epoch, which is 0 until the node has heard of the cluster's founding.
+    pub fn epoch(&self) -> u32 {
+        self.catalog.borrow().epoch() as u32
+    }
+
+    /// The shard that holds `group`, if this node's copy of the catalog knows of it.
+    pub fn shard_of(&self, group: &GroupId) -> Option<ShardId> {
+        self.catalog.borrow().shard_of(group)
+    }
+
+    /// The nodes that should hold `shard`.
+    pub fn replicas(&self, shard: ShardId) -> Vec<NodeId> {
+        let catalog = self.catalog.borrow();
+        let placement = catalog.placements().get(&shard);
+        placement.map_or(Vec::new(), |placement| placement.nodes.clone())
+    }
+
+    /// Who leads `shard`, and whether this node may answer reads of it.
+    pub fn route(&self, shard: ShardId) -> Route {
+        self.routes
+            .borrow()
+            .get(&shard)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Tells of each change to a route.
+    pub fn watch_routes(&self) -> watch::Receiver<Routes> {
+        self.routes.subscribe()
+    }
+
+    /// Waits until a majority has confirmed that this node's replica of `shard` holds all that was
+    /// committed before this call.
+    pub fn confirm(&self, shard: ShardId) -> impl Future<Output = Result<(), Refusal>> + use<> {
+        let (sender, confirmed) = oneshot::channel();
+        self.tell(Input::Read(shard, sender));
+        async { confirmed.await.unwrap_or(Err(Refusal::NoMajority)) }
+    }
+
+    /// Asks for a change to the catalog. Success shows in [`Node::watch_catalog`].
+    pub fn change_catalog(&self, change: Change) {
+        self.tell(Input::ChangeCatalog(change));
+    }
+
+    /// How the node's replicas stand.
+    pub async fn status(&self) -> Status {
+        let (sender, status) = oneshot::channel();
+        self.tell(Input::Status(sender));
+        status.await.unwrap_or_default()
+    }
+
+    /// Stops the node, for an error that it cannot go on after.
+    pub fn fail(&self, error: impl std::fmt::Display) {
+        self.failure.send_if_modified(|failure| {
+            let is_first = failure.is_none();
+            failure.get_or_insert_with(|| format!("{error:#}"));
+            is_first
+        });
+        self.tell(Input::Stop);
+    }
+
+    /// Waits for the node to fail, and says why it did.
+    pub(crate) async fn failed(&self) -> anyhow::Error {
+        let mut failures = self.failure.subscribe();
+        let failure = failures.wait_for(Option::is_some).await;
+        anyhow::anyhow!(failure.ok().and_then(|why| why.clone()).unwrap_or_default())
+    }
+
+    /// Passes on the shards that this node leads, and waits until others have taken them.
+    pub(crate) async fn hand_over(&self) {
+        let (sender, handed_over) = oneshot::channel();
+        self.tell(Input::HandOver(sender));
+        handed_over.await.ok();
+    }
+
+    fn tell(&self, input: Input) {
+        // This fails only while the node stops, and then whoever waits is dropped with the input.
+        self.inputs.send(input).ok();
+    }
+}

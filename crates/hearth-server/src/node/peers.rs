@@ -1,0 +1,230 @@
+//! Messages and requests between nodes.
+//!
+//! A part of the server defines a [`Message`] or a [`Request`], and registers its handler before
+//! the node starts. Messages on one [`Lane`] arrive in order, but any may be lost when a link is
+//! down or full. A node can send to itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use foldhash::HashMap;
+use hearth_core::cbor;
+use hearth_replica::NodeId;
+use parking_lot::{Mutex, RwLock};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use super::link::{Lane, Outlet};
+
+/// How long a request waits for its reply.
+const REPLY_WAIT: Duration = Duration::from_secs(10);
+/// The name of all replies.
+const REPLY: &str = "";
+
+/// Something that one node tells another. It travels as DAG-CBOR, so it may hold no float, and no
+/// map with keys other than text.
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells this kind from all others.
+    const NAME: &'static str;
+    /// The link that it takes.
+    const LANE: Lane = Lane::Bulk;
+}
+
+/// Something that one node asks another, on the bulk lane. It is encoded as a [`Message`] is.
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells this kind from all others.
+    const NAME: &'static str;
+    /// The answer.
+    type Reply: Serialize + DeserializeOwned + Send;
+}
+
+/// The link was down or full, or no reply came in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("node {0} cannot be reached; try again soon")]
+pub struct Unreachable(pub NodeId);
+
+/// Takes the sender, the number of the request, and the payload. `None` means bad bytes.
+type Handler = Arc<dyn Fn(NodeId, u64, &[u8]) -> Option<()> + Send + Sync>;
+
+/// This node's links to the others.
+pub struct Peers {
+    me: NodeId,
+    runtime: Handle,
+    outlets: RwLock<HashMap<(NodeId, Lane), Arc<Outlet>>>,
+    handlers: RwLock<HashMap<&'static [u8], Handler>>,
+    waiting: Mutex<HashMap<(NodeId, u64), oneshot::Sender<Bytes>>>,
+    /// Starts at random, so that a reply to an earlier process matches nothing.
+    next_request: AtomicU64,
+}
+
+impl Peers {
+    pub(super) fn new(me: NodeId, runtime: Handle) -> Self {
+        Self {
+            me,
+            runtime,
+            outlets: Default::default(),
+            handlers: Default::default(),
+            waiting: Default::default(),
+            next_request: rand::random::<u64>().into(),
+        }
+    }
+
+    /// The other nodes that can be reached now, in order.
+    pub fn linked(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.outlets.read().keys().map(|(node, _)| *node).collect();
+        nodes.sort();
+        let on_both_lanes = nodes.windows(2).filter(|pair| pair[0] == pair[1]);
+        on_both_lanes.map(|pair| pair[0]).collect()
+    }
+
+    /// Queues a message, without blocking.
+    pub fn send<M: Message>(&self, to: NodeId, message: &M) -> Result<(), Unreachable> {
+        self.send_parcel(to, M::LANE, encode(M::NAME, 0, message))
+    }
+
+    /// Queues one encoding of a message for each of `nodes` that can be reached.
+    pub fn send_to_all<M: Message>(&self, nodes: impl IntoIterator<Item = NodeId>, message: &M) {
+        let parcel = encode(M::NAME, 0, message);
+        for node in nodes {
+            self.send_parcel(node, M::LANE, parcel.clone()).ok();
+        }
+    }
+
+    /// Sends a request and waits for the reply. It fails as soon as the link does.
+    pub async fn ask<R: Request>(&self, to: NodeId, request: &R) -> Result<R::Reply, Unreachable> {
+        /// Forgets the request, also if the caller stops waiting.
+        struct Forget<'a>(&'a Peers, (NodeId, u64));
+        impl Drop for Forget<'_> {
+            fn drop(&mut self) {
+                self.0.waiting.lock().remove(&self.1);
+            }
+        }
+
+        let number = self.next_request.fetch_add(1, Ordering::Relaxed);
+        let (sender, reply) = oneshot::channel();
+        self.waiting.lock().insert((to, number), sender);
+        let _forget = Forget(self, (to, number));
+        self.send_parcel(to, Lane::Bulk, encode(R::NAME, number, request))?;
+        match tokio::time::timeout(REPLY_WAIT, reply).await {
+            Ok(Ok(bytes)) => cbor::decode(&bytes).map_err(|_| Unreachable(to)),
+            _ => Err(Unreachable(to)),
+        }
+    }
+
+    /// Has `handle` called with each `M` and its sender. It holds up the link, so it must not block.
+    pub fn on_message<M: Message>(&self, handle: impl Fn(NodeId, M) + Send + Sync + 'static) {
+        self.on_parcel(M::NAME, move |from, _, payload| {
+            handle(from, cbor::decode(payload).ok()?);
+            Some(())
+        });
+    }
+
+    /// Has `handle` answer each `R`, in a task of its own.
+    pub fn on_request<R: Request, F>(
+        self: &Arc<Self>,
+        handle: impl Fn(NodeId, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        self.on_parcel(R::NAME, move |from, number, payload| {
+            let (peers, reply) = (this.clone(), handle(from, cbor::decode(payload).ok()?));
+            this.runtime.spawn(async move {
+                let parcel = encode(REPLY, number, &reply.await);
+                peers.send_parcel(from, Lane::Bulk, parcel).ok();
+            });
+            Some(())
+        });
+    }
+
+    pub(super) fn on_parcel(
+        &self,
+        name: &'static str,
+        handle: impl Fn(NodeId, u64, &[u8]) -> Option<()> + Send + Sync + 'static,
+    ) {
+        let mut handlers = self.handlers.write();
+        let earlier = handlers.insert(name.as_bytes(), Arc::new(handle));
+        assert!(earlier.is_none(), "two kinds of message are named {name}");
+    }
+
+    pub(super) fn send_parcel(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        parcel: Bytes,
+    ) -> Result<(), Unreachable> {
+        let sent = if to == self.me {
+            self.deliver(to, parcel).is_some()
+        } else {
+            let outlets = self.outlets.read();
+            let outlet = outlets.get(&(to, lane));
+            outlet.is_some_and(|outlet| outlet.push(parcel))
+        };
+        sent.then_some(()).ok_or(Unreachable(to))
+    }
+
+    /// Hands a parcel to its handler, or gives `None` if it is not understood.
+    pub(super) fn deliver(&self, from: NodeId, mut parcel: Bytes) -> Option<()> {
+        let number = parcel.try_get_u64_le().ok()?;
+        let name_bytes = parcel.try_get_u8().ok()?;
+        let (name, payload) = parcel.split_at_checked(name_bytes.into())?;
+        if name == REPLY.as_bytes() {
+            if let Some(waiter) = self.waiting.lock().remove(&(from, number)) {
+                waiter.send(parcel).ok();
+            }
+            return Some(());
+        }
+        let handler = self.handlers.read().get(name)?.clone();
+        handler(from, number, payload)
+    }
+
+    /// Puts a new link in the place of any other to that node on that lane.
+    pub(super) fn attach(&self, node: NodeId, lane: Lane, outlet: Arc<Outlet>) {
+        if let Some(old) = self.outlets.write().insert((node, lane), outlet) {
+            old.close();
+            self.fail_requests(node, lane);
+        }
+    }
+
+    /// Forgets a link that closed. Gives `false` if another has taken its place.
+    pub(super) fn detach(&self, node: NodeId, lane: Lane, outlet: &Arc<Outlet>) -> bool {
+        let mut outlets = self.outlets.write();
+        let current = outlets.get(&(node, lane));
+        let is_current = current.is_some_and(|current| Arc::ptr_eq(current, outlet));
+        if is_current {
+            outlets.remove(&(node, lane));
+            self.fail_requests(node, lane);
+        }
+        is_current
+    }
+
+    fn fail_requests(&self, node: NodeId, lane: Lane) {
+        if lane == Lane::Bulk {
+            self.waiting.lock().retain(|(asked, _), _| *asked != node);
+        }
+    }
+
+    /// Drops the handlers, and with them their references to the node.
+    pub(super) fn clear(&self) {
+        let handlers = std::mem::take(&mut *self.handlers.write());
+        drop(handlers);
+    }
+}
+
+/// The start of a parcel: the request's number and the kind's name. The payload follows.
+pub(super) fn label(name: &str, number: u64) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(512);
+    bytes.extend(number.to_le_bytes());
+    bytes.push(name.len() as u8);
+    bytes.extend(name.as_bytes());
+    bytes
+}
+
+fn encode(name: &str, number: u64, payload: &impl Serialize) -> Bytes {
+    let mut bytes = label(name, number);
+    cbor::encode_into(&mut bytes, payload);
+    bytes.into()
+}

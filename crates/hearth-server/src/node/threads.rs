@@ -1,0 +1,196 @@
+//! Opening a node, and starting and stopping its threads.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use crate::node::machine::DiskTables;
+use crate::node::machine::{Budget, Machine};
+use anyhow::{Context, Result};
+use hearth_replica::consensus::Consensus;
+use hearth_store::disk::Disk;
+use hearth_store::wal::Wal;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::watch;
+
+use super::apply::{self, Applier, Herald};
+use super::driver::{self, Driver, Input};
+use super::mesh::Mesh;
+use super::strangers::Strangers;
+use super::{Folder, Node, Observer, Peers};
+use crate::credentials::Credentials;
+use crate::{Config, api};
+
+/// A node that has recovered its files, and does nothing yet. This is the time to register
+/// handlers with its peers.
+pub(crate) struct Opened {
+    pub(crate) node: Arc<Node>,
+    consensus: Consensus,
+    wal: Wal,
+    herald: Arc<Herald>,
+    inputs: UnboundedReceiver<Input>,
+    listener: TcpListener,
+    has_plan: bool,
+}
+
+/// A running node's threads.
+pub(crate) struct Threads {
+    node: Arc<Node>,
+    handles: Vec<JoinHandle<()>>,
+    observers: Vec<Arc<dyn Observer>>,
+}
+
+impl Opened {
+    /// It must be called inside the server's runtime.
+    pub(crate) fn open(config: &Config) -> Result<Self> {
+        let credentials = Credentials::load(&config.credentials)?;
+        let folder = Folder::lock(&config.data)?;
+        let listener = api::bind(config.peer_listen)?;
+        let (sender, inputs) = unbounded_channel();
+        let herald = Arc::new(Herald {
+            inputs: sender.clone(),
+            observers: Default::default(),
+        });
+
+        let recover = || {
+            let tables = Arc::new(DiskTables::open(&folder.path.join("tables"))?);
+            let logs = folder.disk.folder("logs")?;
+            let machine = Machine::open(tables, logs, Budget::default(), herald.clone())?;
+            let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
+            let (id, flushed) = (credentials.id, machine.flushed());
+            anyhow::Ok((
+                Consensus::open(id, budgets, disk, &flushed, rand::random())?,
+                machine,
+            ))
+        };
+        let ((mut consensus, wal), machine) =
+            recover().with_context(|| format!("cannot recover {}", folder.path.display()))?;
+        let plan = folder.plan()?;
+        let has_plan = plan.is_some();
+        match plan {
+            _ if consensus.has_cluster() => {}
+            Some(plan) => consensus.found(plan)?,
+            None => tracing::warn!("the data folder is empty; waiting to be filled by other nodes"),
+        }
+
+        let node = Arc::new(Node {
+            peers: Arc::new(Peers::new(credentials.id, Handle::current())),
+            credentials,
+            machine,
+            inputs: sender,
+            catalog: watch::Sender::new(consensus.catalog().clone()),
+            routes: Default::default(),
+            failure: Default::default(),
+            folder,
+        });
+        driver::listen(&node);
+        Ok(Self {
+            node,
+            consensus,
+            wal,
+            herald,
+            inputs,
+            listener,
+            has_plan,
+        })
+    }
+
+    /// Starts the threads and the links.
+    pub(crate) fn start(
+        self,
+        config: &Config,
+        observers: Vec<Arc<dyn Observer>>,
+    ) -> Result<Threads> {
+        let Self {
+            node,
+            mut wal,
+            herald,
+            inputs,
+            ..
+        } = self;
+        *herald.observers.write() = observers.iter().map(Arc::downgrade).collect();
+        let mut threads = Threads {
+            node: node.clone(),
+            handles: Vec::new(),
+            observers,
+        };
+        let strangers = Arc::new(Strangers::default());
+
+        let (jobs, waiting_jobs) = mpsc::channel();
+        threads.spawn("wal", move |node| {
+            for job in waiting_jobs {
+                node.tell(Input::Synced(wal.run(job)?));
+            }
+            Ok(())
+        })?;
+
+        let (background, wakes) = mpsc::sync_channel(1);
+        threads.spawn("flush", |node| apply::work_in_background(node, wakes))?;
+
+        let (work, waiting_work) = mpsc::channel();
+        let applier = Applier {
+            node: node.clone(),
+            herald,
+            strangers: strangers.clone(),
+            background,
+        };
+        threads.spawn("apply", move |_| applier.run(waiting_work))?;
+
+        let driver = Driver {
+            node: node.clone(),
+            consensus: self.consensus,
+            jobs,
+            work,
+            strangers,
+            has_plan: self.has_plan,
+            waiters: Default::default(),
+            next_token: 0,
+            handing_over: None,
+        };
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let mesh = Mesh {
+            node,
+            addresses: config.peers.clone(),
+            source: config.peer_listen.ip(),
+            quick: runtime.handle().clone(),
+            bulk: Handle::current(),
+        };
+        threads.spawn("consensus", move |_| runtime.block_on(driver.run(inputs)))?;
+        mesh.start(self.listener);
+        Ok(threads)
+    }
+}
+
+impl Threads {
+    /// Starts a thread whose error or panic stops the node. It must end once the node stops.
+    pub(crate) fn spawn(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&Node) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let node = self.node.clone();
+        let run = move || match catch_unwind(AssertUnwindSafe(|| work(&node))) {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => node.fail(error),
+            Err(_) => node.fail(format!("the {name} thread panicked")),
+        };
+        let handle = thread::Builder::new().name(name.into()).spawn(run)?;
+        self.handles.push(handle);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    /// Consensus stops first, and each other thread then finds its queue closed. Nothing is
+    /// flushed: the next start replays the write-ahead log, as it does after a crash.
+    fn drop(&mut self) {
+        self.node.tell(Input::Stop);
+        for handle in self.handles.drain(..) {
+            handle.join().ok();
+        }
+        self.node.peers.clear();
+        self.observers.clear();
+    }
+}

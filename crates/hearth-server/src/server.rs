@@ -1,0 +1,186 @@
+//! A whole group server: the node, admission and the listeners, joined.
+
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use axum::Router;
+use hearth_core::wire::Hello;
+use hearth_core::{Blob, FORMAT_VERSION};
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::admission::Admission;
+use crate::api::{self, Listener, Part, Service};
+use crate::node::{Node, Observer, Opened, Threads};
+use crate::{Config, admin};
+
+/// How long a stopping node waits for others to take its shards.
+const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
+/// How long it then goes on, so that answers which are under way reach their clients.
+const LAST_ANSWERS_WAIT: Duration = Duration::from_millis(50);
+/// How long a failed node waits for its threads, which a broken disk may hold for ever.
+const FAILED_WAIT: Duration = Duration::from_secs(5);
+
+/// A running node, on threads of its own. Dropping it stops it at once, with no hand-over.
+pub struct Server {
+    /// Says whether to hand over before stopping.
+    stop: Option<oneshot::Sender<bool>>,
+    failed: tokio::sync::watch::Receiver<bool>,
+    ended: mpsc::Receiver<Result<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// What clients are served by.
+struct Host {
+    node: Arc<Node>,
+    admission: Arc<Admission>,
+}
+
+impl Service for Host {
+    fn hello(&self) -> Hello {
+        Hello {
+            v: FORMAT_VERSION,
+            host: self.node.host_key().public(),
+            challenge: Blob::default(),
+            credit: self.admission.credit(),
+        }
+    }
+
+    fn parts(&self) -> Vec<Box<dyn Part>> {
+        vec![Box::new(self.admission.submitter())]
+    }
+
+    fn routes(&self) -> Router {
+        self.admission.routes()
+    }
+}
+
+/// The parts of a running server. The fields are dropped in this order.
+struct Running {
+    host: Arc<Host>,
+    _threads: Threads,
+    runtime: Runtime,
+}
+
+impl Running {
+    fn start(config: &Config) -> Result<Self> {
+        config.check()?;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.thread_name("clients").enable_all().build()?;
+        let entered = runtime.enter();
+
+        let opened = Opened::open(config)?;
+        let node = opened.node.clone();
+        let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+        let admin_listener = api::bind(config.admin_listen)?;
+        let admission = Admission::new(&node, config);
+        let observers: Vec<Arc<dyn Observer>> = vec![];
+
+        let mut threads = opened.start(config, observers)?;
+        admission
+            .start(&mut threads)
+            .inspect_err(|_| admission.stop())?;
+        let host = Arc::new(Host { node, admission });
+        runtime.spawn(admin::serve(
+            admin_listener,
+            host.node.clone(),
+            host.admission.clone(),
+        ));
+        runtime.spawn(listener.serve(host.clone()));
+        tracing::info!(node = %host.node.id(), address = %config.listen, "listening");
+        drop(entered);
+        Ok(Self {
+            host,
+            _threads: threads,
+            runtime,
+        })
+    }
+
+    fn serve(&self, stop: oneshot::Receiver<bool>) -> Result<()> {
+        let node = &self.host.node;
+        let stopped = async {
+            if stop.await == Ok(true) {
+                timeout(HAND_OVER_WAIT, node.hand_over()).await.ok();
+                sleep(LAST_ANSWERS_WAIT).await;
+            }
+        };
+        self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                error = node.failed() => Err(error),
+                () = stopped => Ok(()),
+            }
+        })
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.host.admission.stop();
+    }
+}
+
+impl Server {
+    /// Recovers the data folder and starts listening. The node is ready a little later, once it has
+    /// found its peers.
+    pub fn start(config: Config) -> Result<Self> {
+        let (stop, stop_asked) = oneshot::channel();
+        let (failure, failed) = tokio::sync::watch::channel(false);
+        let (report, reports) = mpsc::channel();
+        let run = move || match Running::start(&config) {
+            Err(error) => drop(report.send(Err(error))),
+            Ok(running) => {
+                report.send(Ok(())).ok();
+                let end = running.serve(stop_asked);
+                failure.send_replace(end.is_err());
+                report.send(end).ok();
+            }
+        };
+        let thread = thread::Builder::new().name("server".into()).spawn(run)?;
+        let server = Self {
+            stop: Some(stop),
+            failed,
+            ended: reports,
+            thread: Some(thread),
+        };
+        server.next_report()?;
+        Ok(server)
+    }
+
+    /// Waits until the node stops by itself. [`Server::stop`] then says why.
+    pub async fn failed(&self) {
+        self.failed.clone().wait_for(|failed| *failed).await.ok();
+    }
+
+    /// Hands the node's shards over to others, and stops it.
+    pub fn stop(mut self) -> Result<()> {
+        if let Some(stop) = self.stop.take() {
+            stop.send(true).ok();
+        }
+        self.next_report()
+    }
+
+    fn next_report(&self) -> Result<()> {
+        let report = self.ended.recv();
+        report.unwrap_or_else(|_| Err(anyhow!("the server's main thread panicked")))
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.stop = None;
+        let failed = *self.failed.borrow();
+        if failed
+            && self
+                .ended
+                .recv_timeout(FAILED_WAIT)
+                .is_err_and(|error| error == mpsc::RecvTimeoutError::Timeout)
+        {
+            return;
+        }
+        self.thread.take().map(JoinHandle::join);
+    }
+}
