@@ -1,0 +1,199 @@
+//! The client as its driver sees it: the time and messages in, outputs and events out.
+
+use hearth_core::wire::{ClientMessage, Hello, Hold, ProblemCode, Reply, ServerMessage};
+use hearth_core::{Invalid, limits};
+
+use super::Client;
+use crate::follow::Outline;
+use crate::link::Owed;
+use crate::session::Asker;
+use crate::{Event, Output, Socket};
+
+impl Client {
+    /// Sets the time, in milliseconds on a clock that counts time asleep. Do so before any other
+    /// use. An earlier time than the last is ignored.
+    pub fn set_time(&mut self, now_ms: u64) {
+        self.session.now_ms = self.session.now_ms.max(now_ms);
+    }
+
+    /// When to call [`Client::poll_output`] again, if it has given `None` and nothing else happens.
+    pub fn deadline_ms(&self) -> Option<u64> {
+        let session = &self.session;
+        let deadlines = [
+            session.link.deadline_ms(),
+            session.outbox.deadline_ms(),
+            session.calls.values().next().map(|(at_ms, _)| *at_ms),
+            self.due.first().map(|(at_ms, _)| *at_ms),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// The next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.session.events.pop_front()
+    }
+
+    /// The next thing to do with the sockets. Runs are sealed only if the socket `has_room`.
+    pub fn poll_output(&mut self, has_room: bool) -> Option<Output> {
+        self.expire();
+        let session = &mut self.session;
+        if let Some(socket) = session.link.socket() {
+            let message = session.messages.pop_front().or_else(|| {
+                let submit = has_room.then(|| session.outbox.poll_submit(session.now_ms));
+                submit.flatten().map(ClientMessage::Submit)
+            });
+            if let Some(message) = message {
+                return Some(Output::Send { socket, message });
+            }
+        }
+        let owed = match (self.expectant, session.calls.len()) {
+            (1.., _) => Owed::Progress,
+            (0, 1..) => Owed::Life,
+            (0, 0) => Owed::Nothing,
+        };
+        let owed = owed.max(session.outbox.owed());
+        session.link.watch(session.now_ms, owed, &mut session.rng);
+        session.link.poll_output()
+    }
+
+    /// Part of a message has arrived, so the server is neither silent nor idle.
+    pub fn receiving(&mut self, socket: Socket) {
+        if self.session.link.socket() == Some(socket) {
+            self.session.link.heard(self.session.now_ms);
+            self.session.link.progressed(self.session.now_ms);
+        }
+    }
+
+    /// One WebSocket message has arrived.
+    pub fn receive(&mut self, socket: Socket, bytes: &[u8]) {
+        if let Err(invalid) = self.read(socket, bytes) {
+            self.closed(socket, format!("the server's message is wrong: {invalid}"));
+        }
+    }
+
+    /// A socket has closed, or could not be opened.
+    pub fn closed(&mut self, socket: Socket, why: String) {
+        let session = &mut self.session;
+        if session
+            .link
+            .closed(session.now_ms, socket, &mut session.rng)
+        {
+            session.events.push_back(Event::Disconnected { why });
+            if self.is_connected() {
+                self.switch(None);
+            }
+        }
+    }
+
+    fn read(&mut self, socket: Socket, bytes: &[u8]) -> Result<(), Invalid> {
+        let in_use = self.session.link.socket() == Some(socket);
+        if in_use {
+            self.session.link.heard(self.session.now_ms);
+            if self.skims
+                && let Some(header) = Outline::header(bytes)
+                && (self.followers.get(&header.group)).is_none_or(|it| it.is_light())
+            {
+                self.with_follower(header.group, |follower, session| {
+                    follower.frame(session, header, None, bytes.len());
+                });
+                return Ok(());
+            }
+        }
+        match ServerMessage::decode(bytes)? {
+            Some(ServerMessage::Error(problem)) => self.closed(socket, problem.message),
+            Some(ServerMessage::Hello(hello)) if !in_use => self.greeted(socket, hello)?,
+            Some(message) if in_use => self.dispatch(message, bytes.len())?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn greeted(&mut self, socket: Socket, hello: Hello) -> Result<(), Invalid> {
+        Invalid::known_version(hello.v)?;
+        if self.session.host.is_some_and(|host| host != hello.host) {
+            return Err(Invalid::Shape(
+                "its key is not this host's; check the server's address",
+            ));
+        }
+        if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
+            self.session.events.push_back(Event::Connected { server });
+            self.switch(Some(hello));
+        }
+        Ok(())
+    }
+
+    /// Starts on a new connection, or on none.
+    pub(super) fn switch(&mut self, hello: Option<Hello>) {
+        self.session.switch(hello);
+        let passes = self.held.values().filter_map(|it| self.session.pass(it));
+        for passes in passes.collect::<Vec<_>>().chunks(limits::CALL_ITEMS) {
+            let (passes, dropped) = (passes.to_vec(), Vec::new());
+            (self.session).send(ClientMessage::Hold(Hold { passes, dropped }));
+        }
+        for group in self.followers.keys().copied().collect::<Vec<_>>() {
+            self.with_follower(group, |follower, _| follower.reconnected());
+        }
+    }
+
+    fn dispatch(&mut self, message: ServerMessage, bytes: usize) -> Result<(), Invalid> {
+        let session = &mut self.session;
+        match message {
+            ServerMessage::Answers(answers) => {
+                session.outbox.set_credit(answers.credit);
+                for answered in answers.runs {
+                    if (session.outbox).answered(session.now_ms, answered, &mut session.events) {
+                        session.link.progressed(session.now_ms);
+                    }
+                }
+            }
+            ServerMessage::Frame(frame) => {
+                let header = frame.header.unverified()?;
+                self.with_follower(header.group, |follower, session| {
+                    follower.frame(session, header, Some(frame), bytes);
+                });
+            }
+            ServerMessage::Checkpoint(signed) => {
+                let group = signed.unverified()?.group;
+                self.with_follower(group, |it, session| it.checkpoint(session, &signed));
+            }
+            ServerMessage::Head(head) => {
+                self.with_follower(head.group, |it, session| it.head(session, head));
+            }
+            ServerMessage::Ended(ended) => {
+                self.with_follower(ended.group, |it, session| it.ended(session, ended.problem));
+            }
+            ServerMessage::Reply(response) => self.reply(response.token, response.reply),
+            ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, token: u64, reply: Reply) {
+        match self.session.calls.remove(&token) {
+            Some((_, Asker::Caller(_))) => {
+                self.session.events.push_back(Event::Reply { token, reply });
+            }
+            Some((_, Asker::Follower(group))) => {
+                self.with_follower(group, |it, session| it.reply(session, token, reply));
+            }
+            None => {}
+        }
+    }
+
+    fn expire(&mut self) {
+        let now_ms = self.session.now_ms;
+        self.session.outbox.expire(now_ms);
+        while let Some((&token, (at_ms, _))) = self.session.calls.first_key_value()
+            && *at_ms <= now_ms
+        {
+            let problem = ProblemCode::Unavailable.because("no server answered in time; try again");
+            self.reply(token, Reply::Problem(problem));
+        }
+        while let Some(&(at_ms, group)) = self.due.first()
+            && at_ms <= now_ms
+        {
+            self.with_follower(group, |_, _| {});
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The client as its caller sees it. `io` has the side that faces the sockets.
+
+mod io;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::wire::call::Body;
+use hearth_core::wire::{Call, ClientMessage, Hold, Submission, Supply};
+use hearth_core::{
+    Blob, ChannelNo, Device, Did, EditId, GroupId, Invalid, Nonce, PageKey, PostUri, PublicKey,
+    limits,
+};
+use rand::Rng;
+
+use crate::follow::Follower;
+use crate::link::Owed;
+use crate::session::Session;
+use crate::{Config, Following, Queued, Status, View, Window, Writing};
+
+/// What a body costs in a `#supply` beyond its bytes, at most.
+const BODY_WRAPPING_BYTES: usize = 256;
+
+/// One connection's worth of client: an outbox, followers and calls. It has no socket and no clock.
+/// Everything works offline, and catches up when there is a connection.
+pub struct Client {
+    session: Session,
+    followers: BTreeMap<GroupId, Box<Follower>>,
+    /// When followers next have something to do.
+    due: BTreeSet<(u64, GroupId)>,
+    /// How many followers wait for something that a working server gives at once.
+    expectant: usize,
+    /// Whether any follower has been light, so that frames are worth skimming.
+    skims: bool,
+    /// The members whose bodies are on offer.
+    held: BTreeMap<Did, Device>,
+}
+
+impl Client {
+    /// An offline client of a host that has this many servers.
+    pub fn new(servers: usize, config: Config) -> Self {
+        Self {
+            session: Session::new(servers, &config),
+            followers: BTreeMap::new(),
+            due: BTreeSet::new(),
+            expectant: 0,
+            skims: false,
+            held: BTreeMap::new(),
+        }
+    }
+
+    /// Connects, and from now on stays connected.
+    pub fn connect(&mut self) {
+        self.session.link.start();
+    }
+
+    /// Drops the connection until [`Client::connect`]. Nothing else is forgotten.
+    pub fn disconnect(&mut self) {
+        self.session.link.stop();
+        self.switch(None);
+    }
+
+    /// Whether a server has said hello, and is in use.
+    pub fn is_connected(&self) -> bool {
+        self.session.hello.is_some()
+    }
+
+    /// The host's key, which a founding edit must name.
+    pub fn host(&self) -> Option<PublicKey> {
+        self.session.host
+    }
+
+    /// Makes an edit for `group`, which is `None` only for a founding edit, without queueing it.
+    /// Store it, then [`push`](Client::push) it. It is chained to what has been pushed so far.
+    pub fn draft(
+        &mut self,
+        device: &Device,
+        group: Option<GroupId>,
+        writing: Writing,
+    ) -> Result<Queued, Invalid> {
+        let nonce = self.nonce(&writing);
+        let Session { now_ms, outbox, .. } = &self.session;
+        Ok(outbox.draft(*now_ms, device, group, writing, nonce)?.0)
+    }
+
+    /// Queues an edit that `device` drafted, until it has a verdict. After a restart, push the stored
+    /// ones again in their order, as backlog.
+    pub fn push(&mut self, device: &Device, queued: Queued) -> Result<(), Invalid> {
+        (self.session.outbox).push(self.session.now_ms, device, queued)
+    }
+
+    /// Drafts and pushes, for a caller that stores nothing.
+    pub fn write(
+        &mut self,
+        device: &Device,
+        group: Option<GroupId>,
+        writing: Writing,
+    ) -> Result<EditId, Invalid> {
+        let nonce = self.nonce(&writing);
+        let Session { now_ms, outbox, .. } = &mut self.session;
+        let (queued, edit) = outbox.draft(*now_ms, device, group, writing, nonce)?;
+        let id = queued.draft.id;
+        outbox.enqueue(*now_ms, device, queued, &edit.action)?;
+        Ok(id)
+    }
+
+    /// Queues a run that someone else sealed, to be sent unchanged. Returns its edits.
+    pub fn carry(&mut self, submission: Submission) -> Result<Vec<EditId>, Invalid> {
+        self.session.outbox.carry(self.session.now_ms, submission)
+    }
+
+    /// Stops sending an edit, and says no more of it. Returns whether it was queued. If it was sent
+    /// it may still be saved, and if not, any edit chained to it waits for good; to settle an edit,
+    /// write an [`Abandon`](hearth_core::Action::Abandon) instead.
+    pub fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) -> bool {
+        self.session.outbox.cancel(group, *author, id)
+    }
+
+    /// Drops a post's bodies from the outbox. A retraction that is pushed or seen in a frame does
+    /// this by itself.
+    pub fn erase(&mut self, group: GroupId, post: PostUri) {
+        self.session.outbox.erase(group, post);
+    }
+
+    /// How many edits have no verdict yet.
+    pub fn pending(&self) -> usize {
+        self.session.outbox.pending()
+    }
+
+    /// How many edits have been sent, repeats included.
+    pub fn sent(&self) -> u64 {
+        self.session.outbox.sent()
+    }
+
+    /// Follows a group, in place of any earlier following of it.
+    pub fn follow(&mut self, group: GroupId, following: Following) {
+        self.unfollow(group);
+        self.skims |= following.light;
+        let follower = Box::new(Follower::new(group, following));
+        self.followers.insert(group, follower);
+        self.with_follower(group, |_, _| {});
+    }
+
+    /// Stops following a group, and gives back its view.
+    pub fn unfollow(&mut self, group: GroupId) -> Option<View> {
+        let mut follower = self.followers.remove(&group)?;
+        follower.unsubscribe(&mut self.session);
+        self.note(group, follower.noted, (None, false));
+        Some(follower.view)
+    }
+
+    /// Changes which channels are followed. The pages of the others are dropped.
+    pub fn set_channels(&mut self, group: GroupId, channels: Option<Vec<ChannelNo>>) {
+        self.with_follower(group, |follower, _| follower.set_channels(channels));
+    }
+
+    /// Changes who is reading a group.
+    pub fn set_member(&mut self, group: GroupId, member: Option<Device>) {
+        self.with_follower(group, |follower, _| follower.set_member(member));
+    }
+
+    /// How far a followed group is, and whether it is fresh.
+    pub fn status(&self, group: GroupId) -> Option<Status> {
+        Some(self.followers.get(&group)?.status(self.session.now_ms))
+    }
+
+    /// The view of a followed group, unless the follower is light.
+    pub fn view(&self, group: GroupId) -> Option<&View> {
+        let follower = self.followers.get(&group)?;
+        (!follower.is_light()).then_some(&follower.view)
+    }
+
+    /// The newest `limit` posts of a channel (1,000 at most), or the newest below the index
+    /// `before`. What is missing is asked for: `None` means pages, so try again after
+    /// [`Loaded`](crate::Event::Loaded) or [`Reset`](crate::Event::Reset). Bodies come with
+    /// [`Bodies`](crate::Event::Bodies), and unavailable ones are asked for during ten minutes.
+    pub fn posts(
+        &mut self,
+        group: GroupId,
+        channel: ChannelNo,
+        before: Option<u32>,
+        limit: u32,
+    ) -> Option<Window> {
+        self.with_follower(group, |follower, session| {
+            follower.posts(session, channel, before, limit)
+        })?
+    }
+
+    /// Whether the view holds all these pages. If not, they are asked for, as by [`Client::posts`].
+    pub fn load(&mut self, group: GroupId, keys: &[PageKey]) -> bool {
+        self.with_follower(group, |follower, _| follower.load(keys)) == Some(true)
+    }
+
+    /// Gives a view a body that [`Client::posts`] found missing. Returns whether it was taken.
+    pub fn offer_body(&mut self, group: GroupId, uri: PostUri, bytes: Blob) -> bool {
+        let body = Body {
+            uri,
+            bytes,
+            uncached: false,
+        };
+        self.with_follower(group, |follower, _| follower.offer(&body)) == Some(true)
+    }
+
+    /// Asks to be told, by [`Current`](crate::Event::Current), when a followed group's view has all
+    /// that has been saved by now. Returns the ticket.
+    pub fn sync(&mut self, group: GroupId) -> u64 {
+        let ticket = self.session.token();
+        self.with_follower(group, |follower, _| follower.sync(ticket));
+        ticket
+    }
+
+    /// Makes a call, as `member` if the group is private. It is repeated on a new connection, and
+    /// always gets one [`Reply`](crate::Event::Reply), under the token that this returns.
+    pub fn call(&mut self, call: Call, member: Option<&Device>) -> u64 {
+        self.session.call(call, member.cloned())
+    }
+
+    /// Offers a member's bodies to the server, which asks for them with [`Want`](crate::Event::Want).
+    pub fn hold(&mut self, member: Device) {
+        if let Some(pass) = self.session.pass(&member) {
+            let (passes, dropped) = (vec![pass], Vec::new());
+            (self.session).send(ClientMessage::Hold(Hold { passes, dropped }));
+        }
+        self.held.insert(member.author, member);
+    }
+
+    /// Ends the offer of a member's bodies.
+    pub fn release(&mut self, member: Did) {
+        if self.held.remove(&member).is_some() {
+            let (passes, dropped) = (Vec::new(), vec![member]);
+            (self.session).send(ClientMessage::Hold(Hold { passes, dropped }));
+        }
+    }
+
+    /// Answers a [`Want`](crate::Event::Want), with as many of the bodies as fit in a message.
+    pub fn supply(&mut self, token: u64, mut bodies: Vec<Body>) {
+        let mut bytes = BODY_WRAPPING_BYTES;
+        bodies.retain(|body| {
+            bytes += body.bytes.len() + BODY_WRAPPING_BYTES;
+            bytes <= limits::CLIENT_MESSAGE_BYTES
+        });
+        (self.session).send(ClientMessage::Supply(Supply { token, bodies }));
+    }
+
+    fn nonce(&mut self, writing: &Writing) -> Nonce {
+        (writing.nonce).unwrap_or_else(|| Nonce(self.session.rng.random()))
+    }
+
+    /// Gives a follower an input, then lets it act.
+    fn with_follower<T>(
+        &mut self,
+        group: GroupId,
+        input: impl FnOnce(&mut Follower, &mut Session) -> T,
+    ) -> Option<T> {
+        let follower = self.followers.get_mut(&group)?;
+        let result = input(follower, &mut self.session);
+        follower.drive(&mut self.session);
+        let expectant = follower.owed() == Owed::Progress;
+        let new = (follower.deadline_ms(&self.session), expectant);
+        let old = std::mem::replace(&mut follower.noted, new);
+        self.note(group, old, new);
+        Some(result)
+    }
+
+    fn note(&mut self, group: GroupId, old: (Option<u64>, bool), new: (Option<u64>, bool)) {
+        if old.0 != new.0 {
+            old.0.map(|due_ms| self.due.remove(&(due_ms, group)));
+            self.due.extend(new.0.map(|due_ms| (due_ms, group)));
+        }
+        self.expectant = self.expectant + usize::from(new.1) - usize::from(old.1);
+    }
+}

@@ -1,0 +1,30 @@
+//! A client's settings.
+
+use hearth_core::{PublicKey, limits};
+
+/// How a [`Client`](crate::Client) behaves.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Drives nonces and jitter. No two clients that share a device key may share a seed.
+    pub seed: u64,
+    /// The key that every server must present. If absent, the first server's is kept.
+    pub host: Option<PublicKey>,
+    /// The server to try first. If absent, one is drawn.
+    pub first_server: Option<usize>,
+    /// The most edits under one signature.
+    pub run_edits: usize,
+    /// The most live edits that may be unanswered at once. The server sets the backlog's limit.
+    pub live_edits: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            seed: rand::random(),
+            host: None,
+            first_server: None,
+            run_edits: limits::RUN_EDITS,
+            live_edits: 2048,
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a client tells its caller.
+
+use hearth_core::wire::call::Body;
+use hearth_core::wire::{Problem, Reply, Want};
+use hearth_core::{Answer, Blob, Did, EditId, Entry, GroupId, Invalid, PostUri, Seq};
+
+/// Something that happened. Events come in order, and none is dropped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Event {
+    /// The server at this place in the list said hello, and now gets all traffic.
+    Connected { server: usize },
+    /// The connection ended, or an attempt to make one failed. The client goes on trying.
+    Disconnected { why: String },
+    /// Edits were answered. Each edit gets one verdict; after a retry it stays in the outbox.
+    Answers {
+        group: GroupId,
+        author: Did,
+        answers: Vec<(EditId, Answer)>,
+    },
+    /// The server will never take the run that held these edits. They have left the outbox, and
+    /// have no verdict.
+    Refused {
+        group: GroupId,
+        author: Did,
+        edits: Vec<EditId>,
+        problem: Problem,
+    },
+    /// A followed group moved through `first` to `last`, by a frame of `bytes` bytes. `entries` are
+    /// those of the followed channels and the common section; a light follower gets none.
+    Advanced {
+        group: GroupId,
+        first: Seq,
+        last: Seq,
+        bytes: usize,
+        entries: Vec<Applied>,
+    },
+    /// A view began anew from the checkpoint at `seq`. It has not seen the entries on the way there,
+    /// so any body kept from before must be erased or checked again.
+    Reset {
+        group: GroupId,
+        seq: Seq,
+        why: Reload,
+    },
+    /// Pages that were asked for are now in the view.
+    Loaded { group: GroupId },
+    /// A request for bodies ended, and these came.
+    Bodies { group: GroupId, bodies: Vec<Body> },
+    /// These posts were retracted: erase every version of them, saved views included.
+    Erase { group: GroupId, posts: Vec<PostUri> },
+    /// A view became fresh, at `seq`.
+    Fresh { group: GroupId, seq: Seq },
+    /// A view is no longer fresh.
+    Stale { group: GroupId },
+    /// A view has all that was saved before [`sync`](crate::Client::sync) gave this ticket or any
+    /// lower one.
+    Current { group: GroupId, ticket: u64 },
+    /// The server will not send a group, or pages of it. The client asks again, ever more rarely,
+    /// until the group is unfollowed.
+    Ended { group: GroupId, problem: Problem },
+    /// The server sent something of a group that is wrong. None of it was used, and the client
+    /// looks for another server.
+    Fault { group: GroupId, invalid: Invalid },
+    /// The reply to the [`call`](crate::Client::call) that gave this token.
+    Reply { token: u64, reply: Reply },
+    /// The server asks for bodies. Answer with [`supply`](crate::Client::supply).
+    Want(Want),
+}
+
+/// An entry that a view has applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// The entry.
+    pub entry: Entry,
+    /// The body that it pins, if that came along and the same frame does not retract it.
+    pub body: Option<Blob>,
+}
+
+/// Why a view began from a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reload {
+    /// It had nothing yet.
+    Start,
+    /// It was too far behind to catch up.
+    Behind,
+    /// What it held differed from a checkpoint that the host signed.
+    Drift,
+    /// The operator went on after losing data. Only then can a view's number fall.
+    Epoch,
+}

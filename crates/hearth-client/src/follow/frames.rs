@@ -1,0 +1,218 @@
+//! Frames, checkpoints and heads, as they arrive.
+//!
+//! A frame is checked whole before any of it is applied. It may begin before the view's number, and
+//! that part is skipped; it may never begin after it.
+
+use hearth_core::log::frame::follows;
+use hearth_core::wire::Head;
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{
+    Checkpoint, Effect, Entry, Frame, FrameHeader, GroupId, Invalid, PostUri, PublicKey, Signed,
+    cbor,
+};
+use serde::Deserialize;
+
+use super::Follower;
+use super::freshness::PROBE_MS;
+use crate::session::Session;
+use crate::{Applied, Event, Reload};
+
+/// How a `#frame` message begins: `{t: "#frame", op: 1}`.
+const FRAME_MESSAGE: &[u8] = b"\xa2\x61t\x66#frame\x62op\x01";
+
+/// A frame without its sections, which is all that a light follower reads.
+#[derive(Deserialize)]
+pub(crate) struct Outline {
+    header: Signed<FrameHeader>,
+}
+
+impl Outline {
+    /// The header of the frame in a message, if that is what the message is.
+    pub(crate) fn header(message: &[u8]) -> Option<FrameHeader> {
+        let frame: Self = cbor::decode(message.strip_prefix(FRAME_MESSAGE)?).ok()?;
+        frame.header.unverified().ok()
+    }
+}
+
+impl Follower {
+    /// Takes in a frame that was `bytes` long. `frame` is absent for a light follower.
+    pub(crate) fn frame(
+        &mut self,
+        session: &mut Session,
+        header: FrameHeader,
+        frame: Option<Frame>,
+        bytes: usize,
+    ) {
+        if !self.subscribed {
+            return;
+        }
+        let frame = frame.filter(|_| !self.options.light);
+        if let Err(invalid) = self.advance(session, header, frame, bytes) {
+            self.fault(session, invalid);
+        }
+    }
+
+    fn advance(
+        &mut self,
+        session: &mut Session,
+        header: FrameHeader,
+        mut frame: Option<Frame>,
+        bytes: usize,
+    ) -> Result<(), Invalid> {
+        let (group, first, last) = (self.view.group, self.view.seq + 1, header.last);
+        let host = self.host(session);
+        if let Some(frame) = &frame {
+            frame.header.verify(host)?;
+        }
+        if !self.in_epoch(session, header.epoch)? || last < first {
+            return Ok(());
+        }
+        let channels = self.view.channels.as_deref();
+        let mut fits = header.first <= first;
+        if let (Some(frame), Some(_)) = (&mut frame, self.fence) {
+            frame.sections.retain(|it| follows(channels, it.channel));
+            let due = header.sections.iter();
+            fits &= frame.sections.len() == due.filter(|it| follows(channels, it.channel)).count();
+        }
+        match (fits, self.fence) {
+            (true, _) => {}
+            (false, Some(_)) => return Ok(()),
+            (false, None) => return Err(Invalid::Shape("a frame leaves a gap in the log")),
+        }
+        let mut entries = Vec::new();
+        if let Some(frame) = &frame {
+            let mut incoming = frame.entries(&header, channels)?;
+            incoming.retain(|incoming| incoming.entry.seq >= first);
+            if first == 1
+                && !incoming
+                    .first()
+                    .is_some_and(|it| founds(&it.entry, group, host))
+            {
+                return Err(Invalid::Mismatch("the group's founding entry"));
+            }
+            entries.reserve_exact(incoming.len());
+            entries.extend(incoming.into_iter().map(|it| self.view.apply(it)));
+            self.view.pages.trim(self.options.max_pages);
+            self.view.bodies.trim(self.options.max_body_bytes);
+        }
+        (self.view.seq, self.view.epoch) = (last, Some(header.epoch));
+        session.link.progressed(session.now_ms);
+        let posts = self.track_bodies(session, &mut entries);
+        session.events.push_back(Event::Advanced {
+            group,
+            first,
+            last,
+            bytes,
+            entries,
+        });
+        if !posts.is_empty() {
+            session.events.push_back(Event::Erase { group, posts });
+        }
+        Ok(())
+    }
+
+    /// Notes which bodies are now missing, and which no longer are. Returns the retracted posts.
+    fn track_bodies(&mut self, session: &mut Session, entries: &mut [Applied]) -> Vec<PostUri> {
+        let mut retracted = Vec::new();
+        for Applied { entry, body } in &*entries {
+            let owner = entry.author;
+            match (&entry.effect, entry.content()) {
+                (_, Some((post, content))) => {
+                    self.missing.forget(&post);
+                    let live = self.live_after.is_some_and(|head| entry.seq > head);
+                    if body.is_none() && live && self.options.bodies {
+                        let (uri, cid) = (PostUri { owner, post }, content.cid);
+                        self.missing.want(session.now_ms, BodyRef { uri, cid });
+                    }
+                }
+                (Effect::Hide { post, on: true, .. }, _) => self.missing.forget(post),
+                (&Effect::Retract { post, at }, _) => {
+                    // Without a place, it may name a post that is someone else's.
+                    if at.is_some() {
+                        self.missing.forget(&post);
+                    }
+                    session
+                        .outbox
+                        .erase(self.view.group, PostUri { owner, post });
+                    retracted.push(PostUri { owner, post });
+                }
+                _ => {}
+            }
+            session.outbox.wake(entry.id);
+        }
+        retracted.sort_unstable_by_key(|uri| uri.post);
+        for Applied { entry, body } in entries.iter_mut().filter(|it| it.body.is_some()) {
+            let (post, _) = entry.content().expect("only such entries have bodies");
+            let from = retracted.partition_point(|uri| uri.post < post);
+            let mut same = retracted[from..].iter().take_while(|uri| uri.post == post);
+            body.take_if(|_| same.any(|uri| uri.owner == entry.author));
+        }
+        retracted
+    }
+
+    /// Holds the view against a checkpoint that the frames have reached.
+    pub(crate) fn checkpoint(&mut self, session: &mut Session, signed: &Signed<Checkpoint>) {
+        if !self.subscribed || self.options.light {
+            return;
+        }
+        let checked = signed.verify(self.host(session)).and_then(|checkpoint| {
+            let current = self.in_epoch(session, checkpoint.epoch)?;
+            Ok((current && checkpoint.seq <= self.view.seq).then_some(checkpoint))
+        });
+        match checked {
+            Err(invalid) => self.fault(session, invalid),
+            Ok(None) => {}
+            Ok(Some(checkpoint)) => {
+                let history = self.view.history.as_mut();
+                let root = history.and_then(|history| history.root_at(checkpoint.seq));
+                if root.is_some_and(|root| root != checkpoint.log_root) {
+                    return self.reload(session, Reload::Drift);
+                }
+                self.passed_checkpoint(session, checkpoint.seq);
+            }
+        }
+    }
+
+    pub(crate) fn head(&mut self, session: &mut Session, head: Head) {
+        if !self.subscribed {
+            return;
+        }
+        let pause_ms = PROBE_MS / 2 + session.jitter(PROBE_MS / 2);
+        let answered = self.in_epoch(session, head.epoch).and_then(|current| {
+            Ok(current && self.freshness.answered(head.token, head.seq, pause_ms)?)
+        });
+        match answered {
+            Err(invalid) => self.fault(session, invalid),
+            Ok(false) => {}
+            Ok(true) => {
+                session.link.progressed(session.now_ms);
+                self.fence.take_if(|fence| head.token > *fence);
+                self.live_after.get_or_insert(head.seq);
+                self.unavailable = false;
+                if self.view.seq >= head.seq {
+                    self.setbacks = 0;
+                } else if !self.replaying && head.seq - self.view.seq > self.options.jump_entries {
+                    self.reload(session, Reload::Behind);
+                }
+            }
+        }
+    }
+
+    /// Whether `epoch` is the view's. A later one starts a reload.
+    pub(super) fn in_epoch(&mut self, session: &mut Session, epoch: u32) -> Result<bool, Invalid> {
+        let ours = self.view.epoch.unwrap_or(epoch);
+        if epoch < ours {
+            return Err(Invalid::Shape("the server is in an epoch that has ended"));
+        }
+        if epoch > ours {
+            self.reload(session, Reload::Epoch);
+        }
+        Ok(epoch == ours)
+    }
+}
+
+/// Whether `entry` founds `group`, with `host` as the key that signs for it.
+pub(crate) fn founds(entry: &Entry, group: GroupId, host: PublicKey) -> bool {
+    let named = matches!(entry.effect, Effect::Found { host: named, .. } if named == host);
+    named && entry.seq == 1 && entry.id.founded_group() == group
+}

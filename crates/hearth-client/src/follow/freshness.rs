@@ -1,0 +1,124 @@
+//! Whether a view may call itself fresh.
+//!
+//! A head was confirmed by a majority after its probe arrived, so it covers all that was saved
+//! before the probe was *sent*. A view that has reached that head is therefore fresh until ten
+//! seconds after the sending, on its own clock. No delay on the way can lengthen that.
+
+use std::collections::VecDeque;
+
+use hearth_core::{Invalid, Seq, limits};
+
+/// How long after an answered probe the next is sent, at most. It also bounds how long a reader
+/// stays with a server that has lost its majority.
+pub(super) const PROBE_MS: u64 = 3_000;
+/// How long after an unanswered probe the next is sent.
+const REPEAT_MS: u64 = 1_000;
+/// How many unanswered probes there may be before a caller's request waits for an answer.
+const UNANSWERED: usize = 4;
+/// The most probes remembered.
+const PROBES: usize = 32;
+
+#[derive(Clone, Copy)]
+struct Probe {
+    token: u64,
+    sent_ms: u64,
+    /// The view's number when it was sent.
+    seq: Seq,
+    head: Option<Seq>,
+}
+
+#[derive(Default)]
+pub(super) struct Freshness {
+    /// Probes whose heads the view has not reached, oldest first.
+    probes: VecDeque<Probe>,
+    /// When the next probe is due.
+    pub(super) probe_ms: u64,
+    pub(super) fresh_until_ms: u64,
+    /// The lowest and highest tickets that callers wait for.
+    tickets: Option<(u64, u64)>,
+}
+
+impl Freshness {
+    /// Asks for a probe whose token is `ticket` or higher.
+    pub(super) fn request(&mut self, ticket: u64) {
+        self.tickets = Some((self.tickets.map_or(ticket, |(lowest, _)| lowest), ticket));
+        if self.unanswered() < UNANSWERED {
+            self.probe_ms = 0;
+        }
+    }
+
+    pub(super) fn probed(&mut self, now_ms: u64, token: u64, seq: Seq) {
+        if self.probes.len() == PROBES {
+            self.probes.remove(PROBES / 2);
+        }
+        self.probes.push_back(Probe {
+            token,
+            sent_ms: now_ms,
+            seq,
+            head: None,
+        });
+        self.probe_ms = now_ms + REPEAT_MS;
+    }
+
+    /// Takes in a head. Returns whether it answers a probe. If it answers the last, the next is due
+    /// `pause_ms` after that one.
+    pub(super) fn answered(
+        &mut self,
+        token: u64,
+        head: Seq,
+        pause_ms: u64,
+    ) -> Result<bool, Invalid> {
+        let Some(probe) = self.probes.iter_mut().find(|probe| probe.token == token) else {
+            return Ok(false);
+        };
+        if head < probe.seq {
+            return Err(Invalid::Shape(
+                "the server's confirmed head is below entries that it has sent; it has lost data",
+            ));
+        }
+        probe.head = Some(head);
+        let sent_ms = probe.sent_ms;
+        self.probes
+            .retain(|probe| probe.head.is_some() || probe.token > token);
+        let newest = self.probes.back().map_or(token, |probe| probe.token);
+        if self.tickets.is_some_and(|(_, highest)| highest > newest) {
+            self.probe_ms = 0;
+        } else if newest == token {
+            self.probe_ms = sent_ms + pause_ms;
+        }
+        Ok(true)
+    }
+
+    /// The view is at `seq`. Returns the ticket that this satisfies, if a caller waits for it.
+    pub(super) fn reached(&mut self, seq: Seq) -> Option<u64> {
+        let is_reached = |probe: &Probe| probe.head.is_some_and(|head| head <= seq);
+        let place = self.probes.iter().rposition(is_reached)?;
+        let Probe { token, sent_ms, .. } = self.probes[place];
+        self.probes.drain(..=place);
+        self.fresh_until_ms = sent_ms + limits::FRESH_MS;
+        let (_, highest) = self.tickets.filter(|(lowest, _)| *lowest <= token)?;
+        self.tickets = (highest > token).then_some((token + 1, highest));
+        Some(token)
+    }
+
+    /// The probes so far will get no answer.
+    pub(super) fn restart(&mut self) {
+        self.probes.retain(|probe| probe.head.is_some());
+        self.probe_ms = 0;
+    }
+
+    /// What the heads so far say no longer holds for this view.
+    pub(super) fn revoke(&mut self) {
+        self.probes.clear();
+        (self.probe_ms, self.fresh_until_ms) = (0, 0);
+    }
+
+    /// Whether a head, or entries up to one, are due.
+    pub(super) fn is_waiting(&self) -> bool {
+        !self.probes.is_empty()
+    }
+
+    fn unanswered(&self) -> usize {
+        self.probes.iter().filter(|it| it.head.is_none()).count()
+    }
+}

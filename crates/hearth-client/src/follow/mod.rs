@@ -1,0 +1,333 @@
+//! Following one group: a view, and the asking that keeps it current.
+//!
+//! Inputs only change what a [`Follower`] knows. [`Follower::drive`] then sends whatever is due, so
+//! a lost connection, a refusal and a timeout all end the same way: the thing is due again.
+
+mod frames;
+mod freshness;
+mod loading;
+mod missing;
+mod options;
+
+use hearth_core::log::frame::follows;
+use hearth_core::wire::call::{Body, BodyRef, GetBodies};
+use hearth_core::wire::{
+    Call, ClientMessage, Follow, Pass, PostStatus, Probe, Problem, ProblemCode, Reply, Unfollow,
+};
+use hearth_core::{ChannelNo, Device, GroupId, Invalid, PageKey, PublicKey, Seq, limits};
+
+pub(crate) use self::frames::Outline;
+use self::freshness::Freshness;
+use self::loading::Loading;
+use self::missing::Missing;
+pub use self::options::{Following, Start, Status, Window};
+use crate::link::Owed;
+use crate::session::Session;
+use crate::view::Bodies;
+use crate::{Event, Reload, View};
+
+/// The pause after a first refusal or fault. It doubles with each one in a row.
+const PAUSE_MS: u64 = 50;
+const PAUSE_MAX_MS: u64 = 10_000;
+/// Enough pages for the longest window, with room to spare.
+const PAGES_MIN: usize = 64;
+
+pub(crate) struct Follower {
+    options: Following,
+    pub(crate) view: View,
+    /// The member's answer to this connection's challenge, once it was needed.
+    pass: Option<Box<Pass>>,
+    /// Whether the server has been asked for frames.
+    subscribed: bool,
+    /// Until a probe with this token or a later one is answered, frames may still be those of an
+    /// earlier `#follow`, so one that does not fit is no fault.
+    fence: Option<u64>,
+    /// The first head that was confirmed. Entries after it are live.
+    live_after: Option<Seq>,
+    /// Whether it must see every entry, because it is replaying.
+    replaying: bool,
+    /// What the caller was last told.
+    told_fresh: bool,
+    freshness: Freshness,
+    loading: Loading,
+    missing: Missing,
+    /// Nothing is asked for until then.
+    paused_ms: u64,
+    /// Refusals and faults in a row.
+    setbacks: u32,
+    /// Whether the last setback was the server's own trouble, which another may not have.
+    unavailable: bool,
+    /// What the client last noted of [`Follower::deadline_ms`] and [`Follower::owed`].
+    pub(crate) noted: (Option<u64>, bool),
+}
+
+impl Follower {
+    pub(crate) fn new(group: GroupId, mut options: Following) -> Self {
+        let start = std::mem::take(&mut options.start);
+        let replaying = matches!(start, Start::Beginning);
+        let mut view = View::new(group);
+        let placed = match start {
+            Start::Saved(saved) if saved.group == group => {
+                view = *saved;
+                view.core().is_some()
+            }
+            Start::After(seq) => {
+                view.seq = seq;
+                view.clear();
+                options.light
+            }
+            _ => replaying,
+        };
+        view.set_channels(options.channels.take());
+        options.max_pages = options.max_pages.max(PAGES_MIN);
+        options.max_body_bytes = options.max_body_bytes.max(4 * limits::BODY_BYTES);
+        Self {
+            options,
+            view,
+            pass: None,
+            subscribed: false,
+            fence: None,
+            live_after: None,
+            replaying,
+            told_fresh: false,
+            freshness: Freshness::default(),
+            loading: Loading::new((!placed).then_some(Reload::Start)),
+            missing: Missing::default(),
+            paused_ms: 0,
+            setbacks: 0,
+            unavailable: false,
+            noted: (None, false),
+        }
+    }
+
+    pub(crate) fn is_light(&self) -> bool {
+        self.options.light
+    }
+
+    pub(crate) fn status(&self, now_ms: u64) -> Status {
+        Status {
+            seq: self.view.seq,
+            fresh: now_ms < self.freshness.fresh_until_ms,
+        }
+    }
+
+    /// A new connection began, and knows nothing of this follower.
+    pub(crate) fn reconnected(&mut self) {
+        (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
+        self.loading.restart();
+        self.missing.restart();
+    }
+
+    pub(crate) fn set_member(&mut self, member: Option<Device>) {
+        self.options.member = member;
+        (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
+    }
+
+    pub(crate) fn set_channels(&mut self, channels: Option<Vec<ChannelNo>>) {
+        self.subscribed &= channels == self.view.channels;
+        self.view.set_channels(channels);
+    }
+
+    pub(crate) fn sync(&mut self, ticket: u64) {
+        self.freshness.request(ticket);
+        (self.paused_ms, self.setbacks) = (0, 0);
+    }
+
+    /// Asks for the pages that are not held, following their channels from now on. Returns whether
+    /// all are held.
+    pub(crate) fn load(&mut self, keys: &[PageKey]) -> bool {
+        let mut held = true;
+        for &key in keys {
+            if self.view.pages.touch(key) {
+                continue;
+            }
+            held = false;
+            if key.is_possible() && !self.options.light {
+                if !follows(self.view.channels.as_deref(), key.channel()) {
+                    let channels = self.view.channels.iter().flatten().copied();
+                    self.set_channels(Some(channels.chain(key.channel()).collect()));
+                }
+                self.loading.want(key);
+            }
+        }
+        held
+    }
+
+    pub(crate) fn posts(
+        &mut self,
+        session: &Session,
+        channel: ChannelNo,
+        before: Option<u32>,
+        limit: u32,
+    ) -> Option<Window> {
+        if !self.load(&self.view.pages_for(channel, before, limit)) {
+            return None;
+        }
+        let mut posts = self.view.posts(channel, before, limit);
+        // A window whose bodies could not all be held at once would never settle.
+        let mut room = self.options.max_body_bytes / 2;
+        let too_old = posts.iter().rposition(|post| {
+            let cost = Bodies::cost(post.body.as_ref().map_or(0, |body| body.len()));
+            room.checked_sub(cost).map(|left| room = left).is_none()
+        });
+        posts.drain(..too_old.map_or(0, |place| place + 1));
+        let mut settled = true;
+        for post in &posts {
+            if post.status == PostStatus::Unavailable {
+                let (uri, cid) = (post.uri, post.cid);
+                settled &= self.missing.want(session.now_ms, BodyRef { uri, cid });
+            }
+        }
+        settled |= session.hello.is_none();
+        Some(Window { posts, settled })
+    }
+
+    /// Keeps a body if it is one that is missing.
+    pub(crate) fn offer(&mut self, body: &Body) -> bool {
+        let found = self.missing.found(body.uri, &body.bytes);
+        if found {
+            let bodies = &mut self.view.bodies;
+            bodies.insert(body.uri.post, body.bytes.clone(), body.uncached);
+            bodies.trim(self.options.max_body_bytes);
+        }
+        found
+    }
+
+    pub(crate) fn reply(&mut self, session: &mut Session, token: u64, reply: Reply) {
+        if self.loading.awaits(token) {
+            return self.loaded(session, reply);
+        }
+        let mut bodies = match reply {
+            Reply::GetBodies(reply) => reply.bodies,
+            _ => Vec::new(),
+        };
+        bodies.retain(|body| self.offer(body));
+        if self.missing.ended(session.now_ms, token) || !bodies.is_empty() {
+            let group = self.view.group;
+            session.events.push_back(Event::Bodies { group, bodies });
+        }
+    }
+
+    /// The server will send no more frames.
+    pub(crate) fn ended(&mut self, session: &mut Session, problem: Problem) {
+        self.subscribed = false;
+        self.refused(session, problem);
+    }
+
+    fn refused(&mut self, session: &mut Session, problem: Problem) {
+        if problem.error == ProblemCode::Forbidden {
+            (self.view.bodies, self.missing) = Default::default();
+        }
+        self.pause(session, problem.error == ProblemCode::Unavailable);
+        let group = self.view.group;
+        session.events.push_back(Event::Ended { group, problem });
+    }
+
+    fn fault(&mut self, session: &mut Session, invalid: Invalid) {
+        self.unsubscribe(session);
+        self.pause(session, true);
+        session.link.distrust();
+        let group = self.view.group;
+        session.events.push_back(Event::Fault { group, invalid });
+    }
+
+    fn pause(&mut self, session: &mut Session, unavailable: bool) {
+        // A server that is only unavailable may be back at any moment.
+        let doublings = self.setbacks.min(if unavailable { 4 } else { 16 });
+        let pause_ms = session.jitter((PAUSE_MS << doublings).min(PAUSE_MAX_MS));
+        self.paused_ms = session.now_ms + pause_ms;
+        (self.setbacks, self.unavailable) = (self.setbacks.saturating_add(1), unavailable);
+    }
+
+    pub(crate) fn unsubscribe(&mut self, session: &mut Session) {
+        if std::mem::take(&mut self.subscribed) {
+            let group = self.view.group;
+            session.send(ClientMessage::Unfollow(Unfollow { group }));
+        }
+    }
+
+    /// Tells the caller what has changed, and asks the server for what is due.
+    pub(crate) fn drive(&mut self, session: &mut Session) {
+        let (group, now_ms) = (self.view.group, session.now_ms);
+        self.install(session);
+        let ticket = self.freshness.reached(self.view.seq);
+        let Status { seq, fresh } = self.status(now_ms);
+        if std::mem::replace(&mut self.told_fresh, fresh) != fresh {
+            self.replaying = false;
+            session.events.push_back(match fresh {
+                true => Event::Fresh { group, seq },
+                false => Event::Stale { group },
+            });
+        }
+        let current = ticket.map(|ticket| Event::Current { group, ticket });
+        session.events.extend(current);
+        if session.hello.is_none() || now_ms < self.paused_ms {
+            return;
+        }
+        self.ask_for_pages(session);
+        if !self.subscribed && self.loading.is_placed() {
+            let follow = Follow {
+                group,
+                after: seq,
+                channels: self.view.channels.clone(),
+                bodies: self.options.bodies,
+                pass: self.pass(session),
+            };
+            session.send(ClientMessage::Follow(follow));
+            (self.subscribed, self.fence) = (true, Some(session.token()));
+            self.freshness.restart();
+        }
+        if self.subscribed && self.freshness.probe_ms <= now_ms {
+            let token = session.token();
+            self.freshness.probed(now_ms, token, seq);
+            session.send(ClientMessage::Probe(Probe { group, token }));
+        }
+        while self.missing.deadline_ms().is_some_and(|due| due <= now_ms) {
+            let token = session.token();
+            let refs = self.missing.ask(now_ms, token);
+            if !refs.is_empty() {
+                self.call(session, token, Call::GetBodies(GetBodies { group, refs }));
+            }
+        }
+    }
+
+    /// When [`Follower::drive`] next has something to do.
+    pub(crate) fn deadline_ms(&self, session: &Session) -> Option<u64> {
+        let stale_ms = self.told_fresh.then_some(self.freshness.fresh_until_ms);
+        let asks_ms = if session.now_ms < self.paused_ms {
+            [Some(self.paused_ms), None, None]
+        } else {
+            let probe_ms = self.subscribed.then_some(self.freshness.probe_ms);
+            let pages_ms = Some(self.loading.again_ms).filter(|&at_ms| at_ms > session.now_ms);
+            [probe_ms, pages_ms, self.missing.deadline_ms()]
+        };
+        let asks_ms = asks_ms.into_iter().filter(|_| session.hello.is_some());
+        asks_ms.chain([stale_ms]).flatten().min()
+    }
+
+    /// Whether it waits for something that a working server would give at once.
+    pub(crate) fn owed(&self) -> Owed {
+        if self.unavailable || self.subscribed && self.freshness.is_waiting() {
+            return Owed::Progress;
+        }
+        Owed::Nothing
+    }
+
+    fn call(&mut self, session: &mut Session, token: u64, call: Call) {
+        let pass = self.pass(session).map(|pass| *pass);
+        session.ask(token, call, pass);
+    }
+
+    fn pass(&mut self, session: &Session) -> Option<Box<Pass>> {
+        if self.pass.is_none() {
+            self.pass = session.pass(self.options.member.as_ref()?).map(Box::new);
+        }
+        self.pass.clone()
+    }
+
+    /// The key that must have signed this group's frames and checkpoints.
+    fn host(&self, session: &Session) -> PublicKey {
+        let host = self.view.host.or(session.host);
+        host.expect("a server says hello before anything else")
+    }
+}

@@ -1,0 +1,79 @@
+//! What to follow of a group, and what a follower is told on asking.
+
+use hearth_core::wire::PostView;
+use hearth_core::{ChannelNo, Device, Seq};
+
+use crate::View;
+
+/// How to follow a group.
+#[derive(Clone, Debug)]
+pub struct Following {
+    /// Where to begin.
+    pub start: Start,
+    /// Whether to check only that frames come in order. There is then no view, and no signature is
+    /// checked.
+    pub light: bool,
+    /// The channels to follow beside the common section; all, if `None`.
+    pub channels: Option<Vec<ChannelNo>>,
+    /// The channels whose newest posts are loaded along with the core.
+    pub newest: Vec<ChannelNo>,
+    /// Whether live posts should come with their bodies. Any that does not is then asked for.
+    pub bodies: bool,
+    /// Who is reading. A private group needs a current member.
+    pub member: Option<Device>,
+    /// The most pages to hold, of about 10 KB each.
+    pub max_pages: usize,
+    /// The most bytes of bodies to hold.
+    pub max_body_bytes: usize,
+    /// How many entries a jump to a checkpoint must save for it to be made.
+    pub jump_entries: u64,
+}
+
+impl Default for Following {
+    fn default() -> Self {
+        Self {
+            start: Start::Checkpoint,
+            light: false,
+            channels: None,
+            newest: Vec::new(),
+            bodies: true,
+            member: None,
+            max_pages: 1024,
+            max_body_bytes: 8 << 20,
+            jump_entries: 100_000,
+        }
+    }
+}
+
+/// Where a follower begins.
+#[derive(Clone, Debug, Default)]
+pub enum Start {
+    /// At the latest checkpoint.
+    #[default]
+    Checkpoint,
+    /// Before entry 1. It does not jump until it has been fresh.
+    Beginning,
+    /// After this entry, if the follower is light. A view needs pages, so it takes the first
+    /// checkpoint that has reached this entry.
+    After(Seq),
+    /// Where this view stopped.
+    Saved(Box<View>),
+}
+
+/// How far a follower is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The last entry that it accounts for.
+    pub seq: Seq,
+    /// Whether it has everything that was saved more than ten seconds ago.
+    pub fresh: bool,
+}
+
+/// Consecutive posts of a channel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Window {
+    /// The posts, oldest first. The first one's index is the next `before`.
+    pub posts: Vec<PostView>,
+    /// Whether each missing body has been asked for, as far as there is anyone to ask.
+    pub settled: bool,
+}

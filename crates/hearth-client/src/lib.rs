@@ -1,0 +1,64 @@
+//! Hearth's client: the connection, the outbox, and views of groups.
+//!
+//! All the logic is in [`Client`], which has no socket and no clock, so a simulation runs the same
+//! code as a personal server. [`Connection`] gives it both, on tokio. Durability is the caller's:
+//! it stores an edit between [`Client::draft`] and [`Client::push`], and a view with [`View::save`].
+//!
+//! This joins an open group, posts to its first channel, and then shows the newest posts:
+//!
+//! ```no_run
+//! use hearth_client::{Config, Connection, Event, Following, Network, Writing};
+//! use hearth_core::{Action, Blob, Content, Device, GroupId, Record, Salt};
+//!
+//! # async fn example(me: Device, group: GroupId, now_us: u64) -> Result<(), hearth_core::Invalid> {
+//! let network = Network::new(vec!["ws://127.0.0.1:7700".parse()?]);
+//! let mut connection = Connection::new(network, Config::default());
+//! connection.client().connect();
+//! connection.client().follow(group, Following::default());
+//! while !matches!(connection.next().await, Event::Fresh { .. }) {}
+//!
+//! let client = connection.client();
+//! let core = client.view(group).and_then(|view| view.core());
+//! let channel = core.expect("a fresh view has the core").channels[0].id;
+//! let body = Blob::of(&Record::post("hello".into(), Salt(rand::random())));
+//! let (content, parent) = (Content::of(&body), None);
+//! let mut post = Writing::new(Action::Post { channel, content, parent }, now_us);
+//! post.body = Some(body);
+//! client.write(&me, Some(group), Writing::new(Action::Join { invitation: None }, now_us))?;
+//! client.write(&me, Some(group), post)?;
+//! while connection.client().pending() > 0 {
+//!     if let Event::Answers { answers, .. } = connection.next().await {
+//!         println!("{answers:?}");
+//!     }
+//! }
+//!
+//! connection.client().sync(group);
+//! while !matches!(connection.next().await, Event::Current { .. }) {}
+//! loop {
+//!     match connection.client().posts(group, 0, None, 50) {
+//!         Some(window) if window.settled => break println!("{:?}", window.posts),
+//!         _ => drop(connection.next().await),
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod config;
+mod event;
+mod follow;
+mod link;
+mod net;
+mod outbox;
+mod session;
+mod view;
+
+pub use self::client::Client;
+pub use self::config::Config;
+pub use self::event::{Applied, Event, Reload};
+pub use self::follow::{Following, Start, Status, Window};
+pub use self::link::{Output, Socket};
+pub use self::net::{Address, Connection, Dial, Network, Stream, Tcp, Watched, WebSocket, now_ms};
+pub use self::outbox::{Queued, Writing};
+pub use self::view::View;

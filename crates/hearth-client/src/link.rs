@@ -1,0 +1,321 @@
+//! Which server to talk to, and when to leave it.
+//!
+//! A server is *suspect* when it is silent after a ping, or talks but gets nothing done. The link
+//! then dials the others, and moves only if one says hello while the suspicion still stands. So it
+//! can look around early at little cost: it never trades a slow server for a frozen one, and when
+//! all are busy the one in use is usually heard from first. Each move that does not help doubles
+//! the patience for the next.
+
+use std::collections::VecDeque;
+
+use hearth_core::wire::{Beat, ClientMessage};
+use rand::{Rng, rngs::SmallRng};
+
+/// Quiet time before a ping, while an answer is due.
+const PING_BUSY_MS: u64 = 300;
+/// Quiet time before a ping, while nothing is due.
+const PING_IDLE_MS: u64 = 15_000;
+/// How long a ping may go unanswered, beyond the time that the handshake took.
+const SILENCE_MS: u64 = 500;
+/// How long a server may get nothing done. It allows for an election.
+const STALL_MS: u64 = 1_100;
+/// The same, for a server that was just moved to because another got nothing done.
+const STALL_AGAIN_MS: u64 = 250;
+/// How long one attempt to connect runs alone before the next server is tried beside it.
+const HEDGE_MS: u64 = 700;
+/// How long an attempt to connect may take.
+const ATTEMPT_MS: u64 = 10_000;
+/// The longest pause after a failure while there are servers left to try.
+const NEXT_SERVER_MS: u64 = 20;
+/// The longest pause between rounds of attempts.
+const RETRY_MAX_MS: u64 = 3_000;
+/// A connection that lasts this long clears the record of those before it.
+const SETTLED_MS: u64 = 5_000;
+/// Patience doubles at most this often.
+const STRIKES_MAX: u32 = 5;
+
+/// Names one attempt to connect, and the connection that it becomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Socket(pub u64);
+
+/// What a client asks of whoever owns the sockets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Output {
+    /// Open a WebSocket to the server at this place in the list.
+    Dial { socket: Socket, server: usize },
+    /// Send one message.
+    Send {
+        socket: Socket,
+        message: ClientMessage,
+    },
+    /// Drop a socket, open or not. Nothing more need be said of it.
+    Close { socket: Socket },
+}
+
+/// What the server in use owes the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owed {
+    Nothing,
+    /// Answers that may take long, so only a sign of life.
+    Life,
+    /// Answers that a working majority gives at once.
+    Progress,
+}
+
+struct Attempt {
+    socket: Socket,
+    server: usize,
+    began_ms: u64,
+}
+
+struct Current {
+    socket: Socket,
+    server: usize,
+    began_ms: u64,
+    /// How long the handshake took: a few round trips.
+    handshake_ms: u64,
+    /// The last sign of life, or the moment that an answer fell due if that is later.
+    quiet_ms: u64,
+    /// When the unanswered ping was sent.
+    pinged_ms: Option<u64>,
+    /// The last progress, or the moment that progress fell due if that is later.
+    stalled_ms: u64,
+    /// Whether the server has got anything done.
+    proven: bool,
+    /// Whether it sent something wrong.
+    faulty: bool,
+    owed: Owed,
+}
+
+pub(crate) struct Link {
+    servers: usize,
+    wanted: bool,
+    current: Option<Current>,
+    attempts: Vec<Attempt>,
+    next_server: usize,
+    next_dial_ms: u64,
+    /// Attempts that failed and connections that did not last, in a row.
+    failures: u32,
+    /// Moves in a row that did not help.
+    strikes: u32,
+    sockets: u64,
+    outputs: VecDeque<Output>,
+}
+
+impl Link {
+    pub(crate) fn new(servers: usize, first_server: usize) -> Self {
+        Self {
+            servers,
+            wanted: false,
+            current: None,
+            attempts: Vec::new(),
+            next_server: first_server,
+            next_dial_ms: 0,
+            failures: 0,
+            strikes: 0,
+            sockets: 0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The socket in use.
+    pub(crate) fn socket(&self) -> Option<Socket> {
+        self.current.as_ref().map(|current| current.socket)
+    }
+
+    pub(crate) fn start(&mut self) {
+        self.wanted = self.servers > 0;
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.drop_attempts();
+        if let Some(Current { socket, server, .. }) = self.current.take() {
+            self.outputs.push_back(Output::Close { socket });
+            self.next_server = server;
+        }
+        (self.wanted, self.next_dial_ms) = (false, 0);
+        (self.failures, self.strikes) = (0, 0);
+    }
+
+    /// Takes up an attempt that has said hello, unless the server in use has recovered. Returns
+    /// the server that is now in use.
+    pub(crate) fn greeted(&mut self, now_ms: u64, socket: Socket) -> Option<usize> {
+        let place = self.attempts.iter().position(|it| it.socket == socket)?;
+        if now_ms < self.suspect_ms() {
+            self.drop_attempts();
+            return None;
+        }
+        let attempt = self.attempts.remove(place);
+        self.drop_attempts();
+        if let Some(old) = self.current.take() {
+            self.outputs.push_back(Output::Close { socket: old.socket });
+            self.strikes = (self.strikes + 1).min(STRIKES_MAX);
+        }
+        (self.next_server, self.next_dial_ms) = (attempt.server + 1, now_ms);
+        self.current = Some(Current {
+            socket,
+            server: attempt.server,
+            began_ms: now_ms,
+            handshake_ms: (now_ms - attempt.began_ms).min(2_000),
+            quiet_ms: now_ms,
+            pinged_ms: None,
+            stalled_ms: now_ms,
+            proven: false,
+            faulty: false,
+            owed: Owed::Nothing,
+        });
+        Some(attempt.server)
+    }
+
+    /// Forgets a socket. Returns whether that leaves the client without a connection.
+    pub(crate) fn closed(&mut self, now_ms: u64, socket: Socket, rng: &mut SmallRng) -> bool {
+        if let Some(place) = self.attempts.iter().position(|it| it.socket == socket) {
+            self.attempts.remove(place);
+        } else if let Some(old) = self.current.take_if(|it| it.socket == socket) {
+            if now_ms - old.began_ms >= SETTLED_MS {
+                self.failures = 0;
+            }
+        } else {
+            return false;
+        }
+        self.outputs.push_back(Output::Close { socket });
+        let rounds = self.failures / self.servers as u32;
+        let pause_ms = (NEXT_SERVER_MS << (2 * rounds).min(16)).min(RETRY_MAX_MS);
+        // A round's first attempt waits; the rest follow at once, so a returning server is found
+        // within one pause.
+        let pause_ms = match self.failures % self.servers as u32 {
+            0 => rng.random_range(pause_ms / 4..=pause_ms),
+            _ => rng.random_range(0..=NEXT_SERVER_MS),
+        };
+        self.failures += 1;
+        self.next_dial_ms = now_ms + pause_ms;
+        self.current.is_none()
+    }
+
+    /// The server in use sent some bytes.
+    pub(crate) fn heard(&mut self, now_ms: u64) {
+        if let Some(current) = &mut self.current {
+            (current.quiet_ms, current.pinged_ms) = (now_ms, None);
+        }
+    }
+
+    /// The server in use did something that takes a majority, or said that it is only busy.
+    pub(crate) fn progressed(&mut self, now_ms: u64) {
+        if let Some(current) = &mut self.current {
+            (current.stalled_ms, current.proven) = (now_ms, true);
+            if now_ms - current.began_ms >= SETTLED_MS << self.strikes.saturating_sub(1) {
+                self.strikes = 0;
+            }
+        }
+    }
+
+    /// The server in use sent something wrong.
+    pub(crate) fn distrust(&mut self) {
+        if let Some(current) = &mut self.current {
+            current.faulty = true;
+        }
+    }
+
+    /// Pings, dials and gives up on attempts, as the time demands.
+    pub(crate) fn watch(&mut self, now_ms: u64, owed: Owed, rng: &mut SmallRng) {
+        if let Some(current) = &mut self.current {
+            if current.owed == Owed::Nothing && owed > Owed::Nothing {
+                current.quiet_ms = now_ms;
+            }
+            if current.owed < Owed::Progress {
+                current.stalled_ms = now_ms;
+            }
+            current.owed = owed;
+            if current.ping_ms().is_some_and(|due_ms| due_ms <= now_ms) {
+                current.pinged_ms = Some(now_ms);
+                let message = ClientMessage::Ping(Beat { token: now_ms });
+                let socket = current.socket;
+                self.outputs.push_back(Output::Send { socket, message });
+            }
+        }
+        if now_ms < self.suspect_ms() {
+            return self.drop_attempts();
+        }
+        while let Some(oldest) = self.attempts.first()
+            && oldest.began_ms + ATTEMPT_MS <= now_ms
+        {
+            self.closed(now_ms, oldest.socket, rng);
+        }
+        if self.next_dial_ms <= now_ms
+            && let Some(server) = self.candidate()
+        {
+            self.sockets += 1;
+            let socket = Socket(self.sockets);
+            self.attempts.push(Attempt {
+                socket,
+                server,
+                began_ms: now_ms,
+            });
+            (self.next_server, self.next_dial_ms) = (server + 1, now_ms + HEDGE_MS);
+            self.outputs.push_back(Output::Dial { socket, server });
+        }
+    }
+
+    pub(crate) fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When [`Link::watch`] next has something to do.
+    pub(crate) fn deadline_ms(&self) -> Option<u64> {
+        let dial_ms = self
+            .candidate()
+            .map(|_| self.suspect_ms().max(self.next_dial_ms));
+        let give_up_ms = self.attempts.first().map(|it| it.began_ms + ATTEMPT_MS);
+        let ping_ms = self.current.as_ref().and_then(Current::ping_ms);
+        let all = [dial_ms, give_up_ms, ping_ms].into_iter().flatten();
+        all.filter(|&at_ms| at_ms < u64::MAX).min()
+    }
+
+    /// From when another server is wanted, if nothing changes.
+    fn suspect_ms(&self) -> u64 {
+        let Some(current) = &self.current else {
+            return if self.wanted { 0 } else { u64::MAX };
+        };
+        let patience = |base_ms: u64| current.handshake_ms + (base_ms << self.strikes);
+        let silent_ms = current.pinged_ms.map(|at_ms| at_ms + patience(SILENCE_MS));
+        let faulty_ms = current
+            .faulty
+            .then(|| current.began_ms + patience(STALL_MS));
+        // A new connection to the only server would get no more done than this one.
+        let stalled_ms = (current.owed == Owed::Progress && self.servers > 1).then(|| {
+            let hunting = self.strikes > 0 && !current.proven;
+            current.stalled_ms + patience(if hunting { STALL_AGAIN_MS } else { STALL_MS })
+        });
+        let all = [silent_ms, faulty_ms, stalled_ms].into_iter().flatten();
+        all.min().unwrap_or(u64::MAX)
+    }
+
+    /// The next server that is not being tried. The one in use counts only if it is the only one,
+    /// or is silent: then the fault may lie with the path, and not with the server.
+    fn candidate(&self) -> Option<usize> {
+        let spared = self.current.as_ref();
+        let spared = spared.filter(|it| self.servers > 1 && it.pinged_ms.is_none());
+        let mut order = (0..self.servers).map(|step| (self.next_server + step) % self.servers);
+        order.find(|&server| {
+            spared.is_none_or(|it| it.server != server)
+                && self.attempts.iter().all(|it| it.server != server)
+        })
+    }
+
+    fn drop_attempts(&mut self) {
+        let sockets = self.attempts.drain(..).map(|attempt| attempt.socket);
+        self.outputs
+            .extend(sockets.map(|socket| Output::Close { socket }));
+    }
+}
+
+impl Current {
+    fn ping_ms(&self) -> Option<u64> {
+        let quiet_ms = match self.owed {
+            Owed::Nothing => PING_IDLE_MS,
+            _ => PING_BUSY_MS,
+        };
+        self.pinged_ms.is_none().then_some(self.quiet_ms + quiet_ms)
+    }
+}

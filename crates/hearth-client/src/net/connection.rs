@@ -1,0 +1,222 @@
+//! A client with real sockets.
+//!
+//! There is no task and no channel: the caller's own task does the work while it waits for the next
+//! event. Nothing is read while events wait, and no run is sealed while the socket is full, so
+//! memory stays bounded in both directions.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::{SinkExt, StreamExt};
+use tokio::time::{Instant, Sleep};
+use tokio_websockets::Message;
+
+use super::{Network, WebSocket, now_ms};
+use crate::{Client, Config, Event, Output, Socket};
+
+/// How many messages are read before the client may send again.
+const READ_BATCH: usize = 16;
+
+enum State {
+    Dialing(BoxFuture<'static, io::Result<WebSocket>>),
+    Open(Box<WebSocket>),
+}
+
+struct Line {
+    socket: Socket,
+    server: usize,
+    state: State,
+    /// Whether messages are waiting to be written.
+    unflushed: bool,
+}
+
+/// A [`Client`] and its sockets. It makes progress only while [`Connection::next`] is awaited.
+pub struct Connection {
+    client: Client,
+    network: Network,
+    lines: Vec<Line>,
+    /// A timer that is set no later than this time on the client's clock.
+    timer: Option<(u64, Pin<Box<Sleep>>)>,
+    /// Whoever waits for the next event.
+    waker: Option<Waker>,
+}
+
+impl Connection {
+    /// A client that is offline until told to [`connect`](Client::connect).
+    pub fn new(network: Network, config: Config) -> Self {
+        Self {
+            client: Client::new(network.servers().len(), config),
+            network,
+            lines: Vec::new(),
+            timer: None,
+            waker: None,
+        }
+    }
+
+    /// The client, with its time set. Whoever waits for an event is woken to send what follows.
+    pub fn client(&mut self) -> &mut Client {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+        self.client.set_time(now_ms());
+        &mut self.client
+    }
+
+    /// Works until there is an event. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Event {
+        std::future::poll_fn(|cx| self.poll_event(cx)).await
+    }
+
+    /// [`Connection::next`], for a caller that keeps the connection behind a lock.
+    pub fn poll_event(&mut self, cx: &mut Context) -> Poll<Event> {
+        self.waker = None;
+        loop {
+            if let Some(event) = self.client.poll_event() {
+                return Poll::Ready(event);
+            }
+            self.client.set_time(now_ms());
+            // Reading comes first, so that time spent elsewhere is not held against the server.
+            let busy = self.read(cx) | self.write(cx);
+            if let Some(event) = self.client.poll_event() {
+                return Poll::Ready(event);
+            }
+            if !busy && self.poll_timer(cx).is_pending() {
+                self.waker = Some(cx.waker().clone());
+                return Poll::Pending;
+            }
+        }
+    }
+
+    /// Returns whether there may be more to read at once.
+    fn read(&mut self, cx: &mut Context) -> bool {
+        let mut more = false;
+        self.lines.retain_mut(|line| {
+            let read = line.read(cx, &mut self.client);
+            more |= read.as_ref().is_ok_and(|more| *more);
+            read.map_err(|error| line.fail(&mut self.client, &self.network, error))
+                .is_ok()
+        });
+        more
+    }
+
+    /// Does what the client asks. Returns whether it is worth going round again.
+    fn write(&mut self, cx: &mut Context) -> bool {
+        let mut again = false;
+        loop {
+            self.lines.retain_mut(|line| {
+                let flushed = line.flush(cx);
+                again |= flushed.is_err();
+                flushed
+                    .map_err(|error| line.fail(&mut self.client, &self.network, error))
+                    .is_ok()
+            });
+            let mut wrote = false;
+            while let Some(output) = self.next_output() {
+                wrote = true;
+                match output {
+                    Output::Dial { socket, server } => {
+                        self.dial(socket, server);
+                        again = true;
+                    }
+                    Output::Close { socket } => self.lines.retain(|line| line.socket != socket),
+                    Output::Send { socket, message } => {
+                        let line = self.lines.iter_mut().find(|line| line.socket == socket);
+                        line.into_iter().for_each(|it| it.send(message.encode()));
+                    }
+                }
+            }
+            if !wrote {
+                return again;
+            }
+        }
+    }
+
+    fn next_output(&mut self) -> Option<Output> {
+        let has_room = self.lines.iter().all(|line| !line.unflushed);
+        self.client.poll_output(has_room)
+    }
+
+    fn dial(&mut self, socket: Socket, server: usize) {
+        let network = self.network.clone();
+        let open = async move { network.open(&network.servers()[server]).await };
+        self.lines.reserve_exact(1);
+        self.lines.push(Line {
+            socket,
+            server,
+            state: State::Dialing(Box::pin(open)),
+            unflushed: false,
+        });
+    }
+
+    /// Most deadlines only move away, so the timer is left to fire early rather than set each time.
+    fn poll_timer(&mut self, cx: &mut Context) -> Poll<()> {
+        let Some(deadline_ms) = self.client.deadline_ms() else {
+            self.timer = None;
+            return Poll::Pending;
+        };
+        if (self.timer.as_ref()).is_none_or(|(set_ms, _)| deadline_ms < *set_ms) {
+            let wait = Duration::from_millis(deadline_ms.saturating_sub(now_ms()).max(1));
+            let sleep = tokio::time::sleep_until(Instant::now() + wait);
+            self.timer = Some((deadline_ms, Box::pin(sleep)));
+        }
+        let (_, sleep) = self.timer.as_mut().expect("just set");
+        std::task::ready!(sleep.as_mut().poll(cx));
+        self.timer = None;
+        Poll::Ready(())
+    }
+}
+
+impl Line {
+    /// Returns whether it stopped before the socket was empty.
+    fn read(&mut self, cx: &mut Context, client: &mut Client) -> io::Result<bool> {
+        let websocket = match &mut self.state {
+            State::Open(websocket) => websocket,
+            State::Dialing(dialing) => {
+                let Poll::Ready(opened) = dialing.as_mut().poll(cx) else {
+                    return Ok(false);
+                };
+                self.state = State::Open(Box::new(opened?));
+                return Ok(true);
+            }
+        };
+        for _ in 0..READ_BATCH {
+            let next = websocket.poll_next_unpin(cx);
+            if std::mem::take(&mut websocket.get_mut().heard) && next.is_pending() {
+                client.receiving(self.socket);
+            }
+            match next {
+                Poll::Pending => return Ok(false),
+                Poll::Ready(Some(Err(error))) => return Err(io::Error::other(error)),
+                Poll::Ready(Some(Ok(message))) if message.is_binary() => {
+                    client.receive(self.socket, message.as_payload());
+                }
+                Poll::Ready(Some(Ok(message))) if !message.is_close() => {}
+                Poll::Ready(_) => return Err(io::Error::other("the server closed the connection")),
+            }
+        }
+        Ok(true)
+    }
+
+    fn send(&mut self, bytes: Vec<u8>) {
+        if let State::Open(websocket) = &mut self.state {
+            // This fails only on a socket that is closing, which the next read reports.
+            self.unflushed |= websocket.start_send_unpin(Message::binary(bytes)).is_ok();
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context) -> io::Result<()> {
+        if let (State::Open(websocket), true) = (&mut self.state, self.unflushed) {
+            let flushed = websocket.poll_flush_unpin(cx).map_err(io::Error::other)?;
+            self.unflushed = flushed.is_pending();
+        }
+        Ok(())
+    }
+
+    fn fail(&self, client: &mut Client, network: &Network, error: io::Error) {
+        let address = &network.servers()[self.server];
+        client.closed(self.socket, format!("{address}: {error}"));
+    }
+}

@@ -1,0 +1,21 @@
+//! Sockets and a clock for a [`Client`](crate::Client), on tokio.
+
+mod address;
+mod connection;
+mod network;
+
+use rustix::time::{ClockId, clock_gettime};
+
+pub use self::address::Address;
+pub use self::connection::Connection;
+pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
+
+/// Milliseconds on a clock that never falls and counts time asleep, so that a laptop's views are
+/// stale when it wakes.
+pub fn now_ms() -> u64 {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let now = clock_gettime(ClockId::Boottime);
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}

@@ -1,0 +1,199 @@
+//! From an address to an open WebSocket: a stream, then TLS, then the upgrade.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll};
+
+use futures_util::future::BoxFuture;
+use hearth_core::{limits, wire};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
+use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
+
+use super::Address;
+
+/// Anything that a WebSocket can run over.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Makes streams. TLS, if the address asks for it, goes on top.
+pub trait Dial: Send + Sync {
+    /// Connects to `address`.
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+}
+
+/// Plain TCP.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tcp {
+    /// The local address to connect from.
+    pub source: Option<IpAddr>,
+}
+
+impl Tcp {
+    /// Connects to the first of the host's addresses that answers.
+    pub async fn connect(self, address: &Address) -> io::Result<TcpStream> {
+        let mut result = Err(io::Error::other("the name has no address"));
+        for peer in tokio::net::lookup_host((&*address.host, address.port)).await? {
+            result = self.connect_to(peer).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn connect_to(self, peer: SocketAddr) -> io::Result<TcpStream> {
+        let socket = match peer {
+            SocketAddr::V4(_) => TcpSocket::new_v4(),
+            SocketAddr::V6(_) => TcpSocket::new_v6(),
+        }?;
+        if let Some(source) = self.source {
+            socket.bind((source, 0).into())?;
+        }
+        socket.set_nodelay(true)?;
+        socket.connect(peer).await
+    }
+}
+
+impl Dial for Tcp {
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let (tcp, address) = (*self, address.clone());
+        Box::pin(async move { Ok(Box::new(tcp.connect(&address).await?) as _) })
+    }
+}
+
+/// An open WebSocket to a server. Its first message is the server's hello.
+pub type WebSocket = WebSocketStream<Watched>;
+
+/// The servers of one host, and how to reach them. Clones share everything.
+#[derive(Clone)]
+pub struct Network {
+    servers: Arc<[Address]>,
+    dialer: Arc<dyn Dial>,
+    tls: Option<TlsConnector>,
+}
+
+impl Network {
+    /// These servers, over TCP. Certificates are checked against the system's roots.
+    pub fn new(servers: Vec<Address>) -> Self {
+        Self {
+            servers: servers.into(),
+            dialer: Arc::new(Tcp::default()),
+            tls: None,
+        }
+    }
+
+    /// Gets streams from `dialer`.
+    pub fn with_dialer(self, dialer: Arc<dyn Dial>) -> Self {
+        Self { dialer, ..self }
+    }
+
+    /// Trusts only the certificates in this PEM text.
+    pub fn with_roots(self, pem: &[u8]) -> io::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(pem) {
+            let certificate = certificate.map_err(io::Error::other)?;
+            roots.add(certificate).map_err(io::Error::other)?;
+        }
+        if roots.is_empty() {
+            return Err(io::Error::other("the PEM text holds no certificate"));
+        }
+        let tls = Some(connector(roots));
+        Ok(Self { tls, ..self })
+    }
+
+    /// The servers.
+    pub fn servers(&self) -> &[Address] {
+        &self.servers
+    }
+
+    /// Opens a WebSocket to `address`.
+    pub async fn open(&self, address: &Address) -> io::Result<WebSocket> {
+        static SYSTEM: LazyLock<TlsConnector> = LazyLock::new(|| {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            connector(roots)
+        });
+        let mut stream = self.dialer.dial(address).await?;
+        if address.tls {
+            let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+            let tls = self.tls.as_ref().unwrap_or_else(|| &SYSTEM);
+            stream = Box::new(Box::pin(tls.connect(name, stream)).await?);
+        }
+        let builder = ClientBuilder::new().uri(&format!("{address}{}", wire::CONNECT_PATH));
+        let limits = Limits::default().max_payload_len(Some(limits::SERVER_MESSAGE_BYTES));
+        let builder = builder.map_err(io::Error::other)?.limits(limits);
+        let heard = false;
+        let upgraded = builder.connect_on(Watched { stream, heard }).await;
+        Ok(upgraded.map_err(io::Error::other)?.0)
+    }
+}
+
+fn connector(roots: RootCertStore) -> TlsConnector {
+    let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the default provider has the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Arc::new(config).into()
+}
+
+/// A stream that notes when bytes arrive, so that a long message on a slow link is not taken for
+/// silence.
+pub struct Watched {
+    stream: Box<dyn Stream>,
+    pub(super) heard: bool,
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        self.heard |= read.is_ready();
+        read
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if self.stream.is_write_vectored() {
+            return Pin::new(&mut self.stream).poll_write_vectored(cx, parts);
+        }
+        // Otherwise a frame's header and its payload would each be a packet.
+        let parts: Vec<&[u8]> = parts.iter().map(|part| &**part).collect();
+        self.poll_write(cx, &parts.concat())
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

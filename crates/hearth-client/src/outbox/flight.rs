@@ -1,0 +1,280 @@
+//! Sending runs, and acting on what becomes of them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hearth_core::wire::{Answered, Outcome, Submit};
+use hearth_core::{Answer, EditId, Retry, Wait};
+
+use super::edit::{State, Topic};
+use super::lane::{Kind, LaneKey};
+use super::{LIVE_MS, Outbox, QueueId};
+use crate::Event;
+use crate::link::Owed;
+
+/// A message takes no further run once it has this many bytes, so urgent ones never wait long.
+const MESSAGE_BYTES: usize = 64 << 10;
+/// How long a run may go unanswered. A working server answers sooner, even across a failover.
+const RESEND_MS: u64 = 12_000;
+/// The longest pause for an edit that waits for another, whose verdict may come by another way.
+const WAIT_MAX_MS: u64 = 2_000;
+/// The pauses that a server may ask for.
+const DELAY_MS: Range<u64> = 5..60_000;
+
+/// A run that was sent and is not yet answered.
+pub(super) struct Flight {
+    queue: QueueId,
+    ordinals: Range<usize>,
+    sent_ms: u64,
+}
+
+impl Outbox {
+    /// A connection began. A live chain that has waited long becomes backlog, so that the member's
+    /// next edit starts a new one.
+    pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
+        (self.offline_ms, self.credit) = (None, credit as usize);
+        self.flights.clear();
+        (self.unanswered, self.cut_off) = ([0; 4], false);
+        let numbers: Vec<_> = self.lanes.keys().copied().collect();
+        for number in numbers {
+            let lane = self.lanes.get_mut(&number).expect("a listed lane");
+            for queue in &mut lane.queues {
+                queue.release(State::Sent);
+                queue.release(State::Parked);
+            }
+            if lane.queue(Kind::Live).moved_ms + LIVE_MS <= now_ms {
+                lane.demote();
+            }
+            for kind in Kind::ALL {
+                self.resume((number, kind));
+            }
+        }
+    }
+
+    pub(crate) fn disconnected(&mut self, now_ms: u64) {
+        self.offline_ms.get_or_insert(now_ms);
+    }
+
+    pub(crate) fn set_credit(&mut self, credit: u32) {
+        self.credit = credit as usize;
+    }
+
+    pub(crate) fn owed(&self) -> Owed {
+        let urgent = self.unanswered[..Kind::Backlog as usize] != [0; 3];
+        if urgent || self.cut_off && self.pending > 0 {
+            Owed::Progress
+        } else if self.flights.is_empty() {
+            Owed::Nothing
+        } else {
+            Owed::Life
+        }
+    }
+
+    pub(crate) fn deadline_ms(&self) -> Option<u64> {
+        let resume_ms = self.parked.first().map(|(at_ms, _)| *at_ms);
+        let oldest = self.flights.values().next();
+        let resend_ms = oldest.map(|flight| flight.sent_ms + RESEND_MS);
+        resume_ms.into_iter().chain(resend_ms).min()
+    }
+
+    /// Makes ready what has waited long enough.
+    pub(crate) fn expire(&mut self, now_ms: u64) {
+        while let Some(oldest) = self.flights.first_entry()
+            && oldest.get().sent_ms + RESEND_MS <= now_ms
+        {
+            let flight = oldest.remove();
+            self.unanswered[flight.queue.1 as usize] -= flight.ordinals.len();
+            self.cut_off = true;
+            if let Some(lane) = self.lanes.get_mut(&flight.queue.0) {
+                let queue = lane.queue(flight.queue.1);
+                for ordinal in flight.ordinals {
+                    if let Some(edit) = queue.get_mut(ordinal).filter(|edit| edit.is_open()) {
+                        edit.state = State::Parked;
+                    }
+                }
+                self.resume(flight.queue);
+            }
+        }
+        while let Some(&(at_ms, queue)) = self.parked.first()
+            && at_ms <= now_ms
+        {
+            self.resume(queue);
+        }
+    }
+
+    /// The next runs to send: urgent kinds first, and within a kind each lane in turn.
+    pub(crate) fn poll_submit(&mut self, now_ms: u64) -> Option<Submit> {
+        let (mut runs, mut bytes) = (Vec::new(), 0);
+        for kind in Kind::ALL {
+            while bytes < MESSAGE_BYTES
+                && let Some(max_edits) = self.room(kind)
+                && let Some(number) = self.ready[kind as usize].pop_front()
+            {
+                let Some(lane) = self.lanes.get_mut(&number) else {
+                    continue;
+                };
+                lane.queue(kind).listed = false;
+                if !lane.queue(kind).has_ready() {
+                    continue;
+                }
+                self.serial += 1;
+                let (run, ordinals) = lane.seal(kind, self.serial, max_edits);
+                bytes += run.run.len();
+                bytes += run.bodies.iter().map(|it| it.bytes.len()).sum::<usize>();
+                runs.push(run);
+                self.unanswered[kind as usize] += ordinals.len();
+                self.sent += ordinals.len() as u64;
+                let flight = Flight {
+                    queue: (number, kind),
+                    ordinals,
+                    sent_ms: now_ms,
+                };
+                self.flights.insert(self.serial, flight);
+                self.list((number, kind));
+            }
+        }
+        (!runs.is_empty()).then_some(Submit { runs })
+    }
+
+    /// How long the next run of a kind may be. A run is not cut short to fill the last of the
+    /// allowance: that would cost a signature for every few edits.
+    fn room(&self, kind: Kind) -> Option<usize> {
+        let allowance = match kind {
+            Kind::Backlog => self.credit.max(1),
+            _ => self.live_edits,
+        };
+        let room = allowance.saturating_sub(self.unanswered[kind as usize]);
+        let room = room.min(self.run_edits);
+        (room >= self.run_edits.min(allowance.div_ceil(2))).then_some(room)
+    }
+
+    /// Takes in one run's outcome. Returns whether it shows that the server is working.
+    pub(crate) fn answered(
+        &mut self,
+        now_ms: u64,
+        Answered { token, outcome }: Answered,
+        events: &mut VecDeque<Event>,
+    ) -> bool {
+        let Some(flight) = self.flights.get(&token) else {
+            return false;
+        };
+        // An answer that does not fit its run says nothing; the run will time out.
+        if matches!(&outcome, Outcome::Answers(all) if all.len() != flight.ordinals.len()) {
+            return false;
+        }
+        let flight = self.flights.remove(&token).expect("just seen");
+        let (number, kind) = flight.queue;
+        self.unanswered[kind as usize] -= flight.ordinals.len();
+        let Some(lane) = self.lanes.get_mut(&number) else {
+            return true;
+        };
+        let LaneKey { group, author, .. } = lane.key;
+        let queue = lane.queue(kind);
+        let mut answers = Vec::with_capacity(flight.ordinals.len());
+        let (mut refused, mut founded) = (Vec::new(), false);
+        for (place, ordinal) in flight.ordinals.enumerate() {
+            let Some(edit) = queue.get_mut(ordinal).filter(|edit| edit.is_open()) else {
+                continue;
+            };
+            let answer = match &outcome {
+                Outcome::Answers(all) => Some(all[place]),
+                Outcome::Retry(retry) => Some(Answer::Retry(*retry)),
+                Outcome::Refused(_) => None,
+            };
+            match answer {
+                Some(answer) => answers.push((edit.draft.id, answer)),
+                None => refused.push(edit.draft.id),
+            }
+            if let Some(Answer::Retry(_)) = answer {
+                edit.state = State::Parked;
+            } else {
+                (edit.state, edit.body) = (State::Done, None);
+                founded |= edit.topic == Topic::Founding;
+                (queue.moved_ms, queue.waits) = (now_ms, 0);
+                self.pending -= 1;
+            }
+        }
+
+        self.cut_off = false;
+        let mut previous = None;
+        for &(id, answer) in &answers {
+            match answer {
+                // An edit that waits for the one before it in its run resumes with that one.
+                Answer::Retry(retry) if retry.edit.is_some() && retry.edit == previous => {}
+                Answer::Retry(retry) => self.park(now_ms, flight.queue, retry),
+                _ => self.wake(id),
+            }
+            previous = matches!(answer, Answer::Retry(_)).then_some(id);
+        }
+        if founded {
+            for kind in Kind::ALL {
+                self.resume((number, kind));
+            }
+        }
+        self.tidy(number);
+        match outcome {
+            Outcome::Refused(problem) if !refused.is_empty() => events.push_back(Event::Refused {
+                group,
+                author,
+                edits: refused,
+                problem,
+            }),
+            _ if answers.is_empty() => {}
+            _ => events.push_back(Event::Answers {
+                group,
+                author,
+                answers,
+            }),
+        }
+        !self.cut_off
+    }
+
+    /// Resumes the queues that wait for `edit`, which now has its verdict.
+    pub(crate) fn wake(&mut self, edit: EditId) {
+        while let Some(&(awaited, queue)) =
+            (self.waiting).range((edit, (0, Kind::Withdrawal))..).next()
+            && awaited == edit
+        {
+            self.resume(queue);
+        }
+    }
+
+    /// Sets when a queue's parked edits are sent again. Waiting for another edit holds up only
+    /// those edits; any other retry halts the queue, since more of it would fare no better.
+    fn park(&mut self, now_ms: u64, id: QueueId, retry: Retry) {
+        self.cut_off |= retry.why == Wait::NoMajority;
+        let queue = self.lanes.get_mut(&id.0).expect("answered").queue(id.1);
+        let mut delay_ms = u64::from(retry.delay_ms).clamp(DELAY_MS.start, DELAY_MS.end);
+        if let Wait::Waiting | Wait::UnknownGroup = retry.why {
+            queue.waits = queue.waits.saturating_add(queue.resume_ms.is_none().into());
+            let doublings = queue.waits.saturating_sub(1).min(8);
+            delay_ms = (delay_ms << doublings).min(WAIT_MAX_MS.max(delay_ms));
+        }
+        if let Some(edit) = retry.edit.filter(|_| !queue.halted)
+            && self.waiting.insert((edit, id))
+        {
+            queue.waits_for.push(edit);
+        }
+        let halts = retry.why != Wait::Waiting && !queue.halted;
+        if halts || queue.resume_ms.is_none() {
+            if let Some(old_ms) = queue.resume_ms.replace(now_ms + delay_ms) {
+                self.parked.remove(&(old_ms, id));
+            }
+            self.parked.insert((now_ms + delay_ms, id));
+            queue.halted |= halts;
+        }
+    }
+
+    pub(super) fn resume(&mut self, id: QueueId) {
+        let queue = self.lanes.get_mut(&id.0).expect("a kept lane").queue(id.1);
+        if let Some(at_ms) = queue.resume_ms.take() {
+            self.parked.remove(&(at_ms, id));
+        }
+        for edit in queue.waits_for.drain(..) {
+            self.waiting.remove(&(edit, id));
+        }
+        queue.halted = false;
+        queue.release(State::Parked);
+        self.list(id);
+    }
+}

@@ -1,0 +1,255 @@
+//! One signer's edits to one group, in a queue for each kind of urgency.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hearth_core::wire::{AttachedBody, Submission};
+use hearth_core::{Action, Blob, Class, Device, Did, EditId, GroupId, PublicKey, limits};
+
+use super::edit::{Pending, State, Topic, subject};
+
+/// A run stops growing at this many bytes of edits, well within [`limits::RUN_BYTES`].
+const RUN_EDIT_BYTES: usize = limits::RUN_BYTES / 2;
+/// The most bytes of bodies that go with one run. Further ones are fetched when they are wanted.
+const RUN_BODY_BYTES: usize = limits::CLIENT_MESSAGE_BYTES / 2;
+
+/// The queues of a lane, in the order that they are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Withdrawal,
+    Moderation,
+    Live,
+    Backlog,
+}
+
+impl Kind {
+    pub(super) const ALL: [Self; 4] = [
+        Self::Withdrawal,
+        Self::Moderation,
+        Self::Live,
+        Self::Backlog,
+    ];
+
+    pub(super) fn of(class: Class, backlog: bool) -> Self {
+        match class {
+            Class::Withdrawal => Self::Withdrawal,
+            Class::Moderation => Self::Moderation,
+            Class::Ordinary if backlog => Self::Backlog,
+            Class::Ordinary => Self::Live,
+        }
+    }
+}
+
+/// Lanes of one author in one group sort together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LaneKey {
+    pub(super) group: GroupId,
+    pub(super) author: Did,
+    pub(super) key: PublicKey,
+    /// The first edit of a carried run, which has a lane to itself.
+    pub(super) carried: Option<EditId>,
+}
+
+pub(super) enum Sealer {
+    /// The edits are sealed here, anew each time that they are sent.
+    Device(Device),
+    /// The edits came in this run, which is only ever sent whole.
+    Carried(Blob),
+}
+
+/// Edits in the order that they were pushed. Each has an *ordinal*, which stays while those before
+/// it leave.
+#[derive(Default)]
+pub(super) struct Queue {
+    pub(super) edits: VecDeque<Pending>,
+    /// The ordinal of the first edit.
+    base: usize,
+    /// No edit before this ordinal is ready.
+    cursor: usize,
+    /// When the oldest edit was pushed, or when the queue last got a verdict.
+    pub(super) moved_ms: u64,
+    /// When parked edits become ready again.
+    pub(super) resume_ms: Option<u64>,
+    /// Whether nothing at all may be sent until then.
+    pub(super) halted: bool,
+    /// Whether the queue is listed as having something to send.
+    pub(super) listed: bool,
+    /// How often it has waited for another edit since its last verdict.
+    pub(super) waits: u8,
+    /// The edits whose verdicts end the wait at once.
+    pub(super) waits_for: Vec<EditId>,
+}
+
+impl Queue {
+    pub(super) fn get_mut(&mut self, ordinal: usize) -> Option<&mut Pending> {
+        self.edits.get_mut(ordinal.checked_sub(self.base)?)
+    }
+
+    /// Makes every edit in `state` ready.
+    pub(super) fn release(&mut self, state: State) {
+        for edit in self.edits.iter_mut().filter(|edit| edit.state == state) {
+            edit.state = State::Ready;
+        }
+        self.cursor = self.base;
+    }
+
+    /// Whether a run can be sent now.
+    pub(super) fn has_ready(&mut self) -> bool {
+        self.cursor = self.cursor.max(self.base);
+        let rest = self.edits.range(self.cursor - self.base..);
+        self.cursor += rest.take_while(|edit| edit.state != State::Ready).count();
+        !self.halted && self.cursor - self.base < self.edits.len()
+    }
+
+    fn open(&self) -> impl Iterator<Item = &Pending> {
+        self.edits.iter().rev().filter(|edit| edit.is_open())
+    }
+
+    /// The newest edit without a verdict.
+    fn tail(&self) -> Option<EditId> {
+        self.open().next().map(|edit| edit.draft.id)
+    }
+
+    fn newest(&self, topic: Topic) -> Option<EditId> {
+        let found = self.open().find(|edit| edit.topic == topic);
+        found.map(|edit| edit.draft.id)
+    }
+}
+
+pub(super) struct Lane {
+    pub(super) key: LaneKey,
+    pub(super) sealer: Sealer,
+    pub(super) queues: [Queue; 4],
+}
+
+impl Lane {
+    pub(super) fn queue(&mut self, kind: Kind) -> &mut Queue {
+        &mut self.queues[kind as usize]
+    }
+
+    /// The edit that a new one must follow, and whether that puts it in the backlog.
+    ///
+    /// Each queue is a chain of its own. A new chain still follows a pending join, and a switch
+    /// still follows the pending edit that set it, since overtaking either would change the
+    /// outcome. A live chain that has been stuck on another edit since `stuck_ms` is left behind.
+    pub(super) fn place(
+        &self,
+        action: &Action,
+        backlog: bool,
+        offline: bool,
+        stuck_ms: u64,
+    ) -> (Option<EditId>, bool) {
+        let [_, moderation, live, old] = &self.queues;
+        let standing = || {
+            let joining = live.newest(Topic::Membership);
+            joining.or_else(|| old.newest(Topic::Membership))
+        };
+        match action.class() {
+            Class::Withdrawal => return (None, false),
+            Class::Moderation => return (moderation.tail().or_else(standing), false),
+            Class::Ordinary => {}
+        }
+        if backlog {
+            return (old.tail().or_else(|| live.tail()), true);
+        }
+        // Leaving before the backlog is in would get all of it rejected.
+        let follows_backlog = offline && live.tail().is_none()
+            || matches!(action, Action::Leave {})
+            || Topic::switch(action).is_some_and(|switch| old.newest(switch).is_some());
+        if follows_backlog && let Some(tail) = old.tail() {
+            return (Some(tail), true);
+        }
+        let stuck = live.waits > 0 && live.moved_ms < stuck_ms;
+        (live.tail().filter(|_| !stuck).or_else(standing), false)
+    }
+
+    /// Whether a retraction of the post that `topic` gives a body is queued here.
+    pub(super) fn retracts(&self, topic: Topic) -> bool {
+        let withdrawals = &self.queues[Kind::Withdrawal as usize];
+        matches!(topic, Topic::Body(post) if withdrawals.newest(Topic::Retraction(post)).is_some())
+    }
+
+    pub(super) fn erase(&mut self, post: EditId) {
+        let topic = Topic::Body(subject(post));
+        let edits = self.queues.iter_mut().flat_map(|queue| &mut queue.edits);
+        for edit in edits.filter(|edit| edit.topic == topic) {
+            edit.body = None;
+        }
+    }
+
+    /// Moves the live chain behind the backlog. Nothing may be in flight.
+    pub(super) fn demote(&mut self) {
+        let [_, _, live, old] = &mut self.queues;
+        old.edits.append(&mut live.edits);
+        live.cursor = live.base;
+    }
+
+    /// Seals the next ready edits of a queue that [has some](Queue::has_ready). Returns their
+    /// ordinals too.
+    pub(super) fn seal(
+        &mut self,
+        kind: Kind,
+        token: u64,
+        max_edits: usize,
+    ) -> (Submission, Range<usize>) {
+        let queue = &mut self.queues[kind as usize];
+        let (places, run) = match &self.sealer {
+            Sealer::Carried(run) => (0..queue.edits.len(), run.clone()),
+            Sealer::Device(device) => {
+                let first = queue.cursor - queue.base;
+                let founds = queue.edits[first].topic == Topic::Founding;
+                let (mut edit_bytes, mut body_bytes) = (0, 0);
+                let fits = |edit: &&Pending| {
+                    edit_bytes += edit.draft.bytes.len();
+                    body_bytes += edit.body_bytes();
+                    edit.state == State::Ready
+                        && founds == (edit.topic == Topic::Founding)
+                        && edit_bytes <= RUN_EDIT_BYTES
+                        && body_bytes <= RUN_BODY_BYTES
+                };
+                let edits = queue.edits.range(first..).take(max_edits);
+                let places = first..first + edits.take_while(fits).count();
+                let drafts = queue.edits.range(places.clone()).map(|edit| &edit.draft);
+                let run = device.seal((!founds).then_some(self.key.group), drafts);
+                (places, run)
+            }
+        };
+        let (mut bodies, mut body_bytes) = (Vec::new(), 0);
+        for (place, edit) in (0..=u8::MAX).zip(queue.edits.range_mut(places.clone())) {
+            if !edit.is_open() {
+                continue;
+            }
+            edit.state = State::Sent;
+            body_bytes += edit.body_bytes();
+            let body = edit.body.clone().filter(|_| body_bytes <= RUN_BODY_BYTES);
+            bodies.extend(body.map(|bytes| AttachedBody {
+                edit: place,
+                bytes,
+                uncached: edit.uncached,
+            }));
+        }
+        let submission = Submission {
+            token,
+            run,
+            bodies,
+            backlog: kind == Kind::Backlog,
+        };
+        (
+            submission,
+            queue.base + places.start..queue.base + places.end,
+        )
+    }
+
+    /// Lets go of finished edits. Returns whether the lane is now empty.
+    pub(super) fn tidy(&mut self) -> bool {
+        if let Sealer::Carried(_) = self.sealer {
+            return self.queues.iter().all(|queue| queue.tail().is_none());
+        }
+        for queue in &mut self.queues {
+            while queue.edits.pop_front_if(|edit| !edit.is_open()).is_some() {
+                queue.base += 1;
+            }
+        }
+        self.queues.iter().all(|queue| queue.edits.is_empty())
+    }
+}

@@ -1,0 +1,291 @@
+//! Edits that have no verdict yet.
+//!
+//! An edit leaves the outbox only with an event: its verdict, or a refusal. Everything else (a
+//! retry, a timeout, a lost connection) makes it ready again, and sending it again is safe because
+//! verdicts are stored. Edits are sealed only as they are sent, so whatever queued up meanwhile
+//! shares one signature.
+
+mod edit;
+mod flight;
+mod lane;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hearth_core::wire::Submission;
+use hearth_core::{
+    Action, Device, Did, Draft, Edit, EditId, GroupId, Invalid, Nonce, PostUri, PublicKey, Run,
+    cbor, limits,
+};
+
+use self::edit::{Pending, State, Topic};
+pub use self::edit::{Queued, Writing};
+use self::flight::Flight;
+use self::lane::{Kind, Lane, LaneKey, Sealer};
+use crate::Config;
+
+/// An edit that has waited this long is no longer live, nor a client without a connection online.
+const LIVE_MS: u64 = 3_000;
+
+/// A lane's number, which is never used again, and one of its queues.
+type QueueId = (u64, Kind);
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    run_edits: usize,
+    live_edits: usize,
+    /// How many backlog edits may be unanswered.
+    credit: usize,
+    /// Every lane that holds an edit.
+    lanes: BTreeMap<u64, Box<Lane>>,
+    numbers: BTreeMap<LaneKey, u64>,
+    /// For each kind, the lanes that may have something to send. They take turns.
+    ready: [VecDeque<u64>; 4],
+    /// The queues that have parked edits, by when they resume.
+    parked: BTreeSet<(u64, QueueId)>,
+    /// The same queues, by the edits that they wait for.
+    waiting: BTreeSet<(EditId, QueueId)>,
+    /// Unanswered runs by token, so oldest first.
+    flights: BTreeMap<u64, Flight>,
+    /// For each kind, the edits in those runs.
+    unanswered: [usize; 4],
+    /// Whether the server's last word was that it has no majority, or it let a run time out.
+    cut_off: bool,
+    /// When the connection was lost; `None` while there is one.
+    offline_ms: Option<u64>,
+    /// The last lane number or token given.
+    serial: u64,
+    pending: usize,
+    sent: u64,
+}
+
+impl Outbox {
+    pub(crate) fn new(config: &Config) -> Self {
+        Self {
+            run_edits: config.run_edits.clamp(1, limits::RUN_EDITS),
+            live_edits: config.live_edits.max(1),
+            offline_ms: Some(0),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn pending(&self) -> usize {
+        self.pending
+    }
+
+    pub(crate) fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    pub(crate) fn draft(
+        &self,
+        now_ms: u64,
+        device: &Device,
+        group: Option<GroupId>,
+        writing: Writing,
+        nonce: Nonce,
+    ) -> Result<(Queued, Edit), Invalid> {
+        let long_ago_ms = now_ms.saturating_sub(LIVE_MS);
+        let offline = self.offline_ms.is_some_and(|since| since <= long_ago_ms);
+        let number = group.and_then(|group| self.numbers.get(&own_lane(device, group)));
+        let (after, backlog) = match number.filter(|_| writing.chained) {
+            Some(number) => {
+                self.lanes[number].place(&writing.action, writing.backlog, offline, long_ago_ms)
+            }
+            None => (None, writing.backlog),
+        };
+        let edit = Edit {
+            created_us: writing.created_us,
+            nonce,
+            after,
+            action: writing.action,
+        };
+        let draft = device.draft(group, &edit)?;
+        let queued = Queued {
+            group: group.unwrap_or_else(|| draft.id.founded_group()),
+            draft,
+            body: writing.body,
+            uncached: writing.uncached,
+            backlog,
+        };
+        Ok((queued, edit))
+    }
+
+    /// Queues an edit that may have come from the caller's disk, so it is checked again.
+    pub(crate) fn push(
+        &mut self,
+        now_ms: u64,
+        device: &Device,
+        queued: Queued,
+    ) -> Result<(), Invalid> {
+        let edit: Edit = cbor::decode(&queued.draft.bytes)?;
+        let group = (!matches!(edit.action, Action::Found { .. })).then_some(queued.group);
+        if device.draft(group, &edit)? != queued.draft {
+            return Err(Invalid::Mismatch("the id of a queued edit"));
+        }
+        self.enqueue(now_ms, device, queued, &edit.action)
+    }
+
+    pub(crate) fn enqueue(
+        &mut self,
+        now_ms: u64,
+        device: &Device,
+        queued: Queued,
+        action: &Action,
+    ) -> Result<(), Invalid> {
+        let pinned = action.content().map(|content| content.size as usize);
+        if (queued.body.as_ref()).is_some_and(|body| pinned != Some(body.len())) {
+            return Err(Invalid::Mismatch("the size of an edit's body"));
+        }
+        let key = own_lane(device, queued.group);
+        let number = match self.numbers.get(&key) {
+            Some(&number) => number,
+            None => self.add_lane(key, Sealer::Device(device.clone())),
+        };
+        let kind = Kind::of(action.class(), queued.backlog);
+        self.add_edit(now_ms, (number, kind), queued, action);
+        Ok(())
+    }
+
+    pub(crate) fn carry(
+        &mut self,
+        now_ms: u64,
+        submission: Submission,
+    ) -> Result<Vec<EditId>, Invalid> {
+        let open = Run::open(&submission.run)?;
+        let ids: Vec<_> = open.edits.iter().map(|(id, _)| *id).collect();
+        let key = LaneKey {
+            group: open.group,
+            author: open.run.author,
+            key: open.run.key,
+            carried: ids.first().copied(),
+        };
+        // Another run may begin with the same edit. Each is carried, under a key of its own.
+        let mut keys = ids.iter().map(|&id| LaneKey {
+            carried: Some(id),
+            ..key
+        });
+        let Some(key) = keys.find(|key| !self.numbers.contains_key(key)) else {
+            return Ok(ids);
+        };
+        let classes = open.edits.iter().map(|(_, edit)| edit.action.class());
+        let kind = Kind::of(classes.max().expect("an edit"), submission.backlog);
+        let number = self.add_lane(key, Sealer::Carried(submission.run));
+        for (place, ((id, edit), bytes)) in open.edits.iter().zip(open.run.edits).enumerate() {
+            let mut bodies = submission.bodies.iter();
+            let body = bodies.find(|body| usize::from(body.edit) == place);
+            let queued = Queued {
+                group: open.group,
+                draft: Draft { id: *id, bytes },
+                body: body.map(|body| body.bytes.clone()),
+                uncached: body.is_some_and(|body| body.uncached),
+                backlog: submission.backlog,
+            };
+            self.add_edit(now_ms, (number, kind), queued, &edit.action);
+        }
+        Ok(ids)
+    }
+
+    /// Stops sending an edit. Returns whether it was here.
+    pub(crate) fn cancel(&mut self, group: GroupId, author: Did, id: EditId) -> bool {
+        let before = self.pending;
+        for number in self.lanes_of(group, author) {
+            let lane = self.lanes.get_mut(&number).expect("a listed lane");
+            let edits = lane.queues.iter_mut().flat_map(|queue| &mut queue.edits);
+            for edit in edits.filter(|edit| edit.draft.id == id && edit.is_open()) {
+                edit.state = State::Done;
+                self.pending -= 1;
+            }
+            self.tidy(number);
+        }
+        self.pending < before
+    }
+
+    /// Drops every queued body of a post.
+    pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
+        for number in self.lanes_of(group, uri.owner) {
+            let lane = self.lanes.get_mut(&number).expect("a listed lane");
+            lane.erase(uri.post);
+        }
+    }
+
+    fn lanes_of(&self, group: GroupId, author: Did) -> Vec<u64> {
+        let first = LaneKey {
+            group,
+            author,
+            key: PublicKey([0; 32]),
+            carried: None,
+        };
+        let lanes = self.numbers.range(first..);
+        let theirs = lanes.take_while(|(key, _)| key.group == group && key.author == author);
+        theirs.map(|(_, &number)| number).collect()
+    }
+
+    fn add_lane(&mut self, key: LaneKey, sealer: Sealer) -> u64 {
+        self.serial += 1;
+        let lane = Lane {
+            key,
+            sealer,
+            queues: Default::default(),
+        };
+        self.lanes.insert(self.serial, Box::new(lane));
+        self.numbers.insert(key, self.serial);
+        self.serial
+    }
+
+    fn add_edit(&mut self, now_ms: u64, id: QueueId, queued: Queued, action: &Action) {
+        let LaneKey { group, author, .. } = self.lanes[&id.0].key;
+        if let Action::Retract { post } = *action {
+            let owner = author;
+            self.erase(group, PostUri { owner, post });
+        }
+        let topic = Topic::of(queued.draft.id, action);
+        let body = queued.body.filter(|_| {
+            let lanes = self.lanes_of(group, author);
+            !lanes.iter().any(|lane| self.lanes[lane].retracts(topic))
+        });
+        let queue = self.lanes.get_mut(&id.0).expect("just added").queue(id.1);
+        if queue.edits.is_empty() {
+            (queue.moved_ms, queue.waits) = (now_ms, 0);
+            queue.edits.reserve_exact(1);
+        }
+        queue.edits.push_back(Pending {
+            draft: queued.draft,
+            body,
+            uncached: queued.uncached,
+            topic,
+            state: State::Ready,
+        });
+        self.pending += 1;
+        self.list(id);
+    }
+
+    /// Gives a queue a turn, if it has something to send.
+    fn list(&mut self, (number, kind): QueueId) {
+        if let Some(queue) = self.lanes.get_mut(&number).map(|lane| lane.queue(kind))
+            && !queue.listed
+            && queue.has_ready()
+        {
+            queue.listed = true;
+            self.ready[kind as usize].push_back(number);
+        }
+    }
+
+    fn tidy(&mut self, number: u64) {
+        if self.lanes.get_mut(&number).is_some_and(|lane| lane.tidy()) {
+            for kind in Kind::ALL {
+                self.resume((number, kind));
+            }
+            let lane = self.lanes.remove(&number).expect("just seen");
+            self.numbers.remove(&lane.key);
+        }
+    }
+}
+
+fn own_lane(device: &Device, group: GroupId) -> LaneKey {
+    LaneKey {
+        group,
+        author: device.author,
+        key: device.key.public(),
+        carried: None,
+    }
+}

@@ -1,0 +1,122 @@
+//! What all parts of a client share: the time, the connection, and the ways out.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Request};
+use hearth_core::{Device, GroupId, PublicKey};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::link::Link;
+use crate::outbox::Outbox;
+use crate::{Config, Event};
+
+/// How long a call may go unanswered.
+const CALL_MS: u64 = 15_000;
+
+/// Who waits for a reply.
+pub(crate) enum Asker {
+    /// A follower, which asks again by itself on a new connection.
+    Follower(GroupId),
+    /// The caller, whose call is kept to be sent on each new connection.
+    Caller(Box<(Call, Option<Device>)>),
+}
+
+pub(crate) struct Session {
+    pub(crate) now_ms: u64,
+    /// The key that every server must present.
+    pub(crate) host: Option<PublicKey>,
+    /// What the server in use said, while there is one.
+    pub(crate) hello: Option<Hello>,
+    pub(crate) link: Link,
+    pub(crate) outbox: Outbox,
+    /// Messages for the server in use.
+    pub(crate) messages: VecDeque<ClientMessage>,
+    pub(crate) events: VecDeque<Event>,
+    /// Unanswered calls by token, so oldest first, each with the time that it fails.
+    pub(crate) calls: BTreeMap<u64, (u64, Asker)>,
+    pub(crate) rng: SmallRng,
+    tokens: u64,
+}
+
+impl Session {
+    pub(crate) fn new(servers: usize, config: &Config) -> Self {
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        let drawn = rng.random_range(0..servers.max(1));
+        Self {
+            now_ms: 0,
+            host: config.host,
+            hello: None,
+            link: Link::new(servers, config.first_server.unwrap_or(drawn)),
+            outbox: Outbox::new(config),
+            messages: VecDeque::new(),
+            events: VecDeque::new(),
+            calls: BTreeMap::new(),
+            rng,
+            tokens: 0,
+        }
+    }
+
+    /// A number higher than all before it.
+    pub(crate) fn token(&mut self) -> u64 {
+        self.tokens += 1;
+        self.tokens
+    }
+
+    /// Between half of `ms` and all of it.
+    pub(crate) fn jitter(&mut self, ms: u64) -> u64 {
+        self.rng.random_range(ms / 2..=ms)
+    }
+
+    /// Sends a message, if there is a connection.
+    pub(crate) fn send(&mut self, message: ClientMessage) {
+        if self.hello.is_some() {
+            self.messages.push_back(message);
+        }
+    }
+
+    pub(crate) fn pass(&self, member: &Device) -> Option<Pass> {
+        let hello = self.hello.as_ref()?;
+        Some(Pass::new(member, hello.host, hello.challenge.clone()))
+    }
+
+    /// Makes a call for the follower of its group.
+    pub(crate) fn ask(&mut self, token: u64, call: Call, pass: Option<Pass>) {
+        let asker = Asker::Follower(call.group());
+        self.calls.insert(token, (self.now_ms + CALL_MS, asker));
+        self.send(ClientMessage::Call(Box::new(Request { token, call, pass })));
+    }
+
+    /// Makes a call for the caller.
+    pub(crate) fn call(&mut self, call: Call, member: Option<Device>) -> u64 {
+        let token = self.token();
+        let asker = Asker::Caller(Box::new((call, member)));
+        self.calls.insert(token, (self.now_ms + CALL_MS, asker));
+        self.send_call(token);
+        token
+    }
+
+    /// Starts on a new connection, or on none.
+    pub(crate) fn switch(&mut self, hello: Option<Hello>) {
+        self.messages.clear();
+        match &hello {
+            Some(hello) => {
+                self.host = Some(hello.host);
+                self.outbox.connected(self.now_ms, hello.credit);
+            }
+            None => self.outbox.disconnected(self.now_ms),
+        }
+        self.hello = hello;
+        (self.calls).retain(|_, (_, asker)| matches!(asker, Asker::Caller(_)));
+        for token in self.calls.keys().copied().collect::<Vec<_>>() {
+            self.send_call(token);
+        }
+    }
+
+    fn send_call(&mut self, token: u64) {
+        if let Some((_, Asker::Caller(asked))) = self.calls.get(&token) {
+            let (call, member) = (asked.0.clone(), asked.1.as_ref());
+            let pass = member.and_then(|member| self.pass(member));
+            self.send(ClientMessage::Call(Box::new(Request { token, call, pass })));
+        }
+    }
+}

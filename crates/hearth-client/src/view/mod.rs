@@ -1,0 +1,177 @@
+//! Part of a group's state, all of it as of one number.
+
+mod bodies;
+mod history;
+mod pages;
+mod saved;
+
+use std::ops::Range;
+
+use hearth_core::log::frame::Incoming;
+use hearth_core::page::{Core, PAGE_ROWS};
+use hearth_core::proof::Proven;
+use hearth_core::wire::PostView;
+use hearth_core::{
+    Blob, ChannelNo, Effect, GroupId, Hash, Page, PageKey, PostAt, PublicKey, Seq, limits,
+};
+
+pub(crate) use self::bodies::Bodies;
+use self::history::History;
+use self::pages::Pages;
+use crate::Applied;
+
+/// The pages and bodies of a group that a reader holds. Whether it is fresh is for the
+/// [`Client`](crate::Client::status) to say.
+#[derive(Clone, Debug)]
+pub struct View {
+    pub(crate) group: GroupId,
+    /// The key that the group's founding entry names, once that is known.
+    pub(crate) host: Option<PublicKey>,
+    /// The epoch of the frames and checkpoints so far.
+    pub(crate) epoch: Option<u32>,
+    pub(crate) seq: Seq,
+    /// The channels that are followed; all, if `None`.
+    pub(crate) channels: Option<Vec<ChannelNo>>,
+    /// Absent once a channel has been left out.
+    pub(crate) history: Option<History>,
+    pub(crate) pages: Pages,
+    pub(crate) bodies: Bodies,
+}
+
+impl View {
+    /// The view before entry 1.
+    pub(crate) fn new(group: GroupId) -> Self {
+        Self {
+            group,
+            host: None,
+            epoch: None,
+            seq: 0,
+            channels: None,
+            history: Some(History::default()),
+            pages: Pages::default(),
+            bodies: Bodies::default(),
+        }
+    }
+
+    /// The last entry that the view accounts for.
+    pub fn seq(&self) -> Seq {
+        self.seq
+    }
+
+    /// The root of the log up to [`View::seq`], unless a channel has been left out.
+    pub fn log_root(&self) -> Option<Hash> {
+        self.history.as_ref().map(|history| history.tree().root())
+    }
+
+    /// The core, unless the view is still loading.
+    pub fn core(&self) -> Option<&Core> {
+        let core = self.page(PageKey::Core)?.core();
+        core.filter(|core| core.host.is_some())
+    }
+
+    /// A page, if it is held.
+    pub fn page(&self, key: PageKey) -> Option<&Page> {
+        self.pages.get(key)
+    }
+
+    /// Every page that is held, in no order.
+    pub fn pages(&self) -> impl Iterator<Item = (PageKey, &Page)> {
+        self.pages.iter()
+    }
+
+    /// A post, if it exists and both its pages are held.
+    pub fn post(&self, at: PostAt) -> Option<PostView> {
+        let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
+        let mark = self.page(PageKey::marks(at))?.mark(at);
+        let mut post = PostView::new(at, wrapper, mark);
+        if let Some(body) = self.bodies.get(&wrapper.id) {
+            post.fill(body.clone());
+        }
+        Some(post)
+    }
+
+    /// The newest `limit` posts of a channel, or the newest below the index `before`, oldest first.
+    /// They end early at a page that is not held.
+    pub fn posts(&self, channel: ChannelNo, before: Option<u32>, limit: u32) -> Vec<PostView> {
+        let indexes = self.indexes(channel, before, limit).unwrap_or_default();
+        let newest_first = indexes.rev().map(|index| PostAt { channel, index });
+        let mut posts: Vec<_> = newest_first.map_while(|at| self.post(at)).collect();
+        posts.reverse();
+        posts
+    }
+
+    /// The pages that [`View::posts`] reads, as far as that can be told without the channel's count.
+    pub(crate) fn pages_for(
+        &self,
+        channel: ChannelNo,
+        before: Option<u32>,
+        limit: u32,
+    ) -> Vec<PageKey> {
+        let indexes = self.indexes(channel, before, limit);
+        let indexes = indexes.unwrap_or_else(|| below(before.unwrap_or(0), limit));
+        let mut keys = vec![PageKey::Count(channel)];
+        if !indexes.is_empty() {
+            for page in indexes.start / PAGE_ROWS..=(indexes.end - 1) / PAGE_ROWS {
+                keys.push(PageKey::Timeline(channel, page));
+                keys.push(PageKey::Marks(channel, page));
+            }
+        }
+        keys
+    }
+
+    fn indexes(&self, channel: ChannelNo, before: Option<u32>, limit: u32) -> Option<Range<u32>> {
+        let count = self.page(PageKey::Count(channel))?.count()?;
+        Some(below(before.unwrap_or(count).min(count), limit))
+    }
+
+    /// Forgets all that is held, but not the number.
+    pub(crate) fn clear(&mut self) {
+        (self.pages, self.bodies) = (Pages::at(self.seq), Bodies::default());
+        self.history = None;
+    }
+
+    /// Begins anew from a checkpoint.
+    pub(crate) fn rebase(&mut self, proven: Proven) {
+        self.seq = proven.log.seq();
+        self.epoch = proven.checkpoint.map(|checkpoint| checkpoint.epoch);
+        self.clear();
+        self.history = self.channels.is_none().then(|| History::new(proven.log));
+        // Before the first checkpoint there is no group yet, and entry 1 will open its pages.
+        for (key, page) in proven.pages.into_iter().filter(|_| self.seq > 0) {
+            self.pages.install(key, page, self.seq);
+        }
+        self.host = self.core().and_then(|core| core.host).or(self.host);
+    }
+
+    pub(crate) fn set_channels(&mut self, channels: Option<Vec<ChannelNo>>) {
+        if channels != self.channels {
+            self.pages.refilter(channels.as_deref(), self.seq);
+            self.history = self.history.take().filter(|_| channels.is_none());
+            self.channels = channels;
+        }
+    }
+
+    /// Applies the next entry that this view follows.
+    pub(crate) fn apply(&mut self, Incoming { entry, bytes, body }: Incoming) -> Applied {
+        self.seq = entry.seq;
+        if let Some(history) = &mut self.history {
+            history.push(bytes);
+        }
+        self.pages.apply(&entry, self.channels.as_deref());
+        let body = body.map(|body| Blob::from(body.to_vec()));
+        match (&entry.effect, entry.content(), &body) {
+            (_, Some((post, _)), Some(body)) => self.bodies.insert(post, body.clone(), false),
+            (Effect::Revise(revised), ..) => self.bodies.remove(&revised.post),
+            (Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. }, ..) => {
+                self.bodies.remove(post);
+            }
+            (Effect::Found { host, .. }, ..) => self.host = Some(*host),
+            _ => {}
+        }
+        Applied { entry, body }
+    }
+}
+
+fn below(end: u32, limit: u32) -> Range<u32> {
+    end.saturating_sub(limit.min(limits::CALL_ITEMS as u32))..end
+}

@@ -1,0 +1,160 @@
+//! The pages that a view holds, and the recent entries that it has no page for.
+//!
+//! Every held page is as of the view's own number. A page that is not held can be taken from a
+//! checkpoint at `floor` or later, because `tail` has every entry since then that touches it: an
+//! entry is left out only if its pages were held, and letting go of a page raises `floor` to its
+//! last change.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use hearth_core::log::frame::follows;
+use hearth_core::{ChannelNo, Effect, Entry, Page, PageKey, Seq};
+
+/// The most entries kept for pages that are not held.
+const TAIL_ENTRIES: usize = 16_384;
+
+#[derive(Clone, Debug)]
+struct Held {
+    page: Page,
+    /// The page has been as it is since this number, at the latest.
+    changed: Seq,
+    /// When it was last read or changed, on the counter `uses`.
+    used: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Pages {
+    held: HashMap<PageKey, Held>,
+    tail: VecDeque<Entry>,
+    floor: Seq,
+    uses: u64,
+}
+
+impl Pages {
+    /// No pages, in a view at `seq`.
+    pub(crate) fn at(seq: Seq) -> Self {
+        Self {
+            floor: seq,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn get(&self, key: PageKey) -> Option<&Page> {
+        self.held.get(&key).map(|held| &held.page)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (PageKey, &Page)> {
+        self.held.iter().map(|(key, held)| (*key, &held.page))
+    }
+
+    /// The page, if it has not changed after `seq`.
+    pub(crate) fn as_of(&self, key: PageKey, seq: Seq) -> Option<&Page> {
+        let held = self.held.get(&key).filter(|held| held.changed <= seq);
+        held.map(|held| &held.page)
+    }
+
+    /// The oldest number that a page can be brought up from.
+    pub(crate) fn floor(&self) -> Seq {
+        self.floor
+    }
+
+    /// Marks a page as in use. Returns whether it is held.
+    pub(crate) fn touch(&mut self, key: PageKey) -> bool {
+        self.uses += 1;
+        let held = self.held.get_mut(&key);
+        held.map(|held| held.used = self.uses).is_some()
+    }
+
+    /// Takes in a page as of `seq`, which is between the floor and the view's number.
+    pub(crate) fn install(&mut self, key: PageKey, mut page: Page, seq: Seq) {
+        assert!(seq >= self.floor, "the tail reaches back to the page");
+        if self.touch(key) {
+            return;
+        }
+        let mut changed = seq;
+        let since = self.tail.partition_point(|entry| entry.seq <= seq);
+        for entry in self.tail.range(since..) {
+            if entry.touches().contains(&key) {
+                page.apply(key, entry);
+                changed = entry.seq;
+            }
+        }
+        let used = self.uses;
+        self.held.insert(
+            key,
+            Held {
+                page,
+                changed,
+                used,
+            },
+        );
+    }
+
+    /// Applies the next entry that a reader of `channels` gets.
+    pub(crate) fn apply(&mut self, entry: &Entry, channels: Option<&[ChannelNo]>) {
+        self.uses += 1;
+        let followed = |key: &PageKey| follows(channels, key.channel());
+        let count = match (&entry.effect, || self.get(PageKey::Core)?.core()) {
+            (&Effect::Channel { channel, .. }, core) => core()
+                .filter(|core| core.channels.len() == usize::from(channel))
+                .map(|_| PageKey::Count(channel)),
+            _ => None,
+        };
+        for key in entry.opens().into_iter().chain(count).filter(followed) {
+            let held = Held {
+                page: Page::empty(key),
+                changed: entry.seq,
+                used: self.uses,
+            };
+            self.held.insert(key, held);
+        }
+        let mut missed = false;
+        for key in entry.touches().into_iter().filter(followed) {
+            match self.held.get_mut(&key) {
+                Some(held) => {
+                    held.page.apply(key, entry);
+                    (held.changed, held.used) = (entry.seq, self.uses);
+                }
+                None => missed = true,
+            }
+        }
+        if missed {
+            if self.tail.len() == TAIL_ENTRIES {
+                self.raise_floor(self.tail[0].seq);
+            }
+            self.tail.push_back(entry.clone());
+        }
+    }
+
+    /// Gives up on bringing pages up from before `seq`.
+    pub(crate) fn raise_floor(&mut self, seq: Seq) {
+        self.floor = self.floor.max(seq);
+        let gone = self.tail.partition_point(|entry| entry.seq <= self.floor);
+        self.tail.drain(..gone);
+    }
+
+    /// Keeps only what a reader of `channels` can keep up, from `seq` on.
+    pub(crate) fn refilter(&mut self, channels: Option<&[ChannelNo]>, seq: Seq) {
+        self.held.retain(|key, _| follows(channels, key.channel()));
+        self.raise_floor(seq);
+    }
+
+    /// If there are more than `max` pages, lets go of the least recently used quarter. The core and
+    /// the counts stay.
+    pub(crate) fn trim(&mut self, max: usize) {
+        if self.held.len() <= max {
+            return;
+        }
+        let loose = (self.held.iter())
+            .filter(|(key, _)| !matches!(key, PageKey::Core | PageKey::Count(_)))
+            .map(|(key, held)| ((held.used, key.path()), *key));
+        let mut loose: Vec<_> = loose.collect();
+        loose.sort_unstable_by_key(|(age, _)| *age);
+        loose.truncate(loose.len().saturating_sub(max - max / 4));
+        for (_, key) in loose {
+            let held = self.held.remove(&key).expect("just listed");
+            self.raise_floor(held.changed);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A view as bytes: a hash, then the DAG-CBOR object that it covers.
+
+use hearth_core::proof::LogTree;
+use hearth_core::{
+    Blob, ChannelNo, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, Page, PageKey, PublicKey, Seq,
+    cbor,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{History, Pages, View};
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    v: u8,
+    group: GroupId,
+    host: Option<PublicKey>,
+    epoch: Option<u32>,
+    seq: Seq,
+    channels: Option<Vec<ChannelNo>>,
+    log: Option<LogTree>,
+    pages: Vec<(PageKey, Blob)>,
+    bodies: Vec<(EditId, Blob)>,
+}
+
+impl View {
+    /// Everything that the view holds. That includes bodies, so a saved view must be replaced after
+    /// [`Erase`](crate::Event::Erase) and [`Reset`](crate::Event::Reset).
+    pub fn save(&self) -> Vec<u8> {
+        let pages = self.pages().map(|(key, page)| (key, page.encode().into()));
+        let mut pages: Vec<(PageKey, Blob)> = pages.collect();
+        pages.sort_unstable_by_key(|(key, _)| key.path());
+        let saved = cbor::encode(&Saved {
+            v: FORMAT_VERSION,
+            group: self.group,
+            host: self.host,
+            epoch: self.epoch,
+            seq: self.seq,
+            channels: self.channels.clone(),
+            log: self.history.as_ref().map(History::tree),
+            pages,
+            bodies: self.bodies.cacheable().collect(),
+        });
+        [&Hash::of(&[&saved]).0, &saved[..]].concat()
+    }
+
+    /// Reads what [`View::save`] gave.
+    pub fn restore(bytes: &[u8]) -> Result<Self, Invalid> {
+        let parts = bytes.split_first_chunk();
+        let sound = parts.filter(|(hash, saved)| Hash(**hash) == Hash::of(&[saved]));
+        let (_, saved) = sound.ok_or(Invalid::Mismatch("the hash of a saved view"))?;
+        let saved: Saved = cbor::decode(saved)?;
+        Invalid::known_version(saved.v)?;
+        let mut view = Self {
+            host: saved.host,
+            epoch: saved.epoch,
+            seq: saved.seq,
+            channels: saved.channels,
+            history: saved.log.map(History::new),
+            pages: Pages::at(saved.seq),
+            ..Self::new(saved.group)
+        };
+        for (key, bytes) in saved.pages {
+            let page = Page::decode(key, &bytes)?;
+            view.pages.install(key, page, saved.seq);
+        }
+        for (post, body) in saved.bodies {
+            view.bodies.insert(post, body, false);
+        }
+        Ok(view)
+    }
+}
