@@ -1,24 +1,31 @@
 //! Records on disk, split by group into parts that are checked apart.
+//!
+//! A part is a row of compressed blocks, each after its length. A record's offset is its block's
+//! place in the file, above 16 bits for its own place in the block.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use foldhash::HashMap;
 
 use super::record::{Event, Record, Sent};
 
 const PARTS: usize = 64;
-/// Enough for most edits, so that one read fetches one.
-const READ_BYTES: usize = 512;
+/// A block ends once it is this long, so a record starts within its first 16 bits.
+const BLOCK_BYTES: usize = 32 << 10;
+/// Edits enter the log in roughly the order of their records, or within a storm's length of it.
+const CACHED_BLOCKS: usize = 8192;
 
 /// The records of all the clients in a run.
 #[derive(Debug)]
 pub struct History {
     folder: PathBuf,
-    parts: Vec<BufWriter<File>>,
-    encoded: Vec<u8>,
+    /// Each part's file, and its unfinished block.
+    parts: Vec<(File, Vec<u8>)>,
 }
 
 impl History {
@@ -28,40 +35,47 @@ impl History {
         fs::create_dir_all(folder)?;
         let open = |part| {
             let path = part_path(folder, part);
-            let file = File::options().create(true).append(true).open(path)?;
-            Ok(BufWriter::with_capacity(1 << 16, file))
+            Ok((
+                File::options().create(true).append(true).open(path)?,
+                Vec::new(),
+            ))
         };
         Ok(Self {
             folder: folder.to_owned(),
             parts: (0..PARTS).map(open).collect::<io::Result<_>>()?,
-            encoded: Vec::new(),
         })
     }
 
     /// Adds a record.
     pub fn add(&mut self, record: &Record) -> io::Result<()> {
-        self.encoded.clear();
-        postcard::to_io(record, &mut self.encoded).map_err(io::Error::other)?;
-        let part = &mut self.parts[usize::from(record.group.0[0]) % PARTS];
-        part.write_all(&(self.encoded.len() as u32).to_le_bytes())?;
-        part.write_all(&self.encoded)
+        let (file, block) = &mut self.parts[usize::from(record.group.0[0]) % PARTS];
+        postcard::to_io(record, &mut *block).map_err(io::Error::other)?;
+        if block.len() >= BLOCK_BYTES {
+            write_block(file, block)?;
+        }
+        Ok(())
     }
 
-    /// Writes out what is buffered, so that the folder can be copied.
+    /// Writes out what is buffered. Call it before the folder is copied or opened again.
     pub fn flush(&mut self) -> io::Result<()> {
-        self.parts.iter_mut().try_for_each(Write::flush)
+        let mut unfinished = self.parts.iter_mut().filter(|(_, block)| !block.is_empty());
+        unfinished.try_for_each(|(file, block)| write_block(file, block))
     }
 
-    /// The parts, largest first.
+    /// The parts, largest last.
     pub(super) fn parts(&mut self) -> io::Result<Vec<Part>> {
         self.flush()?;
         let mut parts = Vec::new();
         for part in 0..PARTS {
             let file = File::open(part_path(&self.folder, part))?;
-            let size_bytes = file.metadata()?.len();
-            parts.push(Part { file, size_bytes });
+            parts.push(Part {
+                size_bytes: file.metadata()?.len(),
+                file,
+                cache: HashMap::default(),
+                cached: VecDeque::new(),
+            });
         }
-        parts.sort_by_key(|part| std::cmp::Reverse(part.size_bytes));
+        parts.sort_by_key(|part| part.size_bytes);
         Ok(parts)
     }
 }
@@ -70,43 +84,68 @@ fn part_path(folder: &Path, part: usize) -> PathBuf {
     folder.join(format!("part-{part:02}"))
 }
 
-/// All the records of some groups, each after its length.
+fn write_block(file: &mut File, block: &mut Vec<u8>) -> io::Result<()> {
+    let packed = lz4_flex::compress_prepend_size(block);
+    block.clear();
+    file.write_all(&[&(packed.len() as u32).to_le_bytes()[..], &packed].concat())
+}
+
+/// All the records of some groups.
 pub(super) struct Part {
     file: File,
     size_bytes: u64,
+    /// Blocks by their places, and those places, oldest first.
+    cache: HashMap<u64, Vec<u8>>,
+    cached: VecDeque<u64>,
 }
 
 impl Part {
-    /// Gives each record and its offset to `visit`. A part is scanned once.
+    /// Gives each record and its offset to `visit`.
     pub(super) fn scan(&self, mut visit: impl FnMut(u64, Record)) -> anyhow::Result<()> {
-        let mut reader = BufReader::with_capacity(1 << 18, &self.file);
-        let (mut offset, mut length, mut bytes) = (0, [0; 4], Vec::new());
-        while !reader.fill_buf()?.is_empty() {
-            reader.read_exact(&mut length)?;
-            bytes.resize(u32::from_le_bytes(length) as usize, 0);
-            reader.read_exact(&mut bytes)?;
-            visit(offset, decode(&bytes)?);
-            offset += 4 + bytes.len() as u64;
+        let mut place = 0;
+        while place < self.size_bytes {
+            let (block, next) = self.read_block(place)?;
+            let mut rest = &block[..];
+            while !rest.is_empty() {
+                let offset = place << 16 | (block.len() - rest.len()) as u64;
+                visit(offset, take(&mut rest)?);
+            }
+            place = next;
         }
         Ok(())
     }
 
     /// The edit whose record [`Part::scan`] found at `offset`.
-    pub(super) fn sent_at(&self, offset: u64) -> anyhow::Result<Sent> {
-        let mut bytes = vec![0; READ_BYTES.min((self.size_bytes - offset) as usize)];
-        self.file.read_exact_at(&mut bytes, offset)?;
-        let end = 4 + u32::from_le_bytes(bytes[..4].try_into()?) as usize;
-        if end > bytes.len() {
-            bytes.resize(end, 0);
-            self.file.read_exact_at(&mut bytes, offset)?;
+    pub(super) fn sent_at(&mut self, offset: u64) -> anyhow::Result<Sent> {
+        let place = offset >> 16;
+        if !self.cache.contains_key(&place) {
+            if self.cached.len() == CACHED_BLOCKS {
+                self.cached.pop_front().map(|old| self.cache.remove(&old));
+            }
+            self.cache.insert(place, self.read_block(place)?.0);
+            self.cached.push_back(place);
         }
-        match decode(&bytes[4..end])?.event {
+        match take(&mut &self.cache[&place][usize::from(offset as u16)..])?.event {
             Event::Sent(sent) => Ok(sent),
             _ => bail!("the history changed while it was being checked"),
         }
     }
+
+    /// The block at `place`, and the place of the next.
+    fn read_block(&self, place: u64) -> anyhow::Result<(Vec<u8>, u64)> {
+        let mut length = [0; 4];
+        self.file.read_exact_at(&mut length, place)?;
+        let mut packed = vec![0; u32::from_le_bytes(length) as usize];
+        self.file.read_exact_at(&mut packed, place + 4)?;
+        let block = lz4_flex::decompress_size_prepended(&packed).context(DAMAGED)?;
+        Ok((block, place + 4 + packed.len() as u64))
+    }
 }
 
-fn decode(bytes: &[u8]) -> anyhow::Result<Record> {
-    postcard::from_bytes(bytes).context("the history is damaged, or from another version")
+const DAMAGED: &str = "the history is damaged, or from another version; load it again";
+
+fn take(bytes: &mut &[u8]) -> anyhow::Result<Record> {
+    let record;
+    (record, *bytes) = postcard::take_from_bytes(bytes).context(DAMAGED)?;
+    Ok(record)
 }

@@ -5,10 +5,11 @@
 //! the product's formats and none of its logic, so a mistake has to be made twice to go unseen.
 //!
 //! Groups are independent, and are checked on all cores. Edits stay on disk and logs are streamed;
-//! memory holds an index of the groups that are being checked.
+//! memory holds about 130 bytes for each entry of the groups that are being checked.
 
 mod fates;
 mod history;
+mod log;
 mod model;
 mod readers;
 mod record;
@@ -20,7 +21,8 @@ mod tests;
 mod timeline;
 mod trail;
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::Mutex;
+use std::thread;
 
 use hearth_core::{Entry, GroupId, Seq};
 
@@ -65,19 +67,22 @@ pub fn check(
     logs: &dyn Logs,
     conditions: &Conditions,
 ) -> anyhow::Result<Report> {
-    let parts = history.parts()?;
-    let next = AtomicUsize::new(0);
+    let parts = Mutex::new(history.parts()?);
+    let next_part = || parts.lock().expect("no holder panics").pop();
     let work = || {
         let mut report = Report::default();
-        while let Some(part) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
-            for group in replay::gather(part, &mut report)? {
-                group.check(part, logs, conditions, &mut report)?;
+        while let Some(mut part) = next_part() {
+            for group in replay::gather(&part, &mut report)? {
+                thread::scope(|scope| {
+                    let log = log::Log::new(scope, logs, group.id);
+                    group.check(log, &mut part, conditions, &mut report)
+                })?;
             }
         }
         anyhow::Ok(report)
     };
-    std::thread::scope(|scope| {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
         let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
         let mut report = Report::default();
         for thread in threads {

@@ -1,6 +1,6 @@
 //! What a client says that it sent or got. Times are microseconds on the run's clock.
 
-use std::hash::{BuildHasher, Hash as _, Hasher};
+use std::hash::BuildHasher;
 
 use hearth_core::wire::{PostStatus, PostView};
 use hearth_core::{
@@ -125,9 +125,7 @@ pub(super) struct Print(pub(super) u64);
 
 impl Print {
     pub(super) fn of(value: &impl std::hash::Hash) -> Self {
-        let mut hasher = foldhash::quality::FixedState::default().build_hasher();
-        (0u8, value).hash(&mut hasher);
-        Self(hasher.finish())
+        Self(foldhash::quality::FixedState::default().hash_one(value))
     }
 }
 

@@ -6,7 +6,7 @@
 
 use hearth_core::{Action, Class, Entry, Reason, Rejection, Seq, Verdict};
 
-use super::fates::Fates;
+use super::fates::{Fate, Fates};
 use super::history::Part;
 use super::model::{Model, Request};
 use super::report::{Findings, Property};
@@ -31,17 +31,18 @@ impl Rejections {
     pub(super) fn new(
         fates: &Fates,
         timeline: &Timeline,
-        part: &Part,
+        part: &mut Part,
         model: &mut Model,
         findings: &mut Findings,
     ) -> anyhow::Result<Self> {
+        let rejected = fates.all().filter_map(|fate| match fate.verdict()? {
+            Verdict::Rejected(rejection) => Some((fate.offset()?, rejection, fate)),
+            Verdict::Saved(_) => None,
+        });
+        let mut rejected: Vec<_> = rejected.collect();
+        rejected.sort_unstable_by_key(|&(offset, ..)| offset);
         let mut waiting = Vec::new();
-        for fate in fates.all() {
-            let (Some(Verdict::Rejected(rejection)), Some(offset)) =
-                (fate.verdict(), fate.offset())
-            else {
-                continue;
-            };
+        for (offset, rejection, fate) in rejected {
             let request = Request::decode(part.sent_at(offset)?)?;
             model.note_rejected(&request, rejection.reason);
             let mut first = timeline.at_least(fate.sent_us);
@@ -49,8 +50,8 @@ impl Rejections {
             if waits(&request.edit.action, rejection.reason)
                 && let Some(after) = request.edit.after
             {
-                match fates.get(&after).map(|fate| (fate.verdict(), fate.dropped)) {
-                    Some((Some(Verdict::Saved(seq)), _)) => first = first.max(seq),
+                match fates.get(&after).map(Fate::verdict) {
+                    Some(Some(Verdict::Saved(seq))) => first = first.max(seq),
                     Some(_) => {}
                     None => findings.add(
                         Property::Order,
@@ -81,7 +82,7 @@ impl Rejections {
         next_ms: u64,
         model: &Model,
         fates: &Fates,
-        part: &Part,
+        part: &mut Part,
         findings: &mut Findings,
     ) -> anyhow::Result<()> {
         while let Some(case) = self.waiting.pop_if(|case| case.first <= entry.seq) {
@@ -107,7 +108,7 @@ impl Rejections {
         self,
         model: &Model,
         fates: &Fates,
-        part: &Part,
+        part: &mut Part,
         findings: &mut Findings,
     ) -> anyhow::Result<()> {
         for (case, request) in &self.open {

@@ -1,24 +1,22 @@
 //! The check of one group: a single pass over its final log.
 
-use std::collections::VecDeque;
-
-use anyhow::Context;
 use foldhash::HashMap;
-use hearth_core::{Entry, GroupId, Seq, Verdict};
+use hearth_core::{Entry, GroupId, Verdict};
 
 use super::fates::{Fates, NEVER};
 use super::history::Part;
+use super::log::Log;
 use super::model::{Model, Request};
 use super::readers::Readers;
 use super::record::{Event, Print};
 use super::rejections::Rejections;
 use super::report::{Findings, Property, Report};
 use super::timeline::Timeline;
-use super::{Conditions, Logs, Outage};
+use super::{Conditions, Outage};
 
 /// What clients recorded about one group.
 pub(super) struct Group {
-    id: GroupId,
+    pub(super) id: GroupId,
     fates: Fates,
     readers: Readers,
 }
@@ -49,8 +47,8 @@ pub(super) fn gather(part: &Part, report: &mut Report) -> anyhow::Result<Vec<Gro
 impl Group {
     pub(super) fn check(
         mut self,
-        part: &Part,
-        logs: &dyn Logs,
+        mut log: Log,
+        part: &mut Part,
         conditions: &Conditions,
         report: &mut Report,
     ) -> anyhow::Result<()> {
@@ -62,7 +60,6 @@ impl Group {
         let mut rejections = Rejections::new(&self.fates, &timeline, part, &mut model, findings)?;
         self.readers.start(&timeline, &outages, findings);
 
-        let mut log = Log::new(logs, self.id);
         let mut next = log.next(findings)?;
         let mut head = 0;
         while let Some(entry) = next {
@@ -89,7 +86,7 @@ impl Group {
         entry: &Entry,
         model: &mut Model,
         timeline: &Timeline,
-        part: &Part,
+        part: &mut Part,
         findings: &mut Findings,
     ) -> anyhow::Result<()> {
         let (id, seq) = (entry.id, entry.seq);
@@ -150,7 +147,7 @@ impl Group {
     fn account(
         &self,
         outages: &[Outage],
-        part: &Part,
+        part: &mut Part,
         findings: &mut Findings,
     ) -> anyhow::Result<()> {
         for fate in self.fates.all() {
@@ -198,61 +195,5 @@ impl Conditions {
 impl Outage {
     pub(super) fn covers(&self, from_us: i64, to_us: i64) -> bool {
         self.from_us < from_us && to_us < self.to_us
-    }
-}
-
-/// A group's log, read from all nodes in step.
-struct Log<'a> {
-    logs: &'a dyn Logs,
-    group: GroupId,
-    head: Seq,
-    /// The nodes that have agreed so far, each with what was read ahead from it.
-    nodes: Vec<(usize, VecDeque<Entry>)>,
-}
-
-impl<'a> Log<'a> {
-    fn new(logs: &'a dyn Logs, group: GroupId) -> Self {
-        Self {
-            logs,
-            group,
-            head: 0,
-            nodes: (0..logs.nodes()).map(|n| (n, VecDeque::new())).collect(),
-        }
-    }
-
-    /// The first node's next entry. A node that differs from it is reported once, and a gap ends
-    /// the log.
-    fn next(&mut self, findings: &mut Findings) -> anyhow::Result<Option<Entry>> {
-        for (node, ahead) in self.nodes.iter_mut().filter(|(_, ahead)| ahead.is_empty()) {
-            let entries = self.logs.read(*node, self.group, self.head);
-            *ahead = entries
-                .with_context(|| format!("cannot read group {} from node {node}", self.group))?
-                .into();
-        }
-        let first = self.nodes.first_mut().context("no node to read from")?;
-        let entry = first.1.pop_front();
-        let seq = self.head + 1;
-        self.nodes.retain_mut(|(node, ahead)| {
-            if *node == 0 {
-                return true;
-            }
-            let other = ahead.pop_front();
-            if other != entry {
-                findings.add(
-                    Property::OneLog,
-                    format_args!("at {seq}, node 0 has {entry:?} and node {node} has {other:?}"),
-                );
-            }
-            other == entry
-        });
-        if let Some(entry) = entry.as_ref().filter(|entry| entry.seq != seq) {
-            findings.add(
-                Property::OneLog,
-                format_args!("entry {} follows entry {}", entry.seq, self.head),
-            );
-            return Ok(None);
-        }
-        self.head = seq;
-        Ok(entry)
     }
 }
