@@ -33,6 +33,8 @@ pub struct Config {
     pub log_mib: u32,
     /// The same while a peer is away. One that misses more catches up by snapshot.
     pub lagging_log_mib: u32,
+    /// The disk space for cached bodies. The oldest go first, and are then fetched from their owners.
+    pub body_cache_mib: u32,
     /// The certificate for clients.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<Tls>,
@@ -65,6 +67,7 @@ impl Default for Config {
             behind_proxy: false,
             log_mib: (consensus.log_bytes >> 20) as u32,
             lagging_log_mib: (consensus.lagging_log_bytes >> 20) as u32,
+            body_cache_mib: 2048,
             tls: None,
             peers: BTreeMap::new(),
         }

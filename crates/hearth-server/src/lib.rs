@@ -6,6 +6,7 @@
 mod admin;
 pub mod admission;
 pub mod api;
+mod bodies;
 pub mod cli;
 pub mod cluster;
 mod config;

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
 use crate::api::{self, Listener, Part, Service};
+use crate::bodies::Bodies;
 use crate::node::{Node, Observer, Opened, Threads};
 use crate::{Config, admin};
 
@@ -76,8 +77,9 @@ impl Running {
         let node = opened.node.clone();
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         let admin_listener = api::bind(config.admin_listen)?;
-        let admission = Admission::new(&node, config);
-        let observers: Vec<Arc<dyn Observer>> = vec![];
+        let bodies = Bodies::start(&node, config)?;
+        let admission = Admission::new(&node, bodies.clone(), config);
+        let observers: Vec<Arc<dyn Observer>> = vec![bodies.clone()];
 
         let mut threads = opened.start(config, observers)?;
         admission

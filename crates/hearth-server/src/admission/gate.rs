@@ -14,6 +14,7 @@ use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::queue::Queue;
 use super::ticket::{Courier, Size, Ticket, retry};
+use crate::bodies::Shipment;
 use crate::node::proposal::Fate;
 
 /// A round ends at any of these sizes, so that it takes only a few milliseconds.
@@ -182,14 +183,19 @@ impl<'a> Gate<'a> {
         let checks = self.checker.check(runs);
 
         let mut genuine = Vec::with_capacity(opened.len());
-        for ((shard, ticket, _open), check) in opened.into_iter().zip(checks) {
+        let mut shipment = Shipment::default();
+        for ((shard, mut ticket, open), check) in opened.into_iter().zip(checks) {
             match check {
-                Ok(()) => genuine.push((shard, ticket)),
+                Ok(()) => {
+                    shipment.add(shard, &open, std::mem::take(&mut ticket.submission.bodies));
+                    genuine.push((shard, ticket));
+                }
                 Err(invalid) => self
                     .courier
                     .answer(ticket, Outcome::Refused(invalid.into())),
             }
         }
+        self.admission.bodies.ship(shipment);
         self.forwarder.forward(genuine, &mut self.courier);
     }
 }

@@ -39,12 +39,14 @@ pub use submitter::Submitter;
 
 use crate::Config;
 use crate::api::xrpc::{self, Failure};
+use crate::bodies::Bodies;
 use crate::node::proposal::Fates;
 use crate::node::{Node, Threads};
 
 /// A node's way in for edits.
 pub struct Admission {
     node: Arc<Node>,
+    bodies: Arc<Bodies>,
     founders: Founders,
     budget: Arc<Budget>,
     /// One for each gate.
@@ -53,11 +55,12 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub(crate) fn new(node: &Arc<Node>, config: &Config) -> Arc<Self> {
+    pub(crate) fn new(node: &Arc<Node>, bodies: Arc<Bodies>, config: &Config) -> Arc<Self> {
         // Checking signatures is at most half of a node's work.
         let gates = available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
         let admission = Arc::new(Self {
             node: node.clone(),
+            bodies,
             founders: Founders::new(config),
             budget: Default::default(),
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),

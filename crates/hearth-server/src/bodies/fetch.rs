@@ -1,0 +1,169 @@
+//! Finding bodies that are not here.
+//!
+//! Every node is asked at once. Each answers from its own cache, or else asks the owner, if the
+//! owner is connected to it. So an owner who is offline costs one round trip between nodes, not a
+//! timeout. Readers who miss the same body share one flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::future::{BoxFuture, Shared};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::{Cid, GroupId};
+use hearth_replica::ShardId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Bodies, Shown};
+use crate::node::Request;
+
+/// How long a node waits for an owner who is connected but silent.
+const OWNER_WAIT: Duration = Duration::from_millis(1500);
+/// How long a flight waits for a node that is linked but silent.
+const NODE_WAIT: Duration = Duration::from_secs(2);
+/// How long a flight's result, found or not, answers later misses too.
+const RESULT_STAY: Duration = Duration::from_millis(250);
+/// Past this many bodies in flight, further ones are unavailable.
+const IN_FLIGHT: usize = 100_000;
+
+type Found = HashMap<BodyRef, Body>;
+type Flight = Shared<BoxFuture<'static, Arc<Found>>>;
+
+/// The bodies that are being fetched.
+#[derive(Default)]
+pub(super) struct Flights(Mutex<HashMap<BodyRef, Flight>>);
+
+/// One node's question to another.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ask {
+    shard: ShardId,
+    group: GroupId,
+    wanted: Vec<Shown>,
+}
+
+impl Request for Ask {
+    const NAME: &'static str = "fetch bodies";
+    type Reply = Vec<Body>;
+}
+
+impl Bodies {
+    /// Those of `missing` that can be had, each checked against its CID.
+    pub(super) async fn fetch(
+        self: &Arc<Self>,
+        shard: ShardId,
+        group: GroupId,
+        missing: Vec<Shown>,
+    ) -> Vec<Body> {
+        let (result, landed) = oneshot::channel();
+        let flight = landed.map(Result::unwrap_or_default).boxed().shared();
+        let (mut wanted, mut joined) = (Vec::new(), Vec::new());
+        for shown in missing {
+            let mut flights = self.flights.0.lock();
+            if flights.len() < IN_FLIGHT {
+                let board = || {
+                    wanted.push(shown);
+                    flight.clone()
+                };
+                joined.push((
+                    shown.reference,
+                    flights.entry(shown.reference).or_insert_with(board).clone(),
+                ));
+            }
+        }
+        if !wanted.is_empty() {
+            // A task of its own, since the reader who started it may leave.
+            tokio::spawn(self.clone().fly(
+                Ask {
+                    shard,
+                    group,
+                    wanted,
+                },
+                result,
+            ));
+        }
+        let mut bodies = Vec::new();
+        for (reference, flight) in joined {
+            bodies.extend(flight.await.get(&reference).cloned());
+        }
+        bodies
+    }
+
+    async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Found>>) {
+        let (peers, deadline) = (self.node.peers(), Instant::now() + NODE_WAIT);
+        let mut found = Found::default();
+        let remote = |node| peers.ask(node, &ask).map(Result::unwrap_or_default).boxed();
+        let mut replies: FuturesUnordered<_> = peers.linked().into_iter().map(remote).collect();
+        replies.push(self.holders.ask(ask.group, &ask.wanted, OWNER_WAIT).boxed());
+        while found.len() < ask.wanted.len()
+            && let Ok(Some(bodies)) = timeout_at(deadline, replies.next()).await
+        {
+            found.extend(genuine(&ask.wanted, bodies));
+        }
+        drop(replies);
+
+        let cacheable = found.values().filter(|body| !body.uncached);
+        let cacheable: Vec<_> = cacheable
+            .map(|body| (body.uri.post, body.bytes.clone()))
+            .collect();
+        result.send(Arc::new(found)).ok();
+        let Ask {
+            shard,
+            group,
+            wanted,
+        } = ask;
+        if !cacheable.is_empty() {
+            self.blocking(move |this| this.refill(shard, group, &cacheable))
+                .await;
+        }
+        sleep(RESULT_STAY).await;
+        let mut flights = self.flights.0.lock();
+        for shown in wanted {
+            flights.remove(&shown.reference);
+        }
+    }
+
+    pub(super) async fn answer(
+        self: Arc<Self>,
+        Ask {
+            shard,
+            group,
+            wanted,
+        }: Ask,
+    ) -> Vec<Body> {
+        let (mut found, mut missing) = (Vec::new(), wanted);
+        if self.node.route(shard).answers {
+            let refs: Vec<_> = missing.iter().map(|shown| shown.reference).collect();
+            found = self
+                .blocking(move |this| this.look_up(shard, group, &refs).0)
+                .await
+                .unwrap_or_default();
+            let here: foldhash::HashSet<_> = found.iter().map(|body| body.uri).collect();
+            missing.retain(|shown| !here.contains(&shown.reference.uri));
+        }
+        found.extend(self.holders.ask(group, &missing, OWNER_WAIT).await);
+        found
+    }
+}
+
+/// Those of `bodies` that were wanted, and are the right bytes.
+pub(super) fn genuine(
+    wanted: &[Shown],
+    bodies: Vec<Body>,
+) -> impl Iterator<Item = (BodyRef, Body)> + use<> {
+    let sizes: HashMap<_, _> = wanted
+        .iter()
+        .map(|shown| (shown.reference, shown.size as usize))
+        .collect();
+    bodies.into_iter().filter_map(move |body| {
+        let reference = BodyRef {
+            uri: body.uri,
+            cid: Cid::of(&body.bytes),
+        };
+        (sizes.get(&reference) == Some(&body.bytes.len())).then_some((reference, body))
+    })
+}

@@ -1,0 +1,221 @@
+//! Asking owners for their bodies, over the connections that they opened.
+//!
+//! A connection offers to hold a member's bodies by showing that member's pass. Few offers are ever
+//! used, so a pass is checked only when its holder is about to be asked: a reconnect storm then
+//! costs no signature here.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hearth_core::wire::call::Body;
+use hearth_core::wire::{ClientMessage, Hold, Pass, ServerMessage, Want};
+use hearth_core::{Did, GroupId, limits};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::Shown;
+use super::fetch::genuine;
+use crate::api::Part;
+
+/// Members that one connection may hold for. Further offers are ignored.
+const CONNECTION_MEMBERS: usize = 1 << 16;
+/// The same for the whole node.
+const NODE_MEMBERS: usize = 1 << 20;
+/// Connections that are asked for one member's bodies, newest first.
+const ASKED_HOLDERS: usize = 4;
+/// Unanswered `#want`s on one connection.
+const OPEN_WANTS: usize = 256;
+/// The bodies in one `#want`, so that the answer fits in a message.
+const WANT_BODIES: usize = limits::CLIENT_MESSAGE_BYTES / (limits::BODY_BYTES + 1024);
+
+/// Says whether a pass that came on a connection is good.
+type Verify = Box<dyn Fn(&Pass) -> bool + Send + Sync>;
+
+/// The offers for each member, oldest first.
+#[derive(Default)]
+pub(crate) struct Holders(Mutex<HashMap<Did, Vec<Offer>>>);
+
+#[derive(Clone)]
+struct Offer {
+    holder: Arc<Holder>,
+    pass: Arc<Pass>,
+}
+
+/// One connection.
+struct Holder {
+    verify: Verify,
+    wants: Mutex<Wants>,
+}
+
+#[derive(Default)]
+struct Wants {
+    unsent: VecDeque<Want>,
+    unanswered: HashMap<u64, oneshot::Sender<Vec<Body>>>,
+    next_token: u64,
+    waker: Option<Waker>,
+    closed: bool,
+}
+
+/// The part of a connection that takes `#hold` and `#supply`.
+pub(crate) struct Supplier {
+    holders: Arc<Holders>,
+    holder: Arc<Holder>,
+    members: HashSet<Did>,
+}
+
+impl Holders {
+    /// The part for a new connection, whose passes `verify` checks.
+    pub(crate) fn supplier(
+        self: &Arc<Self>,
+        verify: impl Fn(&Pass) -> bool + Send + Sync + 'static,
+    ) -> Supplier {
+        let holder = Arc::new(Holder {
+            verify: Box::new(verify),
+            wants: Mutex::default(),
+        });
+        Supplier {
+            holders: self.clone(),
+            holder,
+            members: HashSet::default(),
+        }
+    }
+
+    /// The right bytes of those of `wanted` that their owners supply within `wait`.
+    pub(super) async fn ask(&self, group: GroupId, wanted: &[Shown], wait: Duration) -> Vec<Body> {
+        let deadline = Instant::now() + wait;
+        let mut by_owner = HashMap::<_, Vec<_>>::default();
+        for shown in wanted {
+            by_owner
+                .entry(shown.reference.uri.owner)
+                .or_default()
+                .push(*shown);
+        }
+        let mut replies = FuturesUnordered::new();
+        for (owner, wanted) in &by_owner {
+            for holder in self.of(owner) {
+                let ask = |part| {
+                    let reply = holder.want(group, part)?;
+                    Some(async move { (part, reply.await.unwrap_or_default()) })
+                };
+                replies.extend(wanted.chunks(WANT_BODIES).filter_map(ask));
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        let mut found = HashMap::default();
+        while found.len() < wanted.len()
+            && let Ok(Some((part, bodies))) = timeout_at(deadline, replies.next()).await
+        {
+            found.extend(genuine(part, bodies));
+        }
+        found.into_values().collect()
+    }
+
+    /// The connections to ask for a member's bodies. An offer with a bad pass is dropped.
+    fn of(&self, member: &Did) -> Vec<Arc<Holder>> {
+        let offers = self.0.lock().get(member).cloned().unwrap_or_default();
+        let good = offers.into_iter().rev().filter(|offer| {
+            let is_good = (offer.holder.verify)(&offer.pass);
+            if !is_good {
+                withdraw(&mut self.0.lock(), member, &offer.holder);
+            }
+            is_good
+        });
+        good.take(ASKED_HOLDERS).map(|offer| offer.holder).collect()
+    }
+}
+
+fn withdraw(offers: &mut HashMap<Did, Vec<Offer>>, member: &Did, holder: &Arc<Holder>) {
+    if let Some(own) = offers.get_mut(member) {
+        own.retain(|offer| !Arc::ptr_eq(&offer.holder, holder));
+        if own.is_empty() {
+            offers.remove(member);
+        }
+    }
+}
+
+impl Holder {
+    /// Queues a `#want`, unless the connection is closed or too far behind.
+    fn want(&self, group: GroupId, wanted: &[Shown]) -> Option<oneshot::Receiver<Vec<Body>>> {
+        let mut wants = self.wants.lock();
+        wants.unanswered.retain(|_, asker| !asker.is_closed());
+        if wants.closed || wants.unanswered.len().max(wants.unsent.len()) >= OPEN_WANTS {
+            return None;
+        }
+        wants.next_token += 1;
+        let (token, (asker, reply)) = (wants.next_token, oneshot::channel());
+        let refs = wanted.iter().map(|shown| shown.reference).collect();
+        wants.unsent.push_back(Want { token, group, refs });
+        wants.unanswered.insert(token, asker);
+        wants.waker.take().into_iter().for_each(Waker::wake);
+        Some(reply)
+    }
+}
+
+impl Supplier {
+    fn hold(&mut self, Hold { passes, dropped }: Hold) {
+        let mut offers = self.holders.0.lock();
+        for member in dropped.iter().chain(passes.iter().map(|pass| &pass.author)) {
+            if self.members.remove(member) {
+                withdraw(&mut offers, member, &self.holder);
+            }
+        }
+        for pass in passes {
+            let has_room = self.members.len() < CONNECTION_MEMBERS && offers.len() < NODE_MEMBERS;
+            if has_room && self.members.insert(pass.author) {
+                let own = offers.entry(pass.author).or_default();
+                own.reserve_exact(1);
+                own.push(Offer {
+                    holder: self.holder.clone(),
+                    pass: Arc::new(pass),
+                });
+            }
+        }
+    }
+}
+
+impl Part for Supplier {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        match message {
+            ClientMessage::Hold(hold) => self.hold(hold),
+            ClientMessage::Supply(supply) => {
+                if let Some(asker) = self.holder.wants.lock().unanswered.remove(&supply.token) {
+                    asker.send(supply.bodies).ok();
+                }
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+        if self.members.is_empty() {
+            return Poll::Pending;
+        }
+        let mut wants = self.holder.wants.lock();
+        wants.waker = Some(cx.waker().clone());
+        let want = wants.unsent.pop_front();
+        want.map_or(Poll::Pending, |want| {
+            Poll::Ready(ServerMessage::Want(want).encode().into())
+        })
+    }
+}
+
+impl Drop for Supplier {
+    fn drop(&mut self) {
+        *self.holder.wants.lock() = Wants {
+            closed: true,
+            ..Wants::default()
+        };
+        let mut offers = self.holders.0.lock();
+        for member in &self.members {
+            withdraw(&mut offers, member, &self.holder);
+        }
+    }
+}
