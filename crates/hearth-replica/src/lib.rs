@@ -2,6 +2,7 @@
 
 pub mod catalog;
 pub mod consensus;
+pub mod machine;
 
 pub use catalog::NodeId;
 pub use hearth_store::ShardId;

@@ -31,6 +31,11 @@ pub trait Ledger {
         barred: &Barred,
     ) -> Result<Option<Tombstone>, Self::Error>;
 
+    /// Whether one more rejection of someone who never joined may be stored, which counts it. If
+    /// not, they are told to retry, so that strangers cannot fill the table of verdicts.
+    fn has_room_for_stranger(&mut self) -> bool {
+        true
+    }
     /// The page at `key`, about to be changed.
     fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Self::Error>;
     /// Adds the next entry to the log. The pages have it already.

@@ -28,6 +28,8 @@ pub const RULES_VERSION: u16 = 1;
 
 /// How long an edit that waits for another is told to stay away.
 const WAITING_DELAY_MS: u32 = 50;
+/// How long a stranger is told to stay away while there is no room for their rejection.
+const STRANGER_DELAY_MS: u32 = 1000;
 
 /// Answers each edit of a genuine run, in order, and stores what follows from it. `now_ms` is the
 /// running maximum of the times that leaders stamped.
@@ -110,6 +112,15 @@ fn admit_edit<L: Ledger>(
                 effect,
             };
             save(ledger, signer, entry)?
+        }
+        Err(Halt::Rejected(_))
+            if signer.known.member.is_none() && !ledger.has_room_for_stranger() =>
+        {
+            return Ok(Answer::Retry(Retry {
+                why: Wait::Busy,
+                delay_ms: STRANGER_DELAY_MS,
+                edit: None,
+            }));
         }
         Err(Halt::Rejected(rejection)) => Decided::Rejected(rejection),
         Err(Halt::Waiting(edit)) => {

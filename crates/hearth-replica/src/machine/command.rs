@@ -1,0 +1,62 @@
+//! What a leader proposes: runs, and the terms on which every replica admits them.
+
+use bytes::Bytes;
+use hearth_core::rules::RULES_VERSION;
+use hearth_store::state::Admission;
+
+/// A batch of encoded runs whose signatures have been checked.
+///
+/// It is the version of the rules (2 bytes), the time (8), the strangers' allowance (2), and then
+/// each run behind its length (4), all little-endian.
+#[derive(Clone, Debug)]
+pub struct Command<'a> {
+    /// The leader's terms.
+    pub admission: Admission,
+    runs: &'a [u8],
+}
+
+impl<'a> Command<'a> {
+    /// Encodes a command. `time_ms` is the leader's clock, and `strangers` is how many rejections
+    /// of people who never joined it may store; past that, they are told to retry.
+    pub fn encode<'r>(
+        time_ms: u64,
+        strangers: u16,
+        runs: impl IntoIterator<Item = &'r [u8]>,
+    ) -> Bytes {
+        let runs: Vec<_> = runs.into_iter().collect();
+        let size_bytes: usize = runs.iter().map(|run| 4 + run.len()).sum();
+        let mut bytes = Vec::with_capacity(12 + size_bytes);
+        bytes.extend(RULES_VERSION.to_le_bytes());
+        bytes.extend(time_ms.to_le_bytes());
+        bytes.extend(strangers.to_le_bytes());
+        for run in runs {
+            bytes.extend((run.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(run);
+        }
+        bytes.into()
+    }
+
+    /// Reads a command's terms.
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (rules, bytes) = bytes.split_first_chunk()?;
+        let (time_ms, bytes) = bytes.split_first_chunk()?;
+        let (strangers, runs) = bytes.split_first_chunk()?;
+        let admission = Admission {
+            time_ms: u64::from_le_bytes(*time_ms),
+            rules: u16::from_le_bytes(*rules),
+            strangers: u16::from_le_bytes(*strangers),
+        };
+        Some(Self { admission, runs })
+    }
+
+    /// The encoded runs.
+    pub fn runs(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut rest = self.runs;
+        std::iter::from_fn(move || {
+            let (length, bytes) = rest.split_first_chunk()?;
+            let run;
+            (run, rest) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            Some(run)
+        })
+    }
+}

@@ -1,0 +1,197 @@
+//! The state machine: it turns each shard's committed commands into verdicts, entries and pages.
+//!
+//! It does the [`Task`]s that consensus gives out, knows nothing of Raft, and has no thread of its
+//! own. [`Machine::run`] does what is quick, and leaves what waits for the disk to whoever calls
+//! [`Machine::work`]. Any thread may read.
+
+mod apply;
+mod command;
+mod io;
+mod replica;
+mod work;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use hearth_core::GroupId;
+pub use hearth_store::Error;
+use hearth_store::disk::Disk;
+pub use hearth_store::log::Entries;
+pub use hearth_store::state::{Flushed as Checkpointed, GroupReader, Post, ProvenPages};
+use hearth_store::state::{Shard, Store};
+use hearth_store::tables::Tables;
+use parking_lot::{Mutex, RwLock};
+
+pub use self::command::Command;
+pub use self::io::{Applied, Budget, Digest, Listener, Outcome};
+use self::replica::Replica;
+use self::work::{Job, Worker};
+use crate::ShardId;
+use crate::consensus::Task;
+
+/// The state of all of a node's data shards.
+pub struct Machine {
+    store: Store,
+    budget: Budget,
+    listener: Arc<dyn Listener>,
+    replicas: RwLock<BTreeMap<ShardId, Arc<Mutex<Replica>>>>,
+    /// Consensus bounds this: a transfer has few chunks under way, and see `frozen_bytes`.
+    jobs: Mutex<VecDeque<(ShardId, Job)>>,
+    /// The size of the flushes that have yet to run.
+    frozen_bytes: AtomicUsize,
+    /// Held while a job runs, so that jobs run one at a time and in order.
+    worker: Mutex<Worker>,
+}
+
+impl Machine {
+    /// Recovers every shard as of its last flush. `disk` is a folder of the machine's own.
+    pub fn open(
+        tables: Arc<dyn Tables>,
+        disk: Arc<dyn Disk>,
+        budget: Budget,
+        listener: Arc<dyn Listener>,
+    ) -> Result<Self, Error> {
+        let (store, shards) = Store::open(tables, disk)?;
+        let replica = |(id, shard)| (id, Arc::new(Mutex::new(Replica::new(id, shard))));
+        Ok(Self {
+            store,
+            budget,
+            listener,
+            replicas: RwLock::new(shards.into_iter().map(replica).collect()),
+            jobs: Mutex::default(),
+            frozen_bytes: AtomicUsize::new(0),
+            worker: Mutex::default(),
+        })
+    }
+
+    /// The flushed index of each shard that has one.
+    pub fn flushed(&self) -> BTreeMap<ShardId, u64> {
+        let newest = |(id, digests): (_, Vec<Digest>)| Some((id, digests.last()?.index));
+        self.digests().into_iter().filter_map(newest).collect()
+    }
+
+    /// Does a shard's next task. An error means that the node must stop.
+    ///
+    /// It waits for the disk only to discard a shard or end an import, and to read cold state.
+    pub fn run(&self, id: ShardId, task: Task) -> Result<Outcome, Error> {
+        let replica = self.replica(id);
+        let shard = replica.lock().shard.clone();
+        let token = match task {
+            Task::Apply { token, .. } => token,
+            Task::Read(token) => Some(token),
+            _ => None,
+        };
+        match self.attempt(id, &replica, &shard, task) {
+            Err(Error::Damaged(_)) => {
+                replica.lock().report_damage(&*self.listener);
+                Ok(token.map_or(Outcome::Done, Outcome::Refused))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn attempt(
+        &self,
+        id: ShardId,
+        replica: &Mutex<Replica>,
+        shard: &Arc<Shard>,
+        task: Task,
+    ) -> Result<Outcome, Error> {
+        let job = match task {
+            Task::Apply {
+                index,
+                command,
+                token,
+            } => {
+                let applied = apply::apply(shard, &command)?;
+                let mut replica = replica.lock();
+                replica.unreported = Some(index);
+                // Otherwise a flush is waiting, and the one that ends the pressure reports this.
+                if !self.is_under_pressure() {
+                    replica.report_applied(&*self.listener);
+                }
+                return Ok(Outcome::Applied(Applied { token, ..applied }));
+            }
+            Task::Read(token) => {
+                return shard
+                    .damage()
+                    .map_or(Ok(Outcome::Read(token)), |why| Err(Error::Damaged(why)));
+            }
+            Task::Checkpoint { index } => {
+                let flush = shard.freeze(index)?;
+                self.frozen_bytes.fetch_add(flush.size_bytes(), SeqCst);
+                Job::Flush(flush)
+            }
+            Task::Export { export } => Job::Export(export),
+            Task::EndExport { export } => Job::EndExport(export),
+            Task::Import {
+                index,
+                chunk,
+                first,
+                last,
+            } => Job::Import {
+                index,
+                chunk,
+                first,
+                last,
+            },
+            Task::Discard => Job::Discard,
+        };
+        // The shard's next task may be for the new state, so that must be in place by then.
+        let replaces = matches!(job, Job::Discard | Job::Import { last: true, .. });
+        let mut jobs = self.jobs.lock();
+        jobs.push_back((id, job));
+        let queued = jobs.len();
+        drop(jobs);
+        if replaces {
+            self.run_jobs(queued)?;
+        }
+        Ok(Outcome::Queued)
+    }
+
+    /// A reader of a group's state as this node has it, which may be behind.
+    pub fn group(&self, shard: ShardId, group: GroupId) -> Result<GroupReader, Error> {
+        self.replica(shard).lock().shard.group(group)
+    }
+
+    /// The digests of each shard's newest checkpoints, oldest first, for peers to compare.
+    pub fn digests(&self) -> BTreeMap<ShardId, Vec<Digest>> {
+        let digests = |(id, replica): (_, Arc<Mutex<Replica>>)| {
+            (id, replica.lock().digests.iter().copied().collect())
+        };
+        self.all_replicas().into_iter().map(digests).collect()
+    }
+
+    /// Compares a shard with the digests that its other voters have just given. If a majority of
+    /// all its `voters` agree on another state, this copy stops serving and is rebuilt.
+    pub fn compare(&self, shard: ShardId, peers: &[&[Digest]], voters: usize) {
+        let replica = self.replica(shard);
+        let mut replica = replica.lock();
+        if replica.is_odd_one_out(peers, voters) {
+            replica.shard.condemn("it differs from the majority's");
+            replica.report_damage(&*self.listener);
+        }
+    }
+
+    fn is_under_pressure(&self) -> bool {
+        self.frozen_bytes.load(SeqCst) > self.budget.frozen_bytes
+    }
+
+    fn replica(&self, id: ShardId) -> Arc<Mutex<Replica>> {
+        if let Some(replica) = self.replicas.read().get(&id) {
+            return replica.clone();
+        }
+        let empty = || Arc::new(Mutex::new(Replica::new(id, self.store.empty_shard(id))));
+        self.replicas
+            .write()
+            .entry(id)
+            .or_insert_with(empty)
+            .clone()
+    }
+
+    fn all_replicas(&self) -> BTreeMap<ShardId, Arc<Mutex<Replica>>> {
+        self.replicas.read().clone()
+    }
+}

@@ -1,0 +1,79 @@
+//! One shard's current copy, and what has been said about it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hearth_store::state::Shard;
+
+use super::{Digest, Listener};
+use crate::ShardId;
+use crate::consensus::Report;
+
+/// How many checkpoints' digests are kept, so that replicas a little apart have one in common.
+const DIGESTS: usize = 8;
+
+/// Every report about a shard is made under this value's lock.
+pub(super) struct Replica {
+    id: ShardId,
+    pub(super) shard: Arc<Shard>,
+    /// The newest applied index, while it has not been reported.
+    pub(super) unreported: Option<u64>,
+    /// The newest digests, oldest first.
+    pub(super) digests: VecDeque<Digest>,
+    reported_damage: bool,
+}
+
+impl Replica {
+    pub(super) fn new(id: ShardId, shard: Shard) -> Self {
+        let mut replica = Self {
+            id,
+            shard: Arc::new(shard),
+            unreported: None,
+            digests: VecDeque::new(),
+            reported_damage: false,
+        };
+        replica.note_digest();
+        replica
+    }
+
+    /// Remembers the digest of the newest stored checkpoint.
+    pub(super) fn note_digest(&mut self) {
+        let head = self.shard.head();
+        if self.digests.len() == DIGESTS {
+            self.digests.pop_front();
+        }
+        if head.index > 0 {
+            let (index, hash) = (head.index, head.digest);
+            self.digests.push_back(Digest { index, hash });
+        }
+    }
+
+    pub(super) fn report_applied(&mut self, listener: &dyn Listener) {
+        if let Some(index) = self.unreported.take() {
+            listener.report(self.id, Report::Applied(index));
+        }
+    }
+
+    /// Asks for a rebuild, once, if any thread has found damage.
+    pub(super) fn report_damage(&mut self, listener: &dyn Listener) {
+        if let Some(why) = self.shard.damage()
+            && !std::mem::replace(&mut self.reported_damage, true)
+        {
+            tracing::error!(shard = %self.id, why, "a shard is damaged, and will be rebuilt from peers");
+            listener.report(self.id, Report::Damaged);
+        }
+    }
+
+    /// Whether a majority of the shard's `voters` agree on a digest that this replica does not have.
+    pub(super) fn is_odd_one_out(&self, peers: &[&[Digest]], voters: usize) -> bool {
+        self.digests.iter().any(|ours| {
+            let at = |peer: &&[Digest]| {
+                peer.iter()
+                    .find(|theirs| theirs.index == ours.index)
+                    .copied()
+            };
+            let others = || peers.iter().filter_map(at).filter(|theirs| theirs != ours);
+            others().any(|theirs| others().filter(|other| *other == theirs).count() > voters / 2)
+        })
+    }
+}

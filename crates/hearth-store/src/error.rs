@@ -1,0 +1,20 @@
+//! The two ways in which the storage of state fails.
+
+use std::io;
+
+/// A failure of one node's storage, which its peers do not share.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// One shard's state cannot be trusted. It is rebuilt from peers, and the node goes on.
+    #[error("this node's copy of the shard is damaged ({0}); ask another node while it is rebuilt")]
+    Damaged(&'static str),
+    /// The disk failed, and what it holds is unknown. The node must stop.
+    #[error("the storage of state failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl From<hearth_core::Invalid> for Error {
+    fn from(_: hearth_core::Invalid) -> Self {
+        Self::Damaged("stored bytes do not decode, or do not match their hash")
+    }
+}

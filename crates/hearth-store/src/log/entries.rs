@@ -1,0 +1,63 @@
+//! Consecutive entries, both decoded and encoded.
+
+use hearth_core::log::frame::Outgoing;
+use hearth_core::{Entry, cbor};
+
+/// Consecutive entries of one group, each with its encoding.
+#[derive(Clone, Debug, Default)]
+pub struct Entries {
+    entries: Vec<Entry>,
+    bytes: Vec<u8>,
+    /// Where each entry's encoding ends in `bytes`.
+    ends: Vec<usize>,
+}
+
+impl Entries {
+    /// Adds the next entry, and returns its encoding.
+    pub(crate) fn push(&mut self, entry: Entry) -> &[u8] {
+        let start = self.bytes.len();
+        cbor::encode_into(&mut self.bytes, &entry);
+        self.entries.push(entry);
+        self.ends.push(self.bytes.len());
+        &self.bytes[start..]
+    }
+
+    /// Makes room for about `count` more.
+    pub(crate) fn reserve(&mut self, count: usize) {
+        self.entries.reserve(count);
+        self.bytes.reserve(count * 176);
+        self.ends.reserve(count);
+    }
+
+    /// The entries.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// The length of all their encodings.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Each entry with its encoding.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Entry, &[u8])> {
+        let mut start = 0;
+        let encoded = move |&end| &self.bytes[std::mem::replace(&mut start, end)..end];
+        self.entries.iter().zip(self.ends.iter().map(encoded))
+    }
+
+    /// Each entry on its way into a frame, without a body.
+    pub fn outgoing(&self) -> impl ExactSizeIterator<Item = Outgoing<'_>> {
+        self.iter().map(|(entry, bytes)| Outgoing {
+            seq: entry.seq,
+            section: entry.section(),
+            bytes,
+            body: None,
+        })
+    }
+}

@@ -1,0 +1,31 @@
+//! Groups' state: in memory while it is active, and on disk behind that.
+//!
+//! Admitting an edit writes only to memory. At a checkpoint, a [`Shard`] is frozen, and a
+//! [`Flush`] makes what changed durable on another thread: first the log's blocks, and then one
+//! atomic batch of rows that includes the shard's [`Head`]. Until that batch is stored nothing
+//! points at the blocks, so a replay of the write-ahead log never sees half of a flush.
+//!
+//! All that one copy of a shard has on disk is in a *space* of its own: one file, and one prefix
+//! in every table. A snapshot is imported into a new space, and one row then switches to it.
+
+mod cache;
+mod flush;
+mod group;
+mod keys;
+mod reader;
+mod rows;
+mod scrub;
+mod shard;
+mod space;
+mod store;
+mod stored;
+mod transfer;
+mod verdicts;
+
+pub use self::flush::{Flush, Flushed};
+pub use self::reader::{GroupReader, Post, ProvenPages};
+pub use self::rows::Head;
+pub use self::scrub::Scrub;
+pub use self::shard::{Admission, Shard};
+pub use self::store::Store;
+pub use self::transfer::{Export, Import};

@@ -1,0 +1,371 @@
+//! Reading a group from any thread.
+//!
+//! A read takes the shard's lock just long enough to copy what memory has, and a snapshot of the
+//! tables. What memory lacks at that moment is current in that snapshot, so the disk is read with
+//! no lock held, and the whole answer is still as of one number.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use hearth_core::page::{Mark, PAGE_ROWS, Wrapper};
+use hearth_core::proof::state::{self, Nodes, Place};
+use hearth_core::rules::{Barred, Decided, Made};
+use hearth_core::wire::call::{EncodedPage, GetPages};
+use hearth_core::{
+    Blob, Checkpoint, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
+    Standing,
+};
+
+use super::group::Group;
+use super::rows::GroupRow;
+use super::shard::Shard;
+use super::stored::Stored;
+use crate::Error;
+use crate::log::Entries;
+use crate::log::block::Block;
+
+/// One read of the log ends with the block that takes it past this size.
+const READ_BYTES: u64 = 2 << 20;
+
+/// Reads one group. One that was never founded has head 0 and empty pages.
+#[derive(Clone)]
+pub struct GroupReader {
+    shard: Arc<Shard>,
+    id: GroupId,
+}
+
+/// A post as it is now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Post {
+    /// Where it is.
+    pub at: PostAt,
+    /// How it was admitted.
+    pub wrapper: Wrapper,
+    /// What has happened to it since.
+    pub mark: Option<Mark>,
+}
+
+/// Pages as of a group's newest checkpoint, with what proves them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ProvenPages {
+    /// Absent before the group's first checkpoint.
+    pub checkpoint: Option<Checkpoint>,
+    /// The roots of the log's full subtrees.
+    pub peaks: Vec<Hash>,
+    /// The pages.
+    pub pages: Vec<EncodedPage>,
+    /// The nodes of the state's tree on the paths to them.
+    pub proof: Vec<Blob>,
+}
+
+impl Shard {
+    /// A reader of one of this shard's groups.
+    pub fn group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
+        self.space.check()?;
+        let shard = self.clone();
+        Ok(GroupReader { shard, id })
+    }
+}
+
+impl GroupReader {
+    /// The number of the last entry.
+    pub fn head(&self) -> Result<Seq, Error> {
+        Ok(self.read(|_| (), |_, _, _| Ok(()))?.0)
+    }
+
+    /// Pages as they are now, and the number that they are as of.
+    pub fn pages(&self, keys: &[PageKey]) -> Result<(Seq, Vec<Arc<Page>>), Error> {
+        let held = |group: &Group, key: &_| group.pages.peek(key).map(|slot| slot.row.clone());
+        let load = |stored: Option<&Stored>, &key: &PageKey| match stored {
+            Some(stored) if key.is_possible() => stored.page(key),
+            _ => Ok(Arc::new(Page::empty(key))),
+        };
+        self.rows(keys, held, load)
+    }
+
+    /// The verdicts on edits, and the number that they are as of.
+    pub fn decided(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Decided>>), Error> {
+        let held = |group: &Group, id: &_| group.verdicts.peek(id).copied().map(Some);
+        self.rows(ids, held, |stored, id| {
+            stored.map_or(Ok(None), |stored| stored.decided(id))
+        })
+    }
+
+    /// Posts by id, and a number that they are as of. A post newer than the call may be missing.
+    pub fn posts(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Post>>), Error> {
+        let place = |decided| match decided {
+            Some(Decided::Saved {
+                made: Made::Post(at, _),
+                ..
+            }) => Some(at),
+            _ => None,
+        };
+        let places: Vec<_> = self.decided(ids)?.1.into_iter().map(place).collect();
+        let keys = places
+            .iter()
+            .flatten()
+            .flat_map(|&at| [PageKey::timeline(at), PageKey::marks(at)]);
+        let mut keys: Vec<_> = keys.collect();
+        keys.sort_unstable_by_key(|key| key.path());
+        keys.dedup();
+        let (seq, pages) = self.pages(&keys)?;
+        let page = |key: PageKey| &pages[keys.partition_point(|other| other.path() < key.path())];
+        let post = |at| {
+            let wrapper = page(PageKey::timeline(at)).wrapper(at)?.clone();
+            let mark = page(PageKey::marks(at)).mark(at).cloned();
+            Some(Post { at, wrapper, mark })
+        };
+        Ok((
+            seq,
+            places.into_iter().map(|at| at.and_then(post)).collect(),
+        ))
+    }
+
+    /// Someone's number, if they ever joined or were banned.
+    pub fn member(&self, did: &Did) -> Result<Option<MemberNo>, Error> {
+        Ok(self.member_as_of(did)?.1)
+    }
+
+    /// Whether `did`, speaking through `key`, is a current member, and the number that this is as of.
+    pub fn is_member(&self, did: &Did, key: PublicKey) -> Result<(Seq, bool), Error> {
+        let (seq, number) = self.member_as_of(did)?;
+        let Some(number) = number else {
+            return Ok((seq, false));
+        };
+        let (page, barred) = (PageKey::member(number), Barred::Key(key));
+        let held = |group: &Group| {
+            let revoked = group.tombstones.peek(&(*did, barred)).is_some();
+            (
+                group.pages.peek(&page).map(|slot| slot.row.clone()),
+                revoked,
+            )
+        };
+        let (seq, is_member) = self.read(held, |stored, _, held| {
+            let (cached, revoked) = held.unwrap_or_default();
+            let page = cached.map_or_else(|| stored.page(page), Ok)?;
+            let active = page
+                .member(number)
+                .is_some_and(|member| member.standing == Standing::Active);
+            Ok(active && !revoked && stored.tombstone(did, &barred)?.is_none())
+        })?;
+        Ok((seq, is_member == Some(true)))
+    }
+
+    /// The head, and up to `limit` entries after `after`: fewer if they pass a few megabytes.
+    pub fn log(&self, after: Seq, limit: usize) -> Result<(Seq, Entries), Error> {
+        let range = after.saturating_add(1)..=after.saturating_add(limit as Seq);
+        let mut entries = Entries::default();
+        let head = self.blocks(&range, |stored, blocks| {
+            let last = blocks.last().map_or(after, |block| block.last);
+            entries.reserve(limit.min((last - after) as usize));
+            for block in blocks {
+                let take = |entry| _ = entries.push(entry);
+                block.entries(stored, |seq| range.contains(&seq), take)?;
+            }
+            Ok(())
+        })?;
+        Ok((head, entries))
+    }
+
+    /// Encoded runs that hold the edits of the entries after `after` up to `last`, which
+    /// [`GroupReader::log`] gave in one call.
+    pub fn evidence(&self, after: Seq, last: Seq) -> Result<Vec<Blob>, Error> {
+        let (mut covered, mut runs) = (after, Vec::new());
+        while covered < last {
+            let range = covered + 1..=last;
+            covered = last;
+            self.blocks(&range, |stored, blocks| {
+                for block in blocks {
+                    block.evidence(self.id, stored, &range, &mut runs)?;
+                    covered = block.last;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(runs)
+    }
+
+    /// The newest durable checkpoint.
+    pub fn checkpoint(&self, epoch: u32) -> Result<Option<Checkpoint>, Error> {
+        let space = &self.shard.space;
+        let row = space.guard(|| space.group(&*space.rows(), &self.id))?;
+        Ok(row.map(|row| row.checkpoint(self.id, epoch)))
+    }
+
+    /// The pages that `call` asks for, each once, as of the newest durable checkpoint. Those that no
+    /// group could have are left out.
+    pub fn proven(&self, call: &GetPages, epoch: u32) -> Result<ProvenPages, Error> {
+        let space = &self.shard.space;
+        space.guard(|| {
+            let rows = space.rows();
+            let row = space.group(&*rows, &self.id)?;
+            let checkpoint = row.as_ref().map(|row| row.checkpoint(self.id, epoch));
+            // No group has this number, so every page under it is untouched.
+            let row = row.unwrap_or_else(|| GroupRow::new(u32::MAX));
+            let mut witness = Witness {
+                stored: Stored::new(space, rows, row.number),
+                nodes: BTreeMap::new(),
+            };
+            let mut pages = Vec::new();
+            for key in asked_for(call, &witness.stored)? {
+                let bytes = witness.stored.encoded_page(key)?;
+                if state::find(&mut witness, row.state_root, key)?
+                    != bytes.as_deref().map(state::page_hash)
+                {
+                    return Err(Error::Damaged("a page does not match the state's root"));
+                }
+                let bytes = bytes.map(Blob::from);
+                pages.push(EncodedPage { key, bytes });
+            }
+            Ok(ProvenPages {
+                checkpoint,
+                peaks: row.log.peaks().to_vec(),
+                pages,
+                proof: witness.nodes.into_values().map(Blob::from).collect(),
+            })
+        })
+    }
+
+    fn member_as_of(&self, did: &Did) -> Result<(Seq, Option<MemberNo>), Error> {
+        let held =
+            |group: &Group, did: &_| group.authors.peek(did).map(|slot| slot.row.author.member);
+        let load = |stored: Option<&Stored>, did: &_| {
+            stored.map_or(Ok(None), |stored| Ok(stored.author(did)?.author.member))
+        };
+        let (seq, members) = self.rows(&[*did], held, load)?;
+        Ok((seq, members[0]))
+    }
+
+    /// Gives `take` consecutive blocks from the one that holds the start of `range`, and returns
+    /// the head.
+    fn blocks(
+        &self,
+        range: &RangeInclusive<Seq>,
+        take: impl FnOnce(&Stored, &[Block]) -> Result<(), Error>,
+    ) -> Result<Seq, Error> {
+        let (first, last) = (*range.start(), *range.end());
+        let held = |group: &Group| {
+            let mut blocks = Vec::new();
+            if first <= group.log.seq() && last > group.flushed_seq {
+                let start = group.unflushed.partition_point(|block| block.last < first);
+                let closed = group.unflushed.range(start..).cloned();
+                let open = std::iter::once_with(|| group.open.copy()).flatten();
+                let mut size_bytes = 0;
+                for block in closed.chain(open) {
+                    size_bytes += block.bytes.len() as u64;
+                    let enough = block.last >= last || size_bytes >= READ_BYTES;
+                    blocks.push(block);
+                    if enough {
+                        break;
+                    }
+                }
+            }
+            (group.flushed_seq, blocks)
+        };
+        let (head, _) = self.read(held, |stored, head, held| {
+            let (flushed, unflushed) = held.unwrap_or((head, Vec::new()));
+            if first > head.min(last) {
+                return Ok(());
+            }
+            let mut blocks = Vec::new();
+            if first <= flushed {
+                blocks = stored.blocks(first..last.min(flushed) + 1, READ_BYTES)?;
+            }
+            if blocks.last().is_none_or(|block| block.last == flushed) {
+                blocks.extend(unflushed);
+            }
+            take(stored, &blocks)
+        })?;
+        Ok(head)
+    }
+
+    /// The row at each key: what memory holds, or else what is loaded.
+    fn rows<K, V>(
+        &self,
+        keys: &[K],
+        held: impl Fn(&Group, &K) -> Option<V>,
+        load: impl Fn(Option<&Stored>, &K) -> Result<V, Error>,
+    ) -> Result<(Seq, Vec<V>), Error> {
+        let fill = |stored: Option<&Stored>, held: Option<Vec<Option<V>>>| {
+            let mut held = held.into_iter().flatten();
+            let row = |key| held.next().flatten().map_or_else(|| load(stored, key), Ok);
+            keys.iter().map(row).collect::<Result<Vec<_>, _>>()
+        };
+        let held = |group: &Group| keys.iter().map(|key| held(group, key)).collect();
+        let (seq, rows) = self.read(held, |stored, _, held| fill(Some(stored), held))?;
+        Ok((seq, rows.map_or_else(|| fill(None, None), Ok)?))
+    }
+
+    /// Calls `copy` under the lock if the group is in memory, and then `finish` with the head if
+    /// the group exists.
+    fn read<H, T>(
+        &self,
+        copy: impl FnOnce(&Group) -> H,
+        finish: impl FnOnce(&Stored, Seq, Option<H>) -> Result<T, Error>,
+    ) -> Result<(Seq, Option<T>), Error> {
+        let space = &self.shard.space;
+        space.guard(|| {
+            let live = self.shard.live.lock();
+            space.check()?;
+            let group = live.groups.get(&self.id);
+            let held = group.map(|group| (group.number, group.log.seq(), Some(copy(group))));
+            let rows = space.rows();
+            drop(live);
+            let (number, seq, held) = match held {
+                Some(held) => held,
+                None => match space.group(&*rows, &self.id)? {
+                    Some(row) => (row.number, row.log.seq(), None),
+                    None => return Ok((0, None)),
+                },
+            };
+            Ok((
+                seq,
+                Some(finish(&Stored::new(space, rows, number), seq, held)?),
+            ))
+        })
+    }
+}
+
+/// The keys of the pages that `call` asks for, each once.
+fn asked_for(call: &GetPages, stored: &Stored) -> Result<Vec<PageKey>, Error> {
+    let mut keys = call.keys.clone();
+    for &channel in &call.newest {
+        let count = PageKey::Count(channel);
+        keys.push(count);
+        let pages = stored
+            .page(count)?
+            .count()
+            .unwrap_or(0)
+            .div_ceil(PAGE_ROWS)
+            .max(1);
+        for page in pages.saturating_sub(2)..pages {
+            keys.extend([
+                PageKey::Timeline(channel, page),
+                PageKey::Marks(channel, page),
+            ]);
+        }
+    }
+    let mut seen = foldhash::HashSet::default();
+    keys.retain(|key| key.is_possible() && seen.insert(*key));
+    Ok(keys)
+}
+
+/// Keeps the nodes that are read through it.
+struct Witness<'a> {
+    stored: Stored<'a>,
+    nodes: BTreeMap<Place, Vec<u8>>,
+}
+
+impl Nodes for Witness<'_> {
+    type Error = Error;
+
+    fn node(&mut self, place: Place, hash: &Hash) -> Result<Cow<'_, [u8]>, Error> {
+        if !self.nodes.contains_key(&place) {
+            self.nodes
+                .insert(place, self.stored.node(place, hash)?.into_owned());
+        }
+        Ok(Cow::Borrowed(&self.nodes[&place]))
+    }
+}

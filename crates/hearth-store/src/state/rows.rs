@@ -1,0 +1,97 @@
+//! The rows that describe a shard, a group and an author.
+
+use hearth_core::proof::{LogTree, state};
+use hearth_core::rules::Author;
+use hearth_core::{Checkpoint, FORMAT_VERSION, GroupId, Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use super::keys::GroupNo;
+use crate::ShardId;
+use crate::log::block::DeviceNo;
+
+/// What a space holds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum SpaceRow {
+    /// Nothing that is in use: a replaced copy, or one whose import has not ended.
+    Waste,
+    /// The state of a shard.
+    Shard(ShardId, Head),
+}
+
+/// A shard as of one checkpoint. It is the same on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The checkpoint's place in the shard's replicated log; 0 before the first.
+    pub index: u64,
+    /// A hash of every verdict and every root so far.
+    pub digest: Hash,
+    pub(super) progress: Progress,
+    /// The length of the file of blocks.
+    pub(super) log_bytes: u64,
+}
+
+/// What commands change in a shard beside its groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// The latest time that any leader stamped.
+    pub(super) now_ms: u64,
+    /// The highest version of the rules that any leader stamped.
+    pub(super) rules: u16,
+    /// How many groups have been founded.
+    pub(super) groups: GroupNo,
+}
+
+impl Default for Head {
+    fn default() -> Self {
+        Self {
+            index: 0,
+            digest: Hash([0; 32]),
+            progress: Progress::default(),
+            log_bytes: 0,
+        }
+    }
+}
+
+/// A group as of its latest checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct GroupRow {
+    pub(super) number: GroupNo,
+    pub(super) log: LogTree,
+    pub(super) state_root: Hash,
+    pub(super) rules: u16,
+    /// How many devices have been given a number.
+    pub(super) devices: DeviceNo,
+}
+
+impl GroupRow {
+    /// A group before its first entry.
+    pub(super) fn new(number: GroupNo) -> Self {
+        Self {
+            number,
+            log: LogTree::default(),
+            state_root: state::empty_root(),
+            rules: 0,
+            devices: 0,
+        }
+    }
+
+    pub(super) fn checkpoint(&self, group: GroupId, epoch: u32) -> Checkpoint {
+        Checkpoint {
+            v: FORMAT_VERSION,
+            group,
+            epoch,
+            seq: self.log.seq(),
+            log_root: self.log.root(),
+            state_root: self.state_root,
+            rules: self.rules,
+        }
+    }
+}
+
+/// What a group knows of a DID.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct AuthorRow {
+    pub(super) author: Author,
+    /// Their newest devices, oldest first. One that has dropped out gets a new number.
+    pub(super) devices: Vec<(PublicKey, DeviceNo)>,
+}

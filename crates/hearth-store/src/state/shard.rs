@@ -1,0 +1,181 @@
+//! One shard's groups: admitting runs to them, and freezing them for a flush.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::HashMap;
+use hearth_core::{Answer, GroupId, OpenRun, rules};
+use parking_lot::Mutex;
+
+use super::flush::Flush;
+use super::group::{Desk, Group};
+use super::rows::{GroupRow, Head, Progress};
+use super::space::Space;
+use crate::log::Entries;
+use crate::{Error, ShardId};
+
+/// One copy of a shard's state. One thread at a time may admit and freeze, while others read.
+pub struct Shard {
+    pub(super) id: ShardId,
+    pub(super) space: Space,
+    pub(super) live: Mutex<Live>,
+}
+
+/// What is in memory of a shard.
+pub(super) struct Live {
+    /// The groups that were active lately.
+    pub(super) groups: HashMap<GroupId, Box<Group>>,
+    /// The groups that have changed since the last checkpoint, in the order of their first change.
+    changed: Vec<GroupId>,
+    /// About how much memory those changes take.
+    changed_bytes: usize,
+    progress: Progress,
+    /// How many flushes have been frozen since the shard was opened.
+    freezes: u64,
+    /// How many of those are stored.
+    pub(super) flushes: u64,
+    /// The newest stored flush.
+    pub(super) head: Head,
+}
+
+/// The terms on which one command's runs are admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    /// The leader's clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The leader's version of the rules.
+    pub rules: u16,
+    /// How many more rejections of people who never joined may be stored.
+    pub strangers: u16,
+}
+
+impl Shard {
+    pub(super) fn new(id: ShardId, space: Space, head: Head) -> Self {
+        let live = Mutex::new(Live {
+            groups: HashMap::default(),
+            changed: Vec::new(),
+            changed_bytes: 0,
+            progress: head.progress,
+            freezes: 0,
+            flushes: 0,
+            head,
+        });
+        Self { id, space, live }
+    }
+
+    /// The newest stored flush.
+    pub fn head(&self) -> Head {
+        self.live.lock().head
+    }
+
+    /// What is wrong with this copy, if anything was found to be.
+    pub fn damage(&self) -> Option<&'static str> {
+        self.space.damage.get().copied()
+    }
+
+    /// Stops every use of this copy.
+    pub fn condemn(&self, why: &'static str) {
+        self.space.damage.get_or_init(|| why);
+    }
+
+    /// Answers each edit of a genuine run, and adds the new entries to `entries`.
+    pub fn admit(
+        &self,
+        run: &OpenRun,
+        admission: &mut Admission,
+        entries: &mut Entries,
+    ) -> Result<Vec<Answer>, Error> {
+        let mut live = self.live.lock();
+        let answers = self
+            .space
+            .guard(|| live.admit(&self.space, run, admission, entries));
+        if answers.is_err() {
+            // Before the lock is let go, so that no reader sees half of an edit.
+            self.condemn("a run was cut short");
+        }
+        answers
+    }
+
+    /// Takes all that has changed, as the checkpoint at `index`. Flushes must be run in order.
+    pub fn freeze(self: &Arc<Self>, index: u64) -> Result<Flush, Error> {
+        let live = &mut *self.live.lock();
+        self.space.check()?;
+        live.freezes += 1;
+        let freeze = |id| {
+            live.groups
+                .get_mut(&id)
+                .expect("a changed group stays")
+                .freeze(id)
+        };
+        Ok(Flush {
+            shard: self.clone(),
+            index,
+            progress: live.progress,
+            groups: live.changed.drain(..).map(freeze).collect(),
+            size_bytes: std::mem::take(&mut live.changed_bytes),
+        })
+    }
+
+    /// Forgets what is flushed and has not been used since the call before. Returns the size of
+    /// what is still young, because it waits for a flush.
+    pub(super) fn age(&self) -> usize {
+        let mut waste = Vec::new();
+        let mut live = self.live.lock();
+        let flushes = live.flushes;
+        live.groups
+            .retain(|_, group| group.age(flushes, &mut waste));
+        let young_bytes = live.groups.values().map(|group| group.young_bytes).sum();
+        drop(live);
+        young_bytes
+    }
+}
+
+impl Live {
+    fn admit(
+        &mut self,
+        space: &Space,
+        run: &OpenRun,
+        admission: &mut Admission,
+        entries: &mut Entries,
+    ) -> Result<Vec<Answer>, Error> {
+        let progress = &mut self.progress;
+        progress.now_ms = progress.now_ms.max(admission.time_ms);
+        progress.rules = progress.rules.max(admission.rules);
+        let group = match self.groups.entry(run.group) {
+            Entry::Occupied(group) => group.into_mut(),
+            Entry::Vacant(room) => {
+                let row = space.group(&*space.rows(), &run.group)?;
+                room.insert(Box::new(Group::new(
+                    row.unwrap_or_else(|| GroupRow::new(progress.groups)),
+                )))
+            }
+        };
+        let (was_founded, young_bytes) = (group.log.seq() > 0, group.young_bytes);
+        let first = entries.entries().len();
+        entries.reserve(run.edits.len());
+        let mut desk = Desk {
+            group,
+            space,
+            admission,
+            entries,
+        };
+        let answers = rules::admit(&mut desk, run, progress.now_ms)?;
+        if desk.entries.entries().len() > first {
+            desk.keep_evidence(run, first)?;
+        }
+        if group.log.seq() == 0 {
+            self.groups.remove(&run.group);
+            return Ok(answers);
+        }
+        progress.groups += u32::from(!was_founded);
+        if group.has_changes() && group.changed_in <= self.freezes {
+            group.changed_in = self.freezes + 1;
+            self.changed.push(run.group);
+        }
+        let grown_bytes = group.young_bytes - young_bytes;
+        self.changed_bytes += grown_bytes;
+        space.commons.young_bytes.fetch_add(grown_bytes, Relaxed);
+        Ok(answers)
+    }
+}

@@ -1,0 +1,128 @@
+//! One copy of one shard on disk, and what every thread that reads it shares.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use hearth_core::{GroupId, Page, PageKey};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+
+use super::keys::{self, GroupKeys, GroupNo, SpaceNo};
+use super::rows::GroupRow;
+use super::stored::Stored;
+use crate::disk::Disk;
+use crate::log::block::{Device, DeviceNo, Devices};
+use crate::log::file::BlockFile;
+use crate::tables::{Snapshot, Table, Tables};
+use crate::{Error, codec};
+
+/// About 40 MB.
+const CACHED_DEVICES: usize = 150_000;
+/// About 20 MB.
+const CACHED_TIMELINES: usize = 2_000;
+
+/// What all of a node's spaces share. Its caches hold only what never changes.
+pub(super) struct Commons {
+    pub(super) tables: Arc<dyn Tables>,
+    pub(super) disk: Arc<dyn Disk>,
+    /// About how much memory the young generations of all groups' caches take.
+    pub(super) young_bytes: AtomicUsize,
+    pub(super) full_timelines: Cache<(GroupKeys, PageKey), Arc<Page>>,
+    devices: Cache<(GroupKeys, DeviceNo), Arc<Device>>,
+}
+
+impl Commons {
+    pub(super) fn new(tables: Arc<dyn Tables>, disk: Arc<dyn Disk>) -> Self {
+        Self {
+            tables,
+            disk,
+            young_bytes: AtomicUsize::new(0),
+            full_timelines: Cache::new(CACHED_TIMELINES),
+            devices: Cache::new(CACHED_DEVICES),
+        }
+    }
+}
+
+/// One prefix in every table, and one file of blocks.
+pub(super) struct Space {
+    pub(super) number: SpaceNo,
+    pub(super) commons: Arc<Commons>,
+    pub(super) file: BlockFile,
+    /// Each is taken out only after the tables have it.
+    pub(super) unflushed_devices: Mutex<HashMap<(GroupKeys, DeviceNo), Arc<Device>>>,
+    /// The first sign of damage. After it, nothing here is used.
+    pub(super) damage: OnceLock<&'static str>,
+}
+
+impl Space {
+    pub(super) fn new(number: SpaceNo, commons: &Arc<Commons>) -> Self {
+        Self {
+            number,
+            commons: commons.clone(),
+            file: BlockFile::new(commons.disk.clone(), format!("{number:08}.blocks")),
+            unflushed_devices: Mutex::default(),
+            damage: OnceLock::new(),
+        }
+    }
+
+    /// Does `work` unless the space is damaged, and remembers any damage that it meets.
+    pub(super) fn guard<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.check()?;
+        let result = work();
+        if let Err(Error::Damaged(why)) = result {
+            self.damage.get_or_init(|| why);
+        }
+        result
+    }
+
+    pub(super) fn check(&self) -> Result<(), Error> {
+        self.damage
+            .get()
+            .map_or(Ok(()), |why| Err(Error::Damaged(why)))
+    }
+
+    pub(super) fn rows(&self) -> Arc<dyn Snapshot> {
+        self.commons.tables.snapshot()
+    }
+
+    pub(super) fn keys(&self, group: GroupNo) -> GroupKeys {
+        let space = self.number;
+        GroupKeys { space, group }
+    }
+
+    /// A group as the newest flush left it.
+    pub(super) fn stored(&self, group: GroupNo) -> Stored<'_> {
+        Stored::new(self, self.rows(), group)
+    }
+
+    /// A group's head, if it has been flushed.
+    pub(super) fn group(
+        &self,
+        rows: &dyn Snapshot,
+        id: &GroupId,
+    ) -> Result<Option<GroupRow>, Error> {
+        let row = rows.get(Table::Groups, &keys::group(self.number, id))?;
+        row.map(|row| codec::decode(&row)).transpose()
+    }
+}
+
+impl Devices for Stored<'_> {
+    /// This finds unflushed devices too.
+    fn device(&self, number: DeviceNo) -> Result<Arc<Device>, Error> {
+        let (space, key) = (self.space, (self.keys, number));
+        if let Some(device) = space.commons.devices.get(&key) {
+            return Ok(device);
+        }
+        let unflushed = space.unflushed_devices.lock().get(&key).cloned();
+        let device = match unflushed {
+            Some(device) => device,
+            None => {
+                let row = space.rows().get(Table::Groups, &self.keys.device(number))?;
+                codec::decode(&row.ok_or(Error::Damaged("a device is missing"))?)?
+            }
+        };
+        space.commons.devices.insert(key, Arc::clone(&device));
+        Ok(device)
+    }
+}
