@@ -103,3 +103,53 @@ impl Budget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RUN: Size = Size {
+        edits: 10,
+        bytes: 20_000,
+    };
+
+    /// Submits for a new sender until it is refused, and gives what was let in.
+    fn flood(budget: &Budget, class: Class) -> Size {
+        let mut own = Size::default();
+        while budget.take(class, RUN, &mut own) {}
+        own
+    }
+
+    #[test]
+    fn a_few_who_flood_leave_room_for_others() {
+        let budget = Budget::default();
+        (0..100).for_each(|_| assert!(flood(&budget, Class::Live).edits <= 4096));
+        assert!(budget.take(Class::Live, RUN, &mut Size::default()));
+    }
+
+    #[test]
+    fn memory_is_bounded_however_many_flood_and_each_class_has_its_own() {
+        let budget = Budget::default();
+        for _ in 0..50_000 {
+            flood(&budget, Class::Backlog);
+        }
+        assert!(budget.load().unanswered_bytes <= CLASS_BYTES[Class::Backlog as usize]);
+        assert_eq!(flood(&budget, Class::Backlog), Size::default());
+        assert!(budget.take(Class::Urgent, RUN, &mut Size::default()));
+    }
+
+    #[test]
+    fn credit_falls_as_senders_drain_and_returns_when_they_are_done() {
+        let budget = Budget::default();
+        let mut senders = vec![Size::default(); 1000];
+        assert_eq!(budget.credit() as usize, MAX_CREDIT);
+        senders
+            .iter_mut()
+            .for_each(|own| assert!(budget.take(Class::Backlog, RUN, own)));
+        assert_eq!(budget.credit() as usize, MIN_CREDIT);
+        senders
+            .iter_mut()
+            .for_each(|own| budget.release(Class::Backlog, RUN, own));
+        assert_eq!(budget.credit() as usize, MAX_CREDIT);
+    }
+}

@@ -148,3 +148,125 @@ impl Queue {
         class == Class::Backlog as usize && !self.short.is_empty()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hearth_core::wire::Submission;
+
+    use super::*;
+    use crate::admission::ticket::{Sender, Size};
+
+    /// Queues `count` runs of `edits` edits, with tokens from 0.
+    fn add(queue: &mut Queue, class: Class, group: u8, sender: u64, count: u64, edits: usize) {
+        let sender = Sender::new(sender, Arc::default());
+        for token in 0..count {
+            queue.push(Ticket {
+                sender: sender.clone(),
+                submission: Submission {
+                    token,
+                    run: Default::default(),
+                    bodies: Vec::new(),
+                    backlog: false,
+                },
+                group: GroupId([group; 20]),
+                founds: false,
+                class,
+                short: class == Class::Backlog && count as usize * edits <= 16,
+                size: Size { edits, bytes: 0 },
+            });
+        }
+    }
+
+    fn take(queue: &mut Queue, count: usize) -> Vec<Ticket> {
+        std::iter::from_fn(|| queue.pop()).take(count).collect()
+    }
+
+    fn edits_of(tickets: &[Ticket], sender: u64) -> usize {
+        let own = tickets.iter().filter(|ticket| ticket.sender.id == sender);
+        own.map(|ticket| ticket.size.edits).sum()
+    }
+
+    #[test]
+    fn busy_classes_share_by_weight_so_the_backlog_is_never_starved() {
+        let mut queue = Queue::default();
+        let classes = [
+            Class::Urgent,
+            Class::UrgentBacklog,
+            Class::Live,
+            Class::Backlog,
+        ];
+        for (sender, class) in (0..).zip(classes) {
+            add(&mut queue, class, 1, sender, 2000, 1);
+        }
+        let served = take(&mut queue, 3200);
+        let shares = [0, 1, 2, 3].map(|sender| edits_of(&served, sender));
+        assert_eq!(shares, [1600, 800, 600, 200]);
+    }
+
+    #[test]
+    fn a_live_edit_goes_next_however_long_the_backlog_has_been_served() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::Backlog, 1, 1, 1000, 50);
+        take(&mut queue, 500);
+        add(&mut queue, Class::Live, 1, 2, 1, 1);
+        assert_eq!(edits_of(&take(&mut queue, 1), 2), 1);
+    }
+
+    #[test]
+    fn an_idle_class_saves_up_no_claim() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::Live, 1, 1, 2000, 1);
+        take(&mut queue, 1000);
+        add(&mut queue, Class::Backlog, 1, 2, 1000, 1);
+        assert_eq!(edits_of(&take(&mut queue, 100), 1), 75);
+    }
+
+    #[test]
+    fn a_group_gets_one_share_however_many_senders_flood_it() {
+        let mut queue = Queue::default();
+        (10..110).for_each(|sender| add(&mut queue, Class::Live, 1, sender, 100, 1));
+        add(&mut queue, Class::Live, 2, 1, 1000, 1);
+        assert_eq!(edits_of(&take(&mut queue, 320), 1), 160);
+    }
+
+    #[test]
+    fn long_runs_buy_a_sender_no_larger_share() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::Backlog, 1, 1, 1000, 255);
+        add(&mut queue, Class::Backlog, 1, 2, 1000, 15);
+        let served = take(&mut queue, 170);
+        assert_eq!([1, 2].map(|sender| edits_of(&served, sender)), [2550, 2400]);
+    }
+
+    #[test]
+    fn a_short_backlog_goes_before_a_storm() {
+        let mut queue = Queue::default();
+        (10..3000).for_each(|sender| add(&mut queue, Class::Backlog, 1, sender, 4, 16));
+        take(&mut queue, 1000);
+        add(&mut queue, Class::Backlog, 1, 1, 5, 1);
+        assert_eq!(edits_of(&take(&mut queue, 5), 1), 5);
+    }
+
+    #[test]
+    fn each_senders_runs_keep_their_order_and_none_is_lost() {
+        let mut queue = Queue::default();
+        (0..20).for_each(|sender| {
+            add(
+                &mut queue,
+                Class::Live,
+                sender as u8 % 3,
+                sender,
+                50,
+                1 + sender as usize,
+            )
+        });
+        let served = take(&mut queue, usize::MAX);
+        assert!(queue.is_empty());
+        for sender in 0..20 {
+            let own = served.iter().filter(|ticket| ticket.sender.id == sender);
+            assert!(own.map(|ticket| ticket.submission.token).eq(0..50));
+        }
+    }
+}

@@ -141,7 +141,7 @@ impl Submitter {
                 mailbox.waker.get_or_insert_with(|| cx.waker().clone());
                 Poll::Pending
             }
-            ..=MESSAGE_ANSWERS => Poll::Ready(std::mem::take(&mut mailbox.answers)),
+            1..=MESSAGE_ANSWERS => Poll::Ready(std::mem::take(&mut mailbox.answers)),
             _ => Poll::Ready(mailbox.answers.drain(..MESSAGE_ANSWERS).collect()),
         }
     }

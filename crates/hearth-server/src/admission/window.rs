@@ -64,3 +64,35 @@ impl Window {
         (self.changed, self.delays, self.was_full) = (now, Default::default(), false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window that a busy gate settles on, when the replicas take `base` for a round trip and
+    /// decide `rate` edits a second.
+    fn settled_edits(base: Duration, rate: f64) -> f64 {
+        let mut now = Instant::now();
+        let mut window = Window::new(now);
+        window.note_answer(base, now);
+        for _ in 0..500 {
+            let delay = base.max(Duration::from_secs_f64(window.edits as f64 / rate));
+            now += delay;
+            window.note_full();
+            window.note_answer(delay, now);
+        }
+        window.edits as f64
+    }
+
+    #[test]
+    fn the_window_keeps_the_replicas_busy_and_their_queue_short() {
+        for (base_ms, rate) in [(1, 20_000.0), (1, 200_000.0), (40, 100_000.0)] {
+            let base = Duration::from_millis(base_ms);
+            let delay = Duration::from_secs_f64(settled_edits(base, rate) / rate);
+            assert!(
+                base < delay && delay < (base + TARGET).mul_f64(1.2),
+                "{delay:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Who goes first when there is too much. These tests judge by the order of the log and of the
+//! answers, never by time.
+
+use hearth_core::wire::{Outcome, ServerMessage, Submission};
+use hearth_core::{Action, Answer, Wait};
+
+use crate::support::*;
+
+fn is_busy(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Retry(retry) => retry.why == Wait::Busy,
+        Outcome::Answers(answers) => {
+            matches!(answers[..], [Answer::Retry(retry)] if retry.why == Wait::Busy)
+        }
+        Outcome::Refused(_) => false,
+    }
+}
+
+#[tokio::test]
+async fn retractions_and_live_edits_overtake_the_backlog() {
+    let cluster = Cluster::start(3).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (post, posting) = owner.edit(group.id, group.post(b"oops"));
+    client.save(&[posting]).await;
+
+    let mut runs = owner.backlog(group, 250, 16);
+    runs.extend(owner.posts(group, 1));
+    runs.push(Submission {
+        backlog: true,
+        ..owner.edit(group.id, Action::Retract { post }).1
+    });
+    let numbers = client.save(&runs).await;
+    let [.., live, retraction] = numbers[..] else {
+        unreachable!()
+    };
+    assert!(
+        live < 100 && retraction < 100,
+        "{live} and {retraction} of 4,000"
+    );
+}
+
+#[tokio::test]
+async fn a_group_that_floods_does_not_hold_up_another() {
+    let cluster = Cluster::start(3).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (flooded, quiet) = (client.found(&owner).await, client.found(&owner).await);
+
+    let mut runs = owner.backlog(flooded, 250, 16);
+    runs.extend(owner.backlog(quiet, 1, 16));
+    let shards = async |group: Group| {
+        cluster.admin(1, &format!("/groups/{}", group.id)).await["shard"].take()
+    };
+    assert_ne!(shards(flooded).await, shards(quiet).await);
+    client.send_runs(&runs).await;
+    let mut order = Vec::new();
+    while order.len() < runs.len() {
+        if let Some(ServerMessage::Answers(answers)) = client.receive().await {
+            order.extend(answers.runs.iter().map(|run| run.token));
+        }
+    }
+    assert_ne!(order.last(), Some(&250));
+}
+
+#[tokio::test]
+async fn what_is_past_an_allowance_is_refused_before_its_signature_is_checked() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+
+    // Twenty forged runs of 256 live edits, in one message: sixteen fit the allowance.
+    let run = forged(&owner.run(Some(group.id), vec![Action::Leave {}; 256]).1);
+    let outcomes = client.submit(&vec![run; 20]).await;
+    assert!(
+        outcomes[..16]
+            .iter()
+            .all(|outcome| matches!(outcome, Outcome::Refused(_)))
+    );
+    assert!(outcomes[16..].iter().all(is_busy));
+    assert_eq!(
+        cluster.admin(1, "/status").await["admission"]["refusedRuns"],
+        4
+    );
+}
+
+#[tokio::test]
+async fn senders_who_keep_to_their_credit_are_never_refused() {
+    let cluster = Cluster::start(3).await;
+    let (mut first, owner) = (cluster.connect(1).await, Member::new());
+    let group = first.found(&owner).await;
+    let mut senders = tokio::task::JoinSet::new();
+    for _ in 0..40 {
+        let mut client = cluster.connect(1).await;
+        let backlog = first.join(group).await.backlog(group, 16, 64);
+        senders.spawn(async move {
+            let (mut rest, mut least_credit) = (&backlog[..], client.credit);
+            while !rest.is_empty() {
+                let runs = rest
+                    .split_off(..rest.len().min(client.credit as usize / 64))
+                    .unwrap();
+                assert!(!client.submit(runs).await.iter().any(is_busy));
+                least_credit = least_credit.min(client.credit);
+            }
+            least_credit
+        });
+    }
+    let least_credit = senders.join_all().await.into_iter().min().unwrap();
+    assert!(
+        least_credit < first.hello.credit,
+        "credit falls while many drain"
+    );
+
+    let load = cluster.admin(1, "/status").await["admission"].take();
+    assert_eq!(load["unansweredBytes"], 0);
+    assert_eq!(load["credit"], first.hello.credit);
+}
+
+#[tokio::test]
+async fn strangers_cannot_fill_the_verdict_table() {
+    let cluster = Cluster::start(3).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+
+    let mut stored = 0;
+    for _ in 0..30 {
+        let posts = Member::new().backlog(group, 1, 200);
+        if let Outcome::Answers(answers) = &client.submit(&posts).await[0] {
+            stored += answers
+                .iter()
+                .filter(|answer| matches!(answer, Answer::Rejected(_)))
+                .count();
+        }
+    }
+    assert!(
+        (200..1500).contains(&stored),
+        "{stored} of 6,000 were stored"
+    );
+    // Members and newcomers go on as before.
+    let member = client.join(group).await;
+    assert_eq!(client.save(&member.posts(group, 1)).await, [4]);
+}
