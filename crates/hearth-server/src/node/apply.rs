@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::node::machine::{Checkpointed, Listener, Outcome};
+use hearth_replica::machine::{Checkpointed, Listener, Outcome};
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Report;
 use parking_lot::RwLock;
@@ -119,7 +119,7 @@ pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Re
         while node.machine.work()? {}
         match wakes.recv_timeout(UPKEEP_WAIT) {
             Ok(()) => {}
-            Err(RecvTimeoutError::Timeout) => drop(node.machine.upkeep()?),
+            Err(RecvTimeoutError::Timeout) => node.machine.upkeep()?,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime};
 
-use crate::node::machine::Command;
+use hearth_replica::machine::Command;
 use foldhash::HashMap;
 use hearth_replica::catalog::Change;
 use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Report, Task, Token};

@@ -13,10 +13,10 @@
 //! the disk holds. The rest of the server sees all this through [`Node`].
 
 mod apply;
+mod audit;
 mod driver;
 mod folder;
 mod link;
-pub mod machine;
 mod mesh;
 mod peers;
 pub(crate) mod proposal;
@@ -26,7 +26,7 @@ mod threads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::node::machine::{Applied, Checkpointed, Machine};
+use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use driver::Input;
 pub(crate) use folder::Folder;
 use foldhash::HashMap;

@@ -4,8 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use crate::node::machine::DiskTables;
-use crate::node::machine::{Budget, Machine};
+use hearth_store::tables::DiskTables;
+use hearth_replica::machine::{Budget, Machine};
 use anyhow::{Context, Result};
 use hearth_replica::consensus::Consensus;
 use hearth_store::disk::Disk;
@@ -19,7 +19,7 @@ use super::apply::{self, Applier, Herald};
 use super::driver::{self, Driver, Input};
 use super::mesh::Mesh;
 use super::strangers::Strangers;
-use super::{Folder, Node, Observer, Peers};
+use super::{Folder, Node, Observer, Peers, audit};
 use crate::credentials::Credentials;
 use crate::{Config, api};
 
@@ -86,6 +86,7 @@ impl Opened {
             folder,
         });
         driver::listen(&node);
+        audit::start(&node);
         Ok(Self {
             node,
             consensus,
