@@ -5,9 +5,9 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hearth_replica::machine::{Checkpointed, Listener, Outcome};
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Report;
+use hearth_replica::machine::{Checkpointed, Listener, Outcome};
 use parking_lot::RwLock;
 use tokio::sync::mpsc::UnboundedSender;
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime};
 
-use hearth_replica::machine::Command;
 use foldhash::HashMap;
 use hearth_replica::catalog::Change;
 use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Report, Task, Token};
+use hearth_replica::machine::Command;
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::wal;
 use tokio::sync::{mpsc, oneshot};

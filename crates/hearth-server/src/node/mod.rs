@@ -26,13 +26,13 @@ mod threads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use driver::Input;
 pub(crate) use folder::Folder;
 use foldhash::HashMap;
 use hearth_core::{GroupId, SecretKey};
 use hearth_replica::catalog::{Catalog, Change};
 use hearth_replica::consensus::{Refusal, ReplicaStatus, Route};
+use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::Disk;
 pub use link::Lane;

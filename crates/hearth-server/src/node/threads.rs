@@ -4,11 +4,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use hearth_store::tables::DiskTables;
-use hearth_replica::machine::{Budget, Machine};
 use anyhow::{Context, Result};
 use hearth_replica::consensus::Consensus;
+use hearth_replica::machine::{Budget, Machine};
 use hearth_store::disk::Disk;
+use hearth_store::tables::DiskTables;
 use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};

@@ -244,7 +244,12 @@ async fn clients_can_connect_over_tls() {
 
     let mut roots = rustls::RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
-    let config = rustls::ClientConfig::builder().with_root_certificates(roots);
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let config = rustls::ClientConfig::builder_with_provider(provider);
+    let config = config
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots);
     let connector =
         tokio_rustls::TlsConnector::from(std::sync::Arc::new(config.with_no_client_auth()));
     let stream = TcpStream::connect(cluster.configs[&1].listen)
