@@ -65,6 +65,11 @@ impl Connection {
         &mut self.client
     }
 
+    /// The client, to look at. Nobody is woken, and its time may be a little old.
+    pub fn peek(&self) -> &Client {
+        &self.client
+    }
+
     /// Works until there is an event. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Event {
         std::future::poll_fn(|cx| self.poll_event(cx)).await

@@ -11,6 +11,7 @@ mod fates;
 mod history;
 mod log;
 mod model;
+mod nodes;
 mod readers;
 mod record;
 mod rejections;
@@ -27,6 +28,7 @@ use std::thread;
 use hearth_core::{Entry, GroupId, Seq};
 
 pub use self::history::History;
+pub use self::nodes::NodeLogs;
 pub use self::record::{Record, ShownPost, View};
 pub use self::report::{Property, Report, Violation};
 pub use self::trail::Trail;

@@ -1,0 +1,149 @@
+//! A cluster's addresses and certificate, chosen once and kept in its folder.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::Spec;
+use super::process::run_to_end;
+
+const FILE: &str = "layout.json";
+pub(super) const CERTIFICATE: &str = "certificate.pem";
+pub(super) const KEY: &str = "key.pem";
+
+/// Below the ports that systems hand out, so that none is taken while its node is down.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Layout {
+    pub(super) nodes: Vec<Addresses>,
+    pub(super) relays: Vec<SocketAddr>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Addresses {
+    pub(super) client: SocketAddr,
+    pub(super) peer: SocketAddr,
+    pub(super) admin: SocketAddr,
+    /// What peers dial, if a proxy stands in front of `peer`.
+    pub(super) proxy: Option<SocketAddr>,
+}
+
+impl Layout {
+    /// The layout of the cluster in `spec`'s folder, which is initialised if it has none.
+    pub(super) fn open(spec: &Spec) -> Result<Self> {
+        let mut layout = match fs::read(spec.folder.join(FILE)) {
+            Ok(bytes) => serde_json::from_slice(&bytes)?,
+            Err(_) => Self::init(spec)?,
+        };
+        // Relays have no state, so their number may change from run to run.
+        let ip = layout.nodes[0].client.ip();
+        let mut ports = Ports(layout.nodes.iter().flat_map(Addresses::all).collect());
+        layout.relays = spec
+            .relay_cores
+            .iter()
+            .map(|_| ports.free(ip))
+            .collect::<Result<_>>()?;
+        Ok(layout)
+    }
+
+    fn init(spec: &Spec) -> Result<Self> {
+        let (subnet, mut ports) = (rand::random_range(1..=u8::MAX), Ports::default());
+        let mut node = |number: usize| {
+            // Only Linux gives every address of 127.0.0.0/8 to the loopback device.
+            let own = Ipv4Addr::new(
+                127,
+                0,
+                subnet,
+                u8::try_from(number).context("too many nodes for one machine")?,
+            );
+            let ip = IpAddr::V4(if cfg!(target_os = "linux") {
+                own
+            } else {
+                Ipv4Addr::LOCALHOST
+            });
+            let proxy = spec.proxies.map(|_| ports.free(ip)).transpose()?;
+            anyhow::Ok(Addresses {
+                client: ports.free(ip)?,
+                peer: ports.free(ip)?,
+                admin: ports.free(ip)?,
+                proxy,
+            })
+        };
+        let layout = Self {
+            nodes: (1..=spec.node_cores.len())
+                .map(&mut node)
+                .collect::<Result<_>>()?,
+            relays: Vec::new(),
+        };
+
+        fs::create_dir_all(&spec.folder)?;
+        let mut command = Command::new(&spec.hearth);
+        command
+            .args(["cluster", "init", "--anyone-may-found", "--dir"])
+            .arg(&spec.folder);
+        command.arg(format!("--replicas={}", spec.replicas));
+        for node in &layout.nodes {
+            let addresses: Vec<_> = node.all().map(|address| address.to_string()).collect();
+            command.arg("--node").arg(addresses.join(","));
+        }
+        if spec.tls {
+            layout.certify(&spec.folder)?;
+            command.args(tls_arguments(&spec.folder));
+        }
+        run_to_end(&mut command)?;
+        fs::write(spec.folder.join(FILE), serde_json::to_vec(&layout)?)?;
+        Ok(layout)
+    }
+
+    fn certify(&self, folder: &Path) -> Result<()> {
+        let names: Vec<_> = self
+            .nodes
+            .iter()
+            .map(|node| node.client.ip().to_string())
+            .collect();
+        let made = rcgen::generate_simple_self_signed(names)?;
+        fs::write(folder.join(CERTIFICATE), made.cert.pem())?;
+        Ok(fs::write(
+            folder.join(KEY),
+            made.signing_key.serialize_pem(),
+        )?)
+    }
+}
+
+/// What makes a node or a relay show the cluster's certificate.
+pub(super) fn tls_arguments(folder: &Path) -> [std::ffi::OsString; 4] {
+    [
+        "--tls-certificate".into(),
+        folder.join(CERTIFICATE).into(),
+        "--tls-key".into(),
+        folder.join(KEY).into(),
+    ]
+}
+
+impl Addresses {
+    fn all(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        [self.client, self.peer, self.admin]
+            .into_iter()
+            .chain(self.proxy)
+    }
+}
+
+/// The addresses given out so far.
+#[derive(Default)]
+struct Ports(Vec<SocketAddr>);
+
+impl Ports {
+    fn free(&mut self, ip: IpAddr) -> Result<SocketAddr> {
+        let mut draws =
+            std::iter::repeat_with(|| SocketAddr::new(ip, rand::random_range(PORTS))).take(1000);
+        let free =
+            draws.find(|address| !self.0.contains(address) && TcpListener::bind(address).is_ok());
+        self.0.extend(free);
+        free.with_context(|| format!("cannot listen on any port of {ip}"))
+    }
+}

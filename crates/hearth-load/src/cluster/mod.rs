@@ -1,0 +1,310 @@
+//! Real nodes and relays on one machine, and faults that reach them from outside their code.
+
+mod admin;
+pub(crate) mod cores;
+mod layout;
+mod node;
+mod process;
+mod proxy;
+mod slow_sync;
+mod volume;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use hearth_core::GroupId;
+use rustix::process::Signal;
+
+pub use self::admin::Placement;
+use self::layout::Layout;
+pub use self::node::Node;
+pub use self::process::{Process, Usage, launch};
+use self::proxy::Network;
+pub use self::volume::Volume;
+use crate::workload::FaultKind;
+
+/// How long nodes and relays may take to be ready.
+const START_LIMIT: Duration = Duration::from_secs(120);
+
+/// How long a group may be without a known leader when one is asked for.
+const LEADER_LIMIT: Duration = Duration::from_secs(5);
+
+const POLL: Duration = Duration::from_millis(10);
+
+/// What a cluster is to be.
+#[derive(Debug, Clone)]
+pub struct Spec {
+    /// The `hearth` program.
+    pub hearth: PathBuf,
+    /// The `hearth-load` program. Without it nothing is pinned, and processes outlive a killed caller.
+    pub launcher: Option<PathBuf>,
+    /// Where the cluster lives. One that is there already is started again.
+    pub folder: PathBuf,
+    /// Replicas of each group.
+    pub replicas: u32,
+    /// Each node's cores. An empty list pins nothing.
+    pub node_cores: Vec<Vec<usize>>,
+    /// Each relay's cores.
+    pub relay_cores: Vec<Vec<usize>>,
+    /// Whether clients must use TLS.
+    pub tls: bool,
+    /// Puts proxies between the nodes, which add this round trip. `isolate` needs them.
+    pub proxies: Option<Duration>,
+    /// Gives each node a file system of its own. `power` needs that, and it needs root.
+    pub volumes: bool,
+    /// Preloads the library that `slow_disk` needs.
+    pub sync_dials: bool,
+}
+
+impl Spec {
+    /// Unpinned nodes that all hold every group, with nothing between them or under them.
+    pub fn plain(hearth: &Path, folder: &Path, nodes: u32) -> Self {
+        Self {
+            hearth: hearth.to_owned(),
+            launcher: None,
+            folder: folder.to_owned(),
+            replicas: nodes,
+            node_cores: vec![Vec::new(); nodes as usize],
+            relay_cores: Vec::new(),
+            tls: false,
+            proxies: None,
+            volumes: false,
+            sync_dials: false,
+        }
+    }
+}
+
+/// Running nodes and relays. Dropping it kills them.
+pub struct Cluster {
+    /// The relays.
+    pub relays: Vec<Process>,
+    /// The nodes. Node 1 is first.
+    pub nodes: Vec<Node>,
+    /// The certificate that clients must trust, in PEM, if they must use TLS.
+    pub roots: Option<String>,
+    layout: Layout,
+}
+
+impl Cluster {
+    /// Starts everything, and waits until it is ready. Call it from a thread that outlives the cluster.
+    pub fn start(spec: &Spec) -> Result<Self> {
+        let layout = Layout::open(spec)?;
+        let network = spec.proxies.map(Network::new);
+        let sync_library = match spec.sync_dials {
+            true => slow_sync::build_library(&spec.folder),
+            false => Err(anyhow::anyhow!(
+                "the library that slows syncs is not preloaded"
+            )),
+        };
+        let nodes = layout.nodes.iter().enumerate().map(|(place, &addresses)| {
+            Node::new(spec, place, addresses, network.clone(), &sync_library)
+        });
+        let mut cluster = Self {
+            relays: Vec::new(),
+            nodes: nodes.collect::<Result<_>>()?,
+            roots: spec
+                .tls
+                .then(|| fs::read_to_string(spec.folder.join(layout::CERTIFICATE)))
+                .transpose()?,
+            layout,
+        };
+        cluster
+            .nodes
+            .iter_mut()
+            .try_for_each(|node| node.process.start())?;
+        cluster.wait_until_ready(START_LIMIT)?;
+        cluster.start_relays(spec)?;
+        Ok(cluster)
+    }
+
+    fn start_relays(&mut self, spec: &Spec) -> Result<()> {
+        let credentials = spec.folder.join("relay-credentials");
+        if !spec.relay_cores.is_empty() && !credentials.exists() {
+            let mut command = Command::new(&spec.hearth);
+            command
+                .args(["relay", "credentials", "--node"])
+                .arg(spec.folder.join("node-1/config.toml"));
+            process::run_to_end(command.arg("--out").arg(&credentials))?;
+        }
+        let mut upstreams = self.node_urls();
+        for (place, (cores, listen)) in spec.relay_cores.iter().zip(&self.layout.relays).enumerate()
+        {
+            let mut relay = Process::new(
+                format!("relay-{}", place + 1),
+                spec.launcher.as_deref(),
+                &spec.hearth,
+                cores,
+                &spec.folder,
+            );
+            let command = relay.command();
+            command
+                .args([
+                    "relay",
+                    "run",
+                    "--listen",
+                    &listen.to_string(),
+                    "--credentials",
+                ])
+                .arg(&credentials);
+            command.args(upstreams.iter().map(|url| format!("--upstream={url}")));
+            if spec.tls {
+                command
+                    .args(layout::tls_arguments(&spec.folder))
+                    .arg("--upstream-roots")
+                    .arg(spec.folder.join(layout::CERTIFICATE));
+            }
+            relay.start()?;
+            self.relays.push(relay);
+            upstreams.rotate_left(1);
+        }
+        let listens = |address: &SocketAddr| std::net::TcpStream::connect(address).is_ok();
+        self.wait_until(START_LIMIT, "the relays", |cluster| {
+            cluster.layout.relays.iter().all(listens)
+        })
+    }
+
+    /// Waits until every node that no fault keeps away is ready.
+    pub fn wait_until_ready(&mut self, limit: Duration) -> Result<()> {
+        self.wait_until(limit, "the nodes", |cluster| {
+            cluster
+                .nodes
+                .iter()
+                .all(|node| !node.is_reachable() || node.is_ready())
+        })
+    }
+
+    fn wait_until(
+        &mut self,
+        limit: Duration,
+        what: &str,
+        ready: impl Fn(&Self) -> bool,
+    ) -> Result<()> {
+        let deadline = Instant::now() + limit;
+        while !ready(self) {
+            if let Some(death) = self.deaths().pop() {
+                bail!("{death}");
+            }
+            if Instant::now() > deadline {
+                bail!("{what} were not ready within {limit:.0?}");
+            }
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// Where clients reach the nodes.
+    pub fn node_urls(&self) -> Vec<String> {
+        self.layout
+            .nodes
+            .iter()
+            .map(|node| self.url(node.client))
+            .collect()
+    }
+
+    /// Where readers reach the relays.
+    pub fn relay_urls(&self) -> Vec<String> {
+        self.layout
+            .relays
+            .iter()
+            .map(|&relay| self.url(relay))
+            .collect()
+    }
+
+    fn url(&self, address: SocketAddr) -> String {
+        format!(
+            "{}://{address}",
+            if self.roots.is_some() { "wss" } else { "ws" }
+        )
+    }
+
+    /// Where a group lives, once a reachable node knows of a reachable leader.
+    pub fn placement(&self, group: GroupId) -> Result<Placement> {
+        let deadline = Instant::now() + LEADER_LIMIT;
+        let reachable = |number: usize| {
+            self.nodes
+                .get(number.wrapping_sub(1))
+                .is_some_and(Node::is_reachable)
+        };
+        loop {
+            let asked = self.nodes.iter().filter(|node| node.is_reachable());
+            let mut answers =
+                asked.filter_map(|node| admin::placement(node.addresses.admin, group).ok());
+            let found = answers.find(|placement| placement.leader.is_some_and(reachable));
+            if found.is_some() || Instant::now() > deadline {
+                return found.context("the group has no leader");
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// Starts a fault on several nodes, given by their places, at one moment: none can make up
+    /// for another in between.
+    pub fn inject(
+        &mut self,
+        places: &[usize],
+        kind: FaultKind,
+        sync_delay: Duration,
+    ) -> Result<()> {
+        places
+            .iter()
+            .try_for_each(|&place| self.nodes[place].ensure_open_to(kind))?;
+        if matches!(kind, FaultKind::Kill | FaultKind::Power | FaultKind::Wipe) {
+            // A frozen node never sees its disk or its peers fail.
+            places
+                .iter()
+                .try_for_each(|&place| self.nodes[place].process.signal(Signal::STOP))?;
+        }
+        places
+            .iter()
+            .try_for_each(|&place| self.nodes[place].inject(kind, sync_delay))
+    }
+
+    /// Describes each process that has ended without being told to, or badly, since the last call.
+    pub fn deaths(&mut self) -> Vec<String> {
+        let nodes = self
+            .nodes
+            .iter_mut()
+            .map(|node| (node.is_meant_to_be_down(), &mut node.process));
+        let relays = self.relays.iter_mut().map(|relay| (false, relay));
+        let death = |(told, process): (bool, &mut Process)| {
+            let status = process
+                .ended()
+                .filter(|status| !(told && status.success()))?;
+            Some(format!(
+                "{} ended by itself ({status}):\n{}",
+                process.name,
+                process.last_words()
+            ))
+        };
+        nodes.chain(relays).filter_map(death).collect()
+    }
+
+    /// Stops the nodes gracefully, so that the cluster can be started again.
+    pub fn stop(&mut self) -> Result<()> {
+        self.nodes
+            .iter_mut()
+            .try_for_each(|node| node.process.signal(Signal::TERM))?;
+        for node in &mut self.nodes {
+            node.process.wait(node::STOP_LIMIT);
+        }
+        Ok(())
+    }
+}
+
+/// The space that the files under `path` take. Files that vanish meanwhile count as nothing.
+pub(crate) fn disk_bytes(path: &Path) -> u64 {
+    let own = path
+        .symlink_metadata()
+        .map_or(0, |metadata| metadata.blocks() * 512);
+    own + fs::read_dir(path)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| disk_bytes(&entry.path()))
+        .sum::<u64>()
+}

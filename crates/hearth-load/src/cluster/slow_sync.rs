@@ -1,0 +1,51 @@
+//! Slows a node's syncs from outside, through a small preloaded library (`slow_sync.c`).
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::process::run_to_end;
+
+/// Compiles the library into `folder`.
+pub(super) fn build_library(folder: &Path) -> Result<PathBuf> {
+    let (source, library) = (folder.join("slow_sync.c"), folder.join("slow_sync.so"));
+    fs::write(&source, include_str!("slow_sync.c"))?;
+    run_to_end(
+        Command::new("cc")
+            .args(["-O2", "-shared", "-fPIC", "-o"])
+            .arg(&library)
+            .arg(source),
+    )?;
+    Ok(library)
+}
+
+/// Sets the delay of one node's syncs.
+pub(super) struct SyncDial(File);
+
+impl SyncDial {
+    /// Makes a dial at `path`, and has `command` obey it.
+    pub(super) fn attach(library: &Path, path: &Path, command: &mut Command) -> Result<Self> {
+        fs::write(path, [0; 16])?;
+        command
+            .env("LD_PRELOAD", library)
+            .env("HEARTH_LOAD_SYNC_DIAL", path);
+        Ok(Self(File::options().read(true).write(true).open(path)?))
+    }
+
+    /// Fails unless the node's syncs are known to pass through the library.
+    pub(super) fn set(&self, delay: Duration) -> Result<()> {
+        let mut syncs = [0; 8];
+        self.0.read_exact_at(&mut syncs, 8)?;
+        anyhow::ensure!(
+            syncs != [0; 8],
+            "the node does not sync through the C library"
+        );
+        Ok(self
+            .0
+            .write_all_at(&(delay.as_micros() as u64).to_ne_bytes(), 0)?)
+    }
+}

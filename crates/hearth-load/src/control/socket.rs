@@ -1,0 +1,38 @@
+//! Messages on the socket between the coordinator and a worker: a length, then postcard bytes.
+
+use std::io::{Read, Write};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const MESSAGE_BYTES: usize = 1 << 30;
+
+/// Appends one message to `buffer`.
+pub(crate) fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend([0; 4]);
+    *buffer =
+        postcard::to_extend(message, std::mem::take(buffer)).expect("messages are plain data");
+    let length = (buffer.len() - start - 4) as u32;
+    buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+pub(crate) fn send(socket: &mut impl Write, message: &impl Serialize) -> Result<()> {
+    let mut buffer = Vec::new();
+    encode(message, &mut buffer);
+    Ok(socket.write_all(&buffer)?)
+}
+
+pub(crate) fn receive<T: DeserializeOwned>(socket: &mut impl Read) -> Result<T> {
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    let length = u32::from_le_bytes(length) as usize;
+    ensure!(
+        length <= MESSAGE_BYTES,
+        "a message of {length} bytes is not from hearth-load"
+    );
+    let mut bytes = Vec::with_capacity(length.min(1 << 16));
+    socket.take(length as u64).read_to_end(&mut bytes)?;
+    Ok(postcard::from_bytes(&bytes)?)
+}

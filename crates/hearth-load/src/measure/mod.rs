@@ -1,0 +1,186 @@
+//! Turns what clients did and saw into samples of the schema's metrics.
+//!
+//! Wherever the schema leaves room, the reading that is worse for the product is taken: see
+//! `docs/load-testing.md`.
+
+mod scoreboard;
+mod tally;
+mod visible;
+
+use foldhash::HashMap;
+use hearth_core::Did;
+
+pub(crate) use self::scoreboard::Scoreboard;
+pub use self::scoreboard::{CheckResult, MetricResult};
+pub(crate) use self::tally::Tally;
+pub use self::tally::{Figure, Summary};
+use crate::clock::{Micros, NEVER, SECOND};
+use crate::control::{BodyWait, Presence, ReaderPlan, ShownIn, Trace};
+use crate::keys;
+use crate::plan::{Schedule, World};
+use crate::population::Home;
+use crate::workload::{BlockId, Metric};
+
+/// No body may stay unavailable for this long while a holder is reachable.
+pub(crate) const BODY_LIMIT: Micros = 5 * SECOND;
+
+/// All that happened in one copy of a workload. Times count from time 0.
+pub(crate) struct Outcome<'a> {
+    world: &'a World,
+    schedule: &'a Schedule,
+    readers: Vec<(&'a ReaderPlan, &'a Trace)>,
+    /// The personal server of each owner of a body that was waited for.
+    homes: HashMap<Did, Home>,
+}
+
+impl<'a> Outcome<'a> {
+    pub(crate) fn new(
+        seed: u64,
+        world: &'a World,
+        schedule: &'a Schedule,
+        plans: &'a [ReaderPlan],
+        traces: &'a [Trace],
+    ) -> Self {
+        let readers: Vec<_> = traces
+            .iter()
+            .map(|trace| (&plans[trace.reader as usize], trace))
+            .collect();
+        let mut groups: Vec<_> = readers
+            .iter()
+            .filter(|(_, trace)| !trace.waits.is_empty())
+            .map(|(plan, _)| plan.group)
+            .collect();
+        groups.sort_unstable();
+        groups.dedup();
+        let members = groups.into_iter().flat_map(|group| world.members(group));
+        let homes = members
+            .map(|&member| (keys::did(seed, member), world.people.home_of(member)))
+            .collect();
+        Self {
+            world,
+            schedule,
+            readers,
+            homes,
+        }
+    }
+
+    pub(crate) fn score(&self, board: &mut Scoreboard) {
+        let mut last_verdicts: HashMap<(BlockId, Home), Micros> = HashMap::default();
+        for (timing, flight) in self.world.samples() {
+            board.add_span(
+                Metric::VerdictMs,
+                timing.block,
+                timing.scheduled,
+                flight.answered,
+            );
+            let last = last_verdicts
+                .entry((timing.block, self.world.people.home_of(flight.member)))
+                .or_default();
+            *last = flight.answered.max(*last);
+        }
+        for (block, absentee) in self.schedule.absentees() {
+            if let Some(&last) = last_verdicts.get(&(block, absentee.home)) {
+                board.add_span(Metric::DrainMs, block, absentee.returns, last);
+            }
+            if let Some(caught_up) = absentee.caught_up {
+                board.add_span(Metric::JoinMs, block, absentee.returns, caught_up);
+            }
+        }
+        for &(plan, trace) in self
+            .readers
+            .iter()
+            .filter(|(plan, trace)| !self.is_rightly_shut_out(plan, trace))
+        {
+            if let Some(joined) = trace.joined {
+                board.add_span(Metric::JoinMs, plan.block, plan.start, joined);
+            }
+            let mut pages = trace.pages.clone();
+            for wait in &trace.waits {
+                if let ShownIn::Page(place) = wait.shown_in {
+                    let (asked, complete) = &mut pages[place];
+                    *complete = self.owed_until(wait, *asked).max(*complete);
+                }
+            }
+            pages.into_iter().for_each(|(asked, complete)| {
+                board.add_span(Metric::PageMs, plan.block, asked, complete)
+            });
+        }
+        visible::score(self, board);
+    }
+
+    /// Until when a missing body counts against a sample that began at `start`: until it came, or
+    /// its owner's server went offline.
+    fn owed_until(&self, wait: &BodyWait, start: Micros) -> Micros {
+        let online_until = self.homes.get(&wait.owner).map_or(NEVER, |&home| {
+            self.world.attendance.online_until(home, start)
+        });
+        wait.until.min(online_until)
+    }
+
+    /// A private group ends the feed of a member who is banned.
+    fn is_rightly_shut_out(&self, plan: &ReaderPlan, trace: &Trace) -> bool {
+        trace.shut_out && self.world.is_banned(plan.group, plan.member)
+    }
+
+    /// What readers saw that breaks a requirement of every run. In `outages` nothing is reachable.
+    pub(crate) fn violations(&self, outages: &[(Micros, Micros)]) -> Vec<String> {
+        let (mut found, heads) = (Vec::new(), self.world.heads());
+        for &(plan, trace) in self
+            .readers
+            .iter()
+            .filter(|(plan, trace)| !self.is_rightly_shut_out(plan, trace))
+        {
+            let (reader, head) = (
+                format!("reader {} of group {}", plan.id + 1, plan.group + 1),
+                heads[plan.group as usize],
+            );
+            if trace.shut_out {
+                found.push(format!("a member was not let read: {reader}"));
+            } else if let Some(seq) = trace.final_seq.filter(|&seq| seq < head) {
+                found.push(format!(
+                    "a view did not settle: {reader} ended at entry {seq} of {head}"
+                ));
+            }
+            // A slow or absent reader's own link may be what keeps a body from it.
+            let waits = trace
+                .waits
+                .iter()
+                .filter(|_| plan.cycle.is_none() && plan.bytes_per_second.is_none());
+            if let Some(wait) = waits
+                .into_iter()
+                .find(|wait| self.was_withheld(wait, trace.ended, outages))
+            {
+                let (owner, since_s) = (wait.owner, wait.since as f64 / 1e6);
+                found.push(format!("a body stayed unavailable for 5 s while its holder was reachable: one of {owner}, for {reader}, from {since_s:.1} s"));
+            }
+        }
+        found
+    }
+
+    fn was_withheld(
+        &self,
+        wait: &BodyWait,
+        reader_ended: Micros,
+        outages: &[(Micros, Micros)],
+    ) -> bool {
+        let Some(&home) = self.homes.get(&wait.owner) else {
+            return false;
+        };
+        self.world
+            .attendance
+            .spans(home, Presence::Connected)
+            .any(|(connected, left)| {
+                let (mut from, to) = (
+                    wait.since.max(connected),
+                    wait.until.min(reader_ended).min(left),
+                );
+                for &(start, end) in outages {
+                    if start.min(to) - from >= BODY_LIMIT {
+                        return true;
+                    }
+                    from = from.max(end);
+                }
+                to.saturating_sub(from) >= BODY_LIMIT
+            })
+    }
+}

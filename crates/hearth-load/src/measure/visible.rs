@@ -1,0 +1,84 @@
+//! `visible_ms` and `hide_ms`: one sample for each saved operation and each timed reader of its group.
+
+use foldhash::HashMap;
+use hearth_core::Seq;
+
+use super::{Outcome, Scoreboard};
+use crate::clock::{Micros, NEVER, SECOND};
+use crate::control::{BodyWait, ShownIn};
+use crate::population::Group;
+use crate::workload::{BlockId, Kind, Metric};
+
+/// A reader that leaves is timed only on operations scheduled at least this long before.
+const LEAVING: Micros = 2 * SECOND;
+
+struct Saved {
+    seq: Seq,
+    block: BlockId,
+    scheduled: Micros,
+    /// When it was acknowledged, if it is a retraction.
+    retracted: Option<Micros>,
+}
+
+pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
+    let readers = || outcome.readers.iter().filter(|(plan, _)| plan.is_timed());
+    let mut logs: HashMap<Group, Vec<Saved>> = readers()
+        .map(|(plan, _)| (plan.group, Vec::new()))
+        .collect();
+    for (timing, flight) in outcome.world.samples().filter(|(_, flight)| flight.seq > 0) {
+        if let Some(log) = logs.get_mut(&flight.group) {
+            let retracted = (timing.kind == Kind::Retract).then_some(flight.answered);
+            log.push(Saved {
+                seq: flight.seq,
+                block: timing.block,
+                scheduled: timing.scheduled,
+                retracted,
+            });
+        }
+    }
+    logs.values_mut()
+        .for_each(|log| log.sort_unstable_by_key(|saved| saved.seq));
+
+    for &(plan, trace) in readers() {
+        let for_entry = |wait: &BodyWait| {
+            if let ShownIn::Entry(seq) = wait.shown_in {
+                Some(seq)
+            } else {
+                None
+            }
+        };
+        let mut waits = trace
+            .waits
+            .iter()
+            .filter_map(|wait| Some((for_entry(wait)?, wait)))
+            .peekable();
+        let mut steps = trace.steps.iter().peekable();
+        let shut_out = outcome.is_rightly_shut_out(plan, trace);
+        for saved in logs[&plan.group]
+            .iter()
+            .filter(|saved| (plan.start..plan.leave - LEAVING).contains(&saved.scheduled))
+        {
+            while steps.next_if(|step| step.last < saved.seq).is_some() {}
+            while waits.next_if(|&(seq, _)| seq < saved.seq).is_some() {}
+            let step = steps.peek();
+            if step.is_none() && shut_out {
+                break;
+            }
+            if let Some(acknowledged) = saved.retracted {
+                board.add_span(
+                    Metric::HideMs,
+                    saved.block,
+                    acknowledged,
+                    step.map_or(NEVER, |step| step.at),
+                );
+            }
+            let mut visible = step
+                .filter(|step| !step.jumped)
+                .map_or(NEVER, |step| step.at);
+            if let Some((_, wait)) = waits.next_if(|&(seq, _)| seq == saved.seq) {
+                visible = visible.max(outcome.owed_until(wait, saved.scheduled));
+            }
+            board.add_span(Metric::VisibleMs, saved.block, saved.scheduled, visible);
+        }
+    }
+}

@@ -1,0 +1,342 @@
+//! Drives one copy of a workload: its planner on one side, and its workers on the other.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use hearth_core::GroupId;
+
+use super::crew::Crew;
+use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER, SECOND};
+use crate::cluster::Usage;
+use crate::control::{Command, Notice, Op, Order, ReaderPlan, Trace};
+use crate::measure::Tally;
+use crate::plan::{Chronicler, Schedule, Sent, World, draw_readers};
+use crate::workload::Workload;
+
+/// The planner looks at its schedule this often.
+const TICK: Micros = MILLISECOND;
+
+/// Untimed work fails after this long with no progress.
+const STALL_LIMIT: Micros = 120 * SECOND;
+
+/// The most untimed operations that may be unanswered at once.
+const LOADING_WINDOW: usize = 100_000;
+
+/// A history's targets must be acknowledged, so at most this part of it is unanswered at once.
+const HISTORY_PARTS: u64 = 100;
+
+/// One copy of a workload, from its loading to its last trace.
+pub(super) struct Copy<'a> {
+    pub(super) workload: Workload,
+    pub(super) world: World,
+    pub(super) schedule: Schedule,
+    pub(super) plans: Vec<ReaderPlan>,
+    /// Their times count from time 0.
+    pub(super) traces: Vec<Trace>,
+    pub(super) history_sent: Sent,
+    pub(super) lag: Tally,
+    pub(super) reader_lag: Tally,
+    pub(super) violations: Vec<String>,
+    /// What each worker that has finished used.
+    pub(super) usages: Vec<Usage>,
+    crew: Crew,
+    clock: Clock,
+    /// Time 0. While loading it is long ago, so every order is due at once.
+    zero: Micros,
+    ready_workers: usize,
+    /// Set when the run is to be given up.
+    abandoned: &'a AtomicBool,
+}
+
+impl<'a> Copy<'a> {
+    pub(super) fn new(
+        workload: Workload,
+        world: World,
+        crew: Crew,
+        clock: Clock,
+        abandoned: &'a AtomicBool,
+    ) -> Self {
+        Self {
+            workload,
+            world,
+            schedule: Schedule::default(),
+            plans: Vec::new(),
+            traces: Vec::new(),
+            history_sent: Sent::default(),
+            lag: Tally::default(),
+            reader_lag: Tally::default(),
+            violations: Vec::new(),
+            usages: Vec::new(),
+            crew,
+            clock,
+            zero: 0,
+            ready_workers: 0,
+            abandoned,
+        }
+    }
+
+    /// Founds and fills the groups, unless they were kept, and brings every client to time 0.
+    pub(super) fn load(&mut self) -> Result<Vec<GroupId>> {
+        let kept = self.world.group_ids().is_some();
+        if !kept {
+            self.set_up("found the groups", World::foundings)?;
+        }
+        let groups = self.world.group_ids().context("a group was not founded")?;
+        self.crew.send_all(|| Command::Groups(groups.clone()));
+        if !kept {
+            let channels = self.workload.population.channels;
+            self.set_up("add channels, roles and members", |world| {
+                world.furnishings(channels)
+            })?;
+            self.set_up("appoint moderators", World::appointments)?;
+            (0..self.workload.history.len()).try_for_each(|place| self.load_history(place))?;
+            self.history_sent = self.world.take_untimed();
+        }
+        let props;
+        (self.schedule, props) = Schedule::new(&self.workload, &mut self.world);
+        self.feed_all(props)
+            .context("cannot prepare the storms' conflicts")?;
+        self.get_ready()?;
+        Ok(groups)
+    }
+
+    fn set_up(&mut self, what: &str, plan: impl FnOnce(&mut World) -> Vec<Op>) -> Result<()> {
+        let ops = plan(&mut self.world);
+        self.feed_all(ops)
+            .with_context(|| format!("cannot {what}"))?;
+        let Sent {
+            rejected, refused, ..
+        } = self.world.take_untimed();
+        ensure!(
+            rejected.is_empty() && refused == 0,
+            "cannot {what}: rejections {rejected:?}, refusals {:?}",
+            self.violations.first()
+        );
+        Ok(())
+    }
+
+    /// Loads operations that are all in the ledger already.
+    fn feed_all(&mut self, ops: Vec<Op>) -> Result<()> {
+        let mut ops = ops.into_iter();
+        self.feed(|world| {
+            (world.unanswered() - ops.len() < LOADING_WINDOW)
+                .then(|| ops.next())
+                .flatten()
+        })
+    }
+
+    fn load_history(&mut self, place: usize) -> Result<()> {
+        let count = self.workload.history[place].own.count;
+        let window = ((count / HISTORY_PARTS) as usize).clamp(16, LOADING_WINDOW);
+        let (mut chronicler, mut sent, clock) =
+            (Chronicler::new(&self.workload, place), 0, self.clock);
+        let began = clock.now();
+        self.feed(|world| {
+            let op =
+                (sent < count && world.unanswered() < window).then(|| chronicler.next(world))??;
+            sent += 1;
+            if sent % 1_000_000 == 0 {
+                eprintln!(
+                    "history: {sent} of {count} after {:.1} s",
+                    (clock.now() - began) as f64 / 1e6
+                );
+            }
+            Some(op)
+        })?;
+        ensure!(
+            sent == count,
+            "a history's `groups` and `members` name nobody"
+        );
+        Ok(())
+    }
+
+    /// Sends what `next` gives, until it gives nothing and all is answered.
+    fn feed(&mut self, mut next: impl FnMut(&mut World) -> Option<Op>) -> Result<()> {
+        loop {
+            while let Some(op) = next(&mut self.world) {
+                self.world.load(op);
+            }
+            self.send_orders();
+            let unanswered = self.world.unanswered();
+            if unanswered == 0 {
+                return Ok(());
+            }
+            let deadline = self.clock.now() + STALL_LIMIT;
+            while self.world.unanswered() == unanswered {
+                ensure!(
+                    self.clock.now() < deadline,
+                    "{unanswered} edits have had no answer for two minutes"
+                );
+                self.listen(self.clock.now() + TICK)?;
+            }
+        }
+    }
+
+    fn get_ready(&mut self) -> Result<()> {
+        self.schedule.prepare(&mut self.world);
+        self.send_orders();
+        self.plans = draw_readers(&self.workload, &self.world);
+        let first = self.crew.home_workers.min(self.crew.len() - 1);
+        let workers = self.crew.len() - first;
+        for place in 0..workers {
+            let plans = self
+                .plans
+                .iter()
+                .skip(place)
+                .step_by(workers)
+                .cloned()
+                .collect();
+            self.crew.send(
+                first + place,
+                Command::Readers {
+                    plans,
+                    heads: self.world.heads(),
+                },
+            );
+        }
+        self.crew.send_all(|| Command::GetReady);
+        let deadline = self.clock.now() + STALL_LIMIT;
+        while self.ready_workers < self.crew.len() {
+            ensure!(
+                self.clock.now() < deadline,
+                "not all clients were connected and current within two minutes"
+            );
+            self.listen(self.clock.now() + TICK)?;
+        }
+        Ok(())
+    }
+
+    /// Offers the load from `zero` on, lets the cluster settle, and collects the readers' traces.
+    /// It settles no earlier than `quiet`, when the last fault ends.
+    pub(super) fn play(&mut self, zero: Micros, quiet: Micros) -> Result<()> {
+        self.zero = zero;
+        let end = zero + clock::seconds(self.workload.duration_s);
+        let deadline = end + clock::seconds(self.workload.settle_s);
+        self.crew.send_all(|| Command::Start { zero, end });
+        loop {
+            let now = self.clock.now();
+            self.schedule.advance(&mut self.world, now - zero);
+            self.send_orders();
+            if now >= deadline
+                || now >= end.max(quiet) && self.schedule.is_done() && self.world.unanswered() == 0
+            {
+                break;
+            }
+            self.listen(now + TICK)?;
+        }
+        if self.world.unanswered() > 0 {
+            self.violations.push(format!(
+                "submissions had no verdict after settling: {}",
+                self.world.unanswered()
+            ));
+        }
+        let heads = self.world.heads();
+        self.crew.send_all(|| Command::Finish {
+            heads: heads.clone(),
+            deadline,
+        });
+        while self.usages.len() < self.crew.len() {
+            ensure!(
+                self.clock.now() < deadline + STALL_LIMIT,
+                "a worker did not finish"
+            );
+            self.listen(self.clock.now() + TICK)?;
+        }
+        Ok(())
+    }
+
+    fn send_orders(&mut self) {
+        let mut batches: Vec<Vec<_>> = (0..self.crew.home_workers).map(|_| Vec::new()).collect();
+        for (at, home, order) in self.world.take_orders() {
+            let worker = home as usize % batches.len();
+            let long = matches!(order, Order::Queue(_));
+            batches[worker].push((self.zero + at, home, order));
+            if long {
+                self.crew.send(
+                    worker,
+                    Command::Orders(std::mem::take(&mut batches[worker])),
+                );
+            }
+        }
+        for (worker, batch) in batches
+            .into_iter()
+            .enumerate()
+            .filter(|(_, batch)| !batch.is_empty())
+        {
+            self.crew.send(worker, Command::Orders(batch));
+        }
+    }
+
+    /// Takes in the workers' notices until `until`.
+    fn listen(&mut self, until: Micros) -> Result<()> {
+        ensure!(
+            !self.abandoned.load(Ordering::Relaxed),
+            "the run was given up"
+        );
+        while self.usages.len() < self.crew.len() {
+            let left = self.clock.until(until);
+            self.crew
+                .receive(left)?
+                .into_iter()
+                .try_for_each(|notice| self.on_notice(notice))?;
+            if left == Duration::ZERO {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn on_notice(&mut self, notice: Notice) -> Result<()> {
+        match notice {
+            Notice::Settled(settled) => self.world.settle(
+                &settled,
+                if self.zero == 0 {
+                    0
+                } else {
+                    settled.at - self.zero
+                },
+            ),
+            Notice::Lag(lag) => self.lag.add(lag),
+            Notice::ReaderLag(lag) => self.reader_lag.add(lag),
+            Notice::Back { home, at } => self
+                .world
+                .attendance
+                .return_from_storm(home, at - self.zero),
+            Notice::CaughtUp { block, home, at } => {
+                self.schedule
+                    .caught_up(&mut self.world, block, home, at - self.zero)
+            }
+            Notice::Ready => self.ready_workers += 1,
+            Notice::Trace(trace) => self.traces.push(from_zero(*trace, self.zero)),
+            Notice::Violation(what) => self.violations.push(what),
+            Notice::Done(usage) => self.usages.push(usage),
+            Notice::Unable(why) => bail!("a worker cannot go on: {why}"),
+            Notice::Hello(_) | Notice::AskTime | Notice::Record(_) => {
+                bail!("a worker started again")
+            }
+        }
+        Ok(())
+    }
+}
+
+fn from_zero(mut trace: Trace, zero: Micros) -> Trace {
+    let steps = trace.steps.iter_mut().map(|step| &mut step.at);
+    let waits = trace
+        .waits
+        .iter_mut()
+        .flat_map(|wait| [&mut wait.since, &mut wait.until]);
+    let pages = trace
+        .pages
+        .iter_mut()
+        .flat_map(|(asked, came)| [asked, came]);
+    let times = steps
+        .chain(waits)
+        .chain(pages)
+        .chain(&mut trace.joined)
+        .chain([&mut trace.ended]);
+    times
+        .filter(|time| **time != NEVER)
+        .for_each(|time| *time -= zero);
+    trace
+}

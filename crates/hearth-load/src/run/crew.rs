@@ -1,0 +1,172 @@
+//! The coordinator's end of its workers' sockets.
+//!
+//! Each socket has a thread that writes and one that reads, so no worker can hold up the planner.
+//! The reading threads spool the checker's records themselves, and pass on the rest.
+
+use std::io::{BufReader, ErrorKind, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::check::History;
+use crate::clock::{Clock, Micros};
+use crate::control::{CLOCK_PROBES, Command, Notice, socket};
+
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+
+/// A worker that has said hello and set its clock.
+pub(super) struct Recruit {
+    writer: TcpStream,
+    reader: BufReader<TcpStream>,
+    /// The shortest round trip to it, which bounds its clock's error.
+    pub(super) round_trip: Micros,
+}
+
+impl Recruit {
+    /// The next worker at a non-blocking listener, if one is there. Other callers are turned away.
+    pub(super) fn accept(
+        listener: &TcpListener,
+        token: &str,
+        clock: Clock,
+    ) -> Result<Option<Self>> {
+        let (socket, caller) = match listener.accept() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+            accepted => accepted?,
+        };
+        Ok(Self::greet(socket, token, clock)
+            .inspect_err(|error| eprintln!("turned {caller} away: {error}"))
+            .ok())
+    }
+
+    fn greet(mut writer: TcpStream, token: &str, clock: Clock) -> Result<Self> {
+        writer.set_nonblocking(false)?;
+        writer.set_nodelay(true)?;
+        writer.set_read_timeout(Some(GREETING_LIMIT))?;
+        let mut reader = BufReader::with_capacity(1 << 18, writer.try_clone()?);
+        ensure!(
+            matches!(socket::receive(&mut reader)?, Notice::Hello(theirs) if theirs == token),
+            "its token is not this run's"
+        );
+        let mut asked = Vec::new();
+        for _ in 0..CLOCK_PROBES {
+            ensure!(
+                matches!(socket::receive(&mut reader)?, Notice::AskTime),
+                "it is another version of hearth-load"
+            );
+            asked.push(clock.now());
+            socket::send(&mut writer, &Command::Time(clock.now()))?;
+        }
+        writer.set_read_timeout(None)?;
+        let round_trip = asked
+            .windows(2)
+            .map(|pair| pair[1] - pair[0])
+            .min()
+            .unwrap_or_default();
+        Ok(Self {
+            writer,
+            reader,
+            round_trip,
+        })
+    }
+}
+
+/// The workers of one copy of a workload. The first host personal servers, and the rest readers.
+pub(super) struct Crew {
+    commands: Vec<Sender<Command>>,
+    notices: Receiver<Result<Vec<Notice>>>,
+    pub(super) home_workers: usize,
+}
+
+impl Crew {
+    pub(super) fn new(
+        recruits: Vec<Recruit>,
+        home_workers: usize,
+        history: &Arc<Mutex<History>>,
+    ) -> Self {
+        let (to_planner, notices) = mpsc::channel();
+        let mut commands = Vec::new();
+        for Recruit {
+            mut writer, reader, ..
+        } in recruits
+        {
+            let (sender, to_send) = mpsc::channel::<Command>();
+            commands.push(sender);
+            thread::spawn(move || {
+                let _ = to_send
+                    .into_iter()
+                    .try_for_each(|command| socket::send(&mut writer, &command));
+                // Closing tells the worker that the run is over. A failure shows on the reading side.
+                let _ = writer
+                    .flush()
+                    .and_then(|()| writer.shutdown(std::net::Shutdown::Write));
+            });
+            let (to_planner, history) = (to_planner.clone(), Arc::clone(history));
+            thread::spawn(move || {
+                listen(reader, &history, &to_planner)
+                    .or_else(|error| to_planner.send(Err(error)))
+                    .ok()
+            });
+        }
+        Self {
+            commands,
+            notices,
+            home_workers,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.commands.len()
+    }
+
+    pub(super) fn send(&self, worker: usize, command: Command) {
+        // A worker that has gone is reported by its reading thread.
+        let _ = self.commands[worker].send(command);
+    }
+
+    pub(super) fn send_all(&self, command: impl Fn() -> Command) {
+        (0..self.len()).for_each(|worker| self.send(worker, command()));
+    }
+
+    /// The next notices, or none after `limit`.
+    pub(super) fn receive(&self, limit: Duration) -> Result<Vec<Notice>> {
+        match self.notices.recv_timeout(limit) {
+            Ok(notices) => notices,
+            Err(RecvTimeoutError::Timeout) => Ok(Vec::new()),
+            Err(RecvTimeoutError::Disconnected) => bail!("all workers have gone"),
+        }
+    }
+}
+
+/// Reads until the worker is done.
+fn listen(
+    mut reader: BufReader<TcpStream>,
+    history: &Mutex<History>,
+    to_planner: &Sender<Result<Vec<Notice>>>,
+) -> Result<()> {
+    /// Keeps each of the planner's turns short.
+    const BATCH: usize = 1000;
+    let (mut notices, mut records) = (Vec::new(), Vec::new());
+    loop {
+        let notice = socket::receive(&mut reader);
+        let last = matches!(notice, Ok(Notice::Done(_) | Notice::Unable(_)));
+        match notice.context("a worker has gone")? {
+            Notice::Record(record) => records.push(record),
+            notice => notices.push(notice),
+        }
+        if last || reader.buffer().is_empty() || notices.len() + records.len() >= BATCH {
+            let mut history = history.lock().expect("no holder panics");
+            records
+                .drain(..)
+                .try_for_each(|record| history.add(&record))
+                .context("cannot spool the checker's records")?;
+            drop(history);
+            if to_planner.send(Ok(std::mem::take(&mut notices))).is_err() || last {
+                return Ok(());
+            }
+        }
+    }
+}

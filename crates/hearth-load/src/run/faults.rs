@@ -1,0 +1,186 @@
+//! Injects a workload's faults at their times, and undoes them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hearth_core::GroupId;
+
+use crate::check::Outage;
+use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER};
+use crate::cluster::Cluster;
+use crate::report::{Injected, Report};
+use crate::workload::{Fault, Part, Who, Workload};
+
+/// A signal or a cut takes hold within this time, after which the checker may rely on it.
+const TAKING_HOLD: Micros = 50 * MILLISECOND;
+
+/// The faults of one run.
+pub(super) struct Faults {
+    clock: Clock,
+    zero: Micros,
+    majority: usize,
+    /// What is left to do, the latest first. Each step is a fault, and whether to undo it.
+    steps: Vec<(Micros, bool, usize)>,
+    faults: Vec<Planned>,
+    /// When groups had no majority. An outage that goes on ends `NEVER`.
+    pub(super) outages: Vec<Outage>,
+}
+
+struct Planned {
+    fault: Fault,
+    group: GroupId,
+    /// The nodes that were struck, from 0, and its place in the report.
+    struck: Option<(Vec<usize>, usize)>,
+}
+
+/// When the last fault is undone, from time 0.
+pub(super) fn quiet_time(workload: &Workload) -> Micros {
+    workload
+        .fault
+        .iter()
+        .map(|fault| clock::seconds(fault.at_s + fault.for_s))
+        .max()
+        .unwrap_or(0)
+}
+
+impl Faults {
+    pub(super) fn new(workload: &Workload, groups: &[GroupId], clock: Clock, zero: Micros) -> Self {
+        let mut steps = Vec::new();
+        for (place, fault) in workload.fault.iter().enumerate() {
+            let at = zero + clock::seconds(fault.at_s);
+            steps.extend([
+                (at, false, place),
+                (at + clock::seconds(fault.for_s), true, place),
+            ]);
+        }
+        // The sort is stable, so a fault that lasts no time is still injected before it is undone.
+        steps.sort_by_key(|&(at, ..)| at);
+        steps.reverse();
+        let plan = |fault: &Fault| Planned {
+            fault: fault.clone(),
+            group: groups[fault.group as usize - 1],
+            struck: None,
+        };
+        let majority = workload.population.replicas as usize / 2 + 1;
+        Self {
+            clock,
+            zero,
+            majority,
+            steps,
+            faults: workload.fault.iter().map(plan).collect(),
+            outages: Vec::new(),
+        }
+    }
+
+    /// Takes the steps that are due, and returns when the next one is.
+    pub(super) fn advance(&mut self, cluster: &mut Cluster, report: &mut Report) -> Micros {
+        while let Some((_, undo, place)) = self.steps.pop_if(|(at, ..)| *at <= self.clock.now()) {
+            self.step(cluster, report, undo, place);
+        }
+        self.note_outage(cluster);
+        self.steps.last().map_or(NEVER, |&(at, ..)| at)
+    }
+
+    /// Undoes what is still in force when the run is over, so that the logs can be read.
+    pub(super) fn finish(&mut self, cluster: &mut Cluster, report: &mut Report) {
+        while let Some((_, undo, place)) = self.steps.pop() {
+            match undo {
+                true => self.step(cluster, report, undo, place),
+                false => report
+                    .incomplete
+                    .add("a fault was not injected: it comes after the run's end".into()),
+            }
+        }
+    }
+
+    fn step(&mut self, cluster: &mut Cluster, report: &mut Report, undo: bool, place: usize) {
+        let Fault { kind, at_s, .. } = self.faults[place].fault;
+        if !undo {
+            if let Err(error) = self.inject(cluster, report, place) {
+                report.incomplete.add(format!(
+                    "a fault was not injected: the {kind} at {at_s} s: {error:#}"
+                ));
+            }
+        } else if let Some((nodes, row)) = self.faults[place].struck.take() {
+            let now = self.clock.now();
+            self.outages
+                .iter_mut()
+                .for_each(|outage| outage.to_us = outage.to_us.min(now));
+            report.faults[row].until_s = (now - self.zero) as f64 / 1e6;
+            let failures = nodes
+                .into_iter()
+                .filter_map(|node| cluster.nodes[node].undo(kind).err());
+            report
+                .violations
+                .extend(failures.map(|error| format!("a fault did not end cleanly: {error:#}")));
+        }
+    }
+
+    fn inject(&mut self, cluster: &mut Cluster, report: &mut Report, place: usize) -> Result<()> {
+        let Planned {
+            fault,
+            group,
+            struck,
+        } = &mut self.faults[place];
+        let chosen = choose(cluster, fault.who, *group)?;
+        let at_s = (self.clock.now() - self.zero) as f64 / 1e6;
+        cluster.inject(
+            &chosen,
+            fault.kind,
+            Duration::from_secs_f64(fault.ms.unwrap_or(0.0) / 1000.0),
+        )?;
+        report.faults.push(Injected {
+            kind: fault.kind,
+            nodes: chosen.iter().map(|node| node + 1).collect(),
+            at_s,
+            until_s: at_s,
+        });
+        *struck = Some((chosen, report.faults.len() - 1));
+        Ok(())
+    }
+
+    /// With more nodes than replicas, this finds only the outages that are sure to reach every group.
+    fn note_outage(&mut self, cluster: &Cluster) {
+        let standing = cluster.nodes.iter().filter(|node| !node.is_out()).count();
+        let noted = self
+            .outages
+            .last()
+            .is_some_and(|outage| outage.to_us == NEVER);
+        // A lone replica is its own majority, even when it is isolated.
+        if standing < self.majority && self.majority > 1 && !noted {
+            self.outages.push(Outage {
+                groups: None,
+                from_us: self.clock.now() + TAKING_HOLD,
+                to_us: NEVER,
+            });
+        }
+    }
+}
+
+/// The nodes that `who` names now, from 0.
+fn choose(cluster: &Cluster, who: Who, group: GroupId) -> Result<Vec<usize>> {
+    let part = match who {
+        Who::Number(number) => return Ok(vec![number as usize - 1]),
+        Who::Part(Part::All) => return Ok((0..cluster.nodes.len()).collect()),
+        Who::Part(part) => part,
+    };
+    let placement = cluster.placement(group)?;
+    let leader = placement.leader.context("the group has no leader")? - 1;
+    let mut followers: Vec<usize> = placement
+        .replicas
+        .iter()
+        .map(|number| number - 1)
+        .filter(|&node| node != leader)
+        .collect();
+    // Striking a node that is down already would be no new fault.
+    followers.sort_by_key(|&node| (!cluster.nodes[node].is_reachable(), node));
+    Ok(match part {
+        Part::Follower => vec![*followers.first().context("the group has no follower")?],
+        Part::Majority => [leader]
+            .into_iter()
+            .chain(followers)
+            .take(placement.replicas.len() / 2 + 1)
+            .collect(),
+        Part::Leader | Part::All => vec![leader],
+    })
+}

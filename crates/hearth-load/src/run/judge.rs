@@ -1,0 +1,204 @@
+//! The end of a run: measuring, checking the promises, and filling in the report.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use foldhash::HashMap;
+
+use super::copy::Copy;
+use super::{Played, Run};
+use crate::check::{self, Conditions, NodeLogs};
+use crate::clock::{self, Micros, NEVER, SECOND};
+use crate::cluster::{self, Usage};
+use crate::keys;
+use crate::measure::{Outcome, Scoreboard, Tally};
+use crate::report::ProcessReport;
+use crate::worker::Servers;
+
+/// How long a node that a fault set back may take to answer again, once the run has settled.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
+
+/// The clocks of two hosts drift apart by at most one part in this many.
+const DRIFT_PARTS: Micros = 10_000;
+
+const MIB: f64 = 1024.0 * 1024.0;
+
+impl Run<'_> {
+    /// What each node and then each relay has used so far.
+    pub(super) fn usages(&mut self) -> Vec<Usage> {
+        let Some(cluster) = &mut self.cluster else {
+            return Vec::new();
+        };
+        let nodes = cluster.nodes.iter_mut().map(|node| &mut node.process);
+        nodes
+            .chain(&mut cluster.relays)
+            .map(|process| process.usage())
+            .collect()
+    }
+
+    /// Reports what each process used, before the checker's reading adds to it.
+    pub(super) fn note_processes(&mut self, at_zero: &[Usage], copies: &[Copy]) {
+        let row = |name: String, usage: Usage| ProcessReport {
+            name,
+            cpu_s: usage.cpu_s,
+            timed_cpu_s: None,
+            peak_mib: usage.peak_kib as f64 / 1024.0,
+            disk_mib: None,
+        };
+        let (usages, rows) = (self.usages(), &mut self.report.processes);
+        if let Some(cluster) = &self.cluster {
+            let nodes = cluster.nodes.iter().map(|node| {
+                (
+                    &node.process,
+                    Some(cluster::disk_bytes(&node.data) as f64 / MIB),
+                )
+            });
+            let processes = nodes.chain(cluster.relays.iter().map(|relay| (relay, None)));
+            for ((process, disk_mib), (usage, before)) in
+                processes.zip(usages.into_iter().zip(at_zero))
+            {
+                rows.push(ProcessReport {
+                    timed_cpu_s: Some(usage.cpu_s - before.cpu_s),
+                    disk_mib,
+                    ..row(process.name.clone(), usage)
+                });
+            }
+        }
+        rows.extend(Usage::of(std::process::id()).map(|usage| row("coordinator".into(), usage)));
+        rows.extend(
+            copies
+                .iter()
+                .flat_map(|copy| &copy.usages)
+                .zip(1..)
+                .map(|(&usage, number)| row(format!("worker-{number}"), usage)),
+        );
+    }
+
+    pub(super) fn judge(&mut self, copies: &[Copy], played: &Played) -> Result<()> {
+        self.measure(copies, played);
+        self.count(copies);
+        if let Err(error) = self.check_promises(copies, played) {
+            self.report
+                .incomplete
+                .add(format!("the promises could not be checked: {error:#}"));
+        }
+        if let Some(cluster) = &mut self.cluster {
+            self.report.violations.extend(cluster.deaths());
+        }
+        Ok(())
+    }
+
+    fn measure(&mut self, copies: &[Copy], played: &Played) {
+        let mut board = Scoreboard::new(&self.workload);
+        let outages: Vec<_> = played
+            .faults
+            .outages
+            .iter()
+            .map(|outage| (outage.from_us - played.zero, outage.to_us - played.zero))
+            .collect();
+        for copy in copies {
+            let outcome = Outcome::new(
+                copy.workload.seed,
+                &copy.world,
+                &copy.schedule,
+                &copy.plans,
+                &copy.traces,
+            );
+            outcome.score(&mut board);
+            self.report.violations.extend(
+                copy.violations
+                    .iter()
+                    .cloned()
+                    .chain(outcome.violations(&outages)),
+            );
+            self.report.incomplete.extend(copy.schedule.shortfalls());
+        }
+        let nodes = self
+            .report
+            .processes
+            .iter()
+            .filter(|process| process.disk_mib.is_some() && process.peak_mib > 0.0);
+        nodes.for_each(|node| board.add_peak_memory(node.peak_mib));
+        (self.report.checks, self.report.metrics) = (board.checks(), board.metrics());
+    }
+
+    fn count(&mut self, copies: &[Copy]) {
+        let report = &mut self.report;
+        let (mut lag, mut reader_lag) = (Tally::default(), Tally::default());
+        let mut last = clock::seconds(self.workload.duration_s);
+        for copy in copies {
+            let blocks = self
+                .workload
+                .block_names()
+                .zip(&copy.world.sent)
+                .chain([("history", &copy.history_sent)]);
+            for (name, sent) in blocks.filter(|(_, sent)| !sent.mix.is_empty()) {
+                report.sent.entry(name.to_owned()).or_default().merge(sent);
+            }
+            for (_, flight) in copy
+                .world
+                .samples()
+                .filter(|(_, flight)| flight.seq > 0 && flight.answered != NEVER)
+            {
+                let second = (flight.answered.max(0) / SECOND) as usize;
+                report
+                    .saved_by_second
+                    .resize(report.saved_by_second.len().max(second + 1), 0);
+                report.saved_by_second[second] += 1;
+                last = last.max(flight.answered);
+            }
+            report.reader_bytes += copy
+                .traces
+                .iter()
+                .map(|trace| trace.received_bytes)
+                .sum::<u64>();
+            lag.merge(&copy.lag);
+            reader_lag.merge(&copy.reader_lag);
+        }
+        report.saved_per_s =
+            report.saved_by_second.iter().sum::<u64>() as f64 * SECOND as f64 / last as f64;
+        [report.schedule_lag_ms, report.reader_lag_ms] =
+            [lag, reader_lag].map(|lag| (lag.samples() > 0).then(|| lag.summary()));
+    }
+
+    fn check_promises(&mut self, copies: &[Copy], played: &Played) -> Result<()> {
+        if let Some(cluster) = &mut self.cluster {
+            cluster.wait_until_ready(RECOVERY_LIMIT)?;
+        }
+        let age = clock::seconds(self.report.loading_s) + self.clock.now() - played.zero;
+        let drift = if self.options.listen.is_some() {
+            age / DRIFT_PARTS
+        } else {
+            0
+        };
+        let conditions = Conditions {
+            clock_error_us: self.clock_error + drift,
+            outages: played.faults.outages.clone(),
+        };
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        let alone =
+            |node| Ok(Servers::new(std::slice::from_ref(node), self.roots.as_deref())?.direct());
+        let nodes: Vec<_> = self.nodes.iter().map(alone).collect::<Result<_>>()?;
+        for (copy, history) in copies.iter().zip(&self.histories) {
+            let groups = copy.world.group_ids().unwrap_or_default();
+            let founder = |(group, id)| {
+                (
+                    id,
+                    keys::device(copy.workload.seed, copy.world.members(group)[0]),
+                )
+            };
+            let founders: HashMap<_, _> = (0..).zip(groups).map(founder).collect();
+            let member = move |group| founders.get(&group).cloned();
+            let logs = NodeLogs::new(runtime.handle().clone(), nodes.clone(), Box::new(member));
+            self.report.promises.push(check::check(
+                &mut history.lock().expect("no holder panics"),
+                &logs,
+                &conditions,
+            )?);
+        }
+        Ok(())
+    }
+}

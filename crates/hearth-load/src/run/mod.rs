@@ -1,0 +1,416 @@
+//! One run, from an empty folder to its report.
+//!
+//! The calling thread owns the processes and injects the faults. Each copy of the workload has a
+//! thread of its own for its planner, which nothing else may hold up.
+
+mod copy;
+mod crew;
+mod faults;
+mod folder;
+mod judge;
+mod options;
+mod site;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hearth_client::{Config, Connection, Event};
+use hearth_core::{GroupId, PublicKey};
+
+use self::copy::Copy;
+use self::crew::Crew;
+use self::faults::Faults;
+use self::folder::{Folder, Manifest};
+pub use self::options::Options;
+use self::site::{Office, Programs, Staffing};
+use crate::check::History;
+use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
+use crate::cluster::cores::{self, Cores};
+use crate::cluster::{Cluster, Spec};
+use crate::control::{Briefing, Command};
+use crate::plan::World;
+use crate::report::Report;
+use crate::worker::Servers;
+use crate::workload::Workload;
+
+/// How often the processes are looked at.
+const WATCH: Micros = 20 * MILLISECOND;
+
+/// The time between announcing time 0 and the first planning.
+const NOTICE: Micros = 200 * MILLISECOND;
+
+/// The planner's state, in a kept folder.
+const WORLD_FILE: &str = "world";
+
+/// Runs a workload. Setting `abandoned` ends it early, with an error.
+pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
+    let mut workload = Workload::read(&options.file)?;
+    workload.seed = options.seed.unwrap_or(workload.seed);
+    let copies = if options.scale {
+        workload.scale.copies as usize
+    } else {
+        1
+    };
+    let workload = if options.scale {
+        workload.scaled()
+    } else {
+        workload
+    };
+    let began = Instant::now();
+    let mut run = Run::open(workload, options, abandoned)?;
+    let mut copies = run.staff(copies)?;
+
+    let groups = run
+        .side_by_side(&mut copies, Copy::load, None)?
+        .swap_remove(0);
+    // What loading left unwritten must not slow the nodes' syncs in the first seconds.
+    rustix::fs::sync();
+    run.report.loading_s = began.elapsed().as_secs_f64();
+    eprintln!(
+        "loaded in {:.1} s; running for {} s",
+        run.report.loading_s, run.workload.duration_s
+    );
+    let played = run.play(&mut copies, &groups)?;
+    run.judge(&copies, &played)?;
+    run.keep(copies)?;
+    run.report.conclude();
+    Ok(run.report)
+}
+
+/// What a run owns. Fields are dropped in order, so the processes end before their folder goes.
+struct Run<'a> {
+    options: &'a Options,
+    abandoned: &'a AtomicBool,
+    workload: Workload,
+    programs: Programs,
+    clock: Clock,
+    /// How far apart two workers' clocks may have been when they were set.
+    clock_error: Micros,
+    tool_cores: usize,
+    recipe: serde_json::Value,
+    report: Report,
+    office: Office,
+    /// Absent if the cluster is someone else's.
+    cluster: Option<Cluster>,
+    nodes: Vec<String>,
+    relays: Vec<String>,
+    roots: Option<String>,
+    histories: Vec<Arc<Mutex<History>>>,
+    folder: Folder,
+}
+
+/// What the timed part leaves for the judging.
+struct Played {
+    zero: Micros,
+    faults: Faults,
+}
+
+impl<'a> Run<'a> {
+    fn open(workload: Workload, options: &'a Options, abandoned: &'a AtomicBool) -> Result<Self> {
+        let programs = Programs::find(options)?;
+        let own_cluster = options.nodes.is_empty();
+        let available = if own_cluster {
+            cores::available()
+        } else {
+            Vec::new()
+        };
+        let cores = Cores::divide(
+            &available,
+            workload.population.group_servers,
+            workload.machines,
+        );
+        let recipe = recipe(
+            &workload,
+            options,
+            &site::spec(&workload, options, &programs, &cores, "".as_ref()),
+        );
+        let folder = Folder::open(options.keep.as_deref(), &recipe)?;
+        let spec = site::spec(&workload, options, &programs, &cores, &folder.path);
+        let cluster = own_cluster.then(|| Cluster::start(&spec)).transpose()?;
+        cores::pin(&cores.tool)?;
+
+        let (nodes, relays, roots) = match &cluster {
+            Some(cluster) => (
+                cluster.node_urls(),
+                cluster.relay_urls(),
+                cluster.roots.clone(),
+            ),
+            None => {
+                let roots = options
+                    .roots
+                    .as_ref()
+                    .map(std::fs::read_to_string)
+                    .transpose();
+                (
+                    options.nodes.clone(),
+                    options.relays.clone(),
+                    roots.context("cannot read --roots")?,
+                )
+            }
+        };
+        let ended = folder.kept.as_ref().map_or(0, |kept| kept.ended);
+        let mut report = Report {
+            name: workload.name.clone(),
+            seed: workload.seed,
+            earlier_runs: folder.kept.as_ref().map_or(0, |kept| kept.runs),
+            pinned: cores.pinned(),
+            private: options.private,
+            tls: nodes.iter().all(|node| node.starts_with("wss:")),
+            ..Report::default()
+        };
+        if !own_cluster {
+            report
+                .incomplete
+                .extend(beyond_reach(&workload, nodes.len()));
+        }
+        Ok(Self {
+            options,
+            abandoned,
+            workload,
+            programs,
+            clock: Clock {
+                offset: (ended - Clock::default().now()).max(0),
+            },
+            clock_error: 0,
+            tool_cores: cores.tool_count(),
+            recipe,
+            report,
+            office: Office::open(options.listen)?,
+            cluster,
+            nodes,
+            relays,
+            roots,
+            histories: Vec::new(),
+            folder,
+        })
+    }
+
+    /// Finds and briefs the workers of each copy.
+    fn staff(&mut self, copies: usize) -> Result<Vec<Copy<'a>>> {
+        let mut staffing = match self.options.workers {
+            Some(workers) if workers < copies || workers % copies != 0 => {
+                bail!("--workers must be a multiple of the {copies} copies")
+            }
+            Some(workers) => Staffing::for_workers(&self.workload, workers / copies),
+            None => Staffing::for_cores(&self.workload, self.tool_cores / copies),
+        };
+        staffing.homes = self
+            .folder
+            .kept
+            .as_ref()
+            .map_or(staffing.homes, |kept| kept.home_workers);
+        match self.options.listen {
+            Some(address) => eprintln!(
+                "waiting for {} workers at {address}",
+                staffing.total() * copies
+            ),
+            None => self.office.start_workers(
+                staffing.total() * copies,
+                &self.programs.tool,
+                &self.folder.path,
+            )?,
+        }
+        let host = host_key(&Servers::new(&self.nodes, self.roots.as_deref())?)?;
+        (0..copies)
+            .map(|copy| self.staff_copy(copy, staffing, host))
+            .collect()
+    }
+
+    fn staff_copy(&mut self, copy: usize, staffing: Staffing, host: PublicKey) -> Result<Copy<'a>> {
+        // Copies are independent: each has members, groups and draws of its own.
+        let workload = Workload {
+            seed: self.workload.seed.wrapping_add((copy as u64) << 32),
+            ..self.workload.clone()
+        };
+        let folder = self.folder.path.join(format!("copy-{}", copy + 1));
+        let history = Arc::new(Mutex::new(History::open(&folder.join("records"))?));
+        let recruits = self
+            .office
+            .recruit(staffing.total(), self.clock, self.abandoned)?;
+        self.clock_error = recruits
+            .iter()
+            .map(|recruit| recruit.round_trip)
+            .fold(self.clock_error, Micros::max);
+        let crew = Crew::new(recruits, staffing.homes, &history);
+        self.histories.push(history);
+        for worker in 0..crew.len() {
+            let keeps_records = self.options.keep.is_some() && worker < staffing.homes;
+            let briefing = Briefing {
+                worker: (copy * crew.len() + worker) as u32,
+                seed: workload.seed,
+                earlier_runs: self.report.earlier_runs,
+                population: workload.population.clone(),
+                private: self.options.private,
+                host,
+                nodes: self.nodes.clone(),
+                relays: self.relays.clone(),
+                roots: self.roots.clone(),
+                records: keeps_records.then(|| folder.join(format!("homes-{}", worker + 1))),
+            };
+            crew.send(worker, Command::Brief(Box::new(briefing)));
+        }
+        let mut world = World::new(&workload, staffing.homes, &folder)?;
+        if self.folder.kept.is_some() {
+            world.restore(&self.folder.path.join(WORLD_FILE))?;
+        }
+        Ok(Copy::new(workload, world, crew, self.clock, self.abandoned))
+    }
+
+    fn play(&mut self, copies: &mut [Copy], groups: &[GroupId]) -> Result<Played> {
+        let head_start = copies
+            .iter_mut()
+            .map(|copy| copy.schedule.head_start())
+            .max()
+            .unwrap_or(0);
+        let before = self.usages();
+        let zero = self.clock.now() + NOTICE + head_start;
+        let quiet = zero + faults::quiet_time(&self.workload);
+        let mut faults = Faults::new(&self.workload, groups, self.clock, zero);
+        self.side_by_side(copies, |copy| copy.play(zero, quiet), Some(&mut faults))?;
+        self.note_processes(&before, copies);
+        if let Some(cluster) = &mut self.cluster {
+            faults.finish(cluster, &mut self.report);
+        }
+        Ok(Played { zero, faults })
+    }
+
+    /// Has each copy do `work` on a thread of its own, and watches the processes meanwhile. A node
+    /// that dies ends the run while loading, and is a violation once there are `faults` to follow.
+    fn side_by_side<'c, T: Send>(
+        &mut self,
+        copies: &mut [Copy<'c>],
+        work: impl Fn(&mut Copy<'c>) -> Result<T> + Sync,
+        mut faults: Option<&mut Faults>,
+    ) -> Result<Vec<T>> {
+        let (abandoned, mut cause) = (self.abandoned, None);
+        let results: Vec<Result<T>> = thread::scope(|scope| {
+            let work = |copy| work(copy).inspect_err(|_| abandoned.store(true, Ordering::Relaxed));
+            let threads: Vec<_> = copies
+                .iter_mut()
+                .map(|copy| scope.spawn(move || work(copy)))
+                .collect();
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                let mut next = NEVER;
+                if let Some(cluster) = &mut self.cluster {
+                    let mut deaths = cluster.deaths();
+                    match &mut faults {
+                        Some(faults) => next = faults.advance(cluster, &mut self.report),
+                        None => cause = cause.take().or(deaths.pop()),
+                    }
+                    self.report.violations.extend(deaths);
+                }
+                abandoned.fetch_or(cause.is_some(), Ordering::Relaxed);
+                thread::sleep(self.clock.until(next.min(self.clock.now() + WATCH)));
+            }
+            threads
+                .into_iter()
+                .map(|thread| thread.join().expect("a planner does not panic"))
+                .collect()
+        });
+        match cause.or_else(|| self.office.failure()) {
+            Some(cause) => bail!("{cause}"),
+            None => results.into_iter().collect(),
+        }
+    }
+
+    /// Leaves a kept folder ready for the next run, if this one settled.
+    fn keep(&mut self, mut copies: Vec<Copy>) -> Result<()> {
+        let (Some(_), Some(cluster), Some(copy)) =
+            (&self.options.keep, &mut self.cluster, copies.pop())
+        else {
+            return Ok(());
+        };
+        if !self.report.promises_held() {
+            return Ok(());
+        }
+        cluster.stop()?;
+        let home_workers = copy.world.workers();
+        copy.world.keep(&self.folder.path.join(WORLD_FILE))?;
+        self.folder.seal(&Manifest {
+            recipe: self.recipe.clone(),
+            runs: self.report.earlier_runs + 1,
+            home_workers,
+            ended: self.clock.now(),
+        })
+    }
+}
+
+/// Everything that a loaded history depends on.
+fn recipe(workload: &Workload, options: &Options, spec: &Spec) -> serde_json::Value {
+    let people = &workload.population;
+    let histories: Vec<_> = workload
+        .history
+        .iter()
+        .map(|block| (block.own.count, &block.operations))
+        .collect();
+    serde_json::json!({
+        "seed": workload.seed,
+        "cluster": [people.group_servers, people.replicas],
+        "counts": [people.groups, people.channels, people.members, people.personal_servers, people.largest_group],
+        "shares": format!("{} {} {}", people.size_skew, people.server_skew, people.uncached_share),
+        "history": format!("{histories:?}"),
+        "private": options.private,
+        "tls": spec.tls,
+        "proxies": spec.proxies.is_some(),
+        "volumes": spec.volumes,
+    })
+}
+
+/// What a workload asks for that cannot be done to someone else's cluster.
+fn beyond_reach(workload: &Workload, nodes: usize) -> Vec<String> {
+    let people = &workload.population;
+    let unmet = [
+        (
+            !workload.fault.is_empty(),
+            "faults were not injected: the cluster is not the tool's own".to_owned(),
+        ),
+        (
+            people.replica_rtt_ms > 0.0,
+            "replica_rtt_ms was not added: the cluster is not the tool's own".to_owned(),
+        ),
+        (
+            nodes != people.group_servers as usize,
+            format!(
+                "the cluster has another size: {nodes} nodes, not {}",
+                people.group_servers
+            ),
+        ),
+    ];
+    unmet
+        .into_iter()
+        .filter(|(unmet, _)| *unmet)
+        .map(|(_, what)| what)
+        .collect()
+}
+
+/// The key that the cluster's hello names.
+fn host_key(servers: &Servers) -> Result<PublicKey> {
+    const LIMIT: Duration = Duration::from_secs(30);
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(async {
+            let (mut connection, began) = (
+                Connection::new(servers.direct(), Config::default()),
+                Instant::now(),
+            );
+            connection.client().connect();
+            loop {
+                match connection.next().await {
+                    Event::Connected { .. } => {
+                        return connection
+                            .client()
+                            .host()
+                            .context("the hello names no host");
+                    }
+                    Event::Disconnected { why } => {
+                        ensure!(began.elapsed() < LIMIT, "cannot reach the cluster: {why}")
+                    }
+                    _ => {}
+                }
+            }
+        })
+}

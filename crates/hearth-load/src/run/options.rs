@@ -1,0 +1,74 @@
+//! The options of `hearth-load run`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// Runs a workload against real servers, and exits 0 only if everything holds.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// The workload, in the format of workloads/SCHEMA.md.
+    pub file: PathBuf,
+    /// Replaces the workload's seed.
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// Also writes the report as JSON.
+    #[arg(long, value_name = "OUT.json")]
+    pub report: Option<PathBuf>,
+    /// Keeps the loaded history in this folder, for later runs with the same seed.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["nodes", "listen"])]
+    pub keep: Option<PathBuf>,
+    /// Makes the groups private.
+    #[arg(long)]
+    pub private: bool,
+    /// Puts TLS on client links.
+    #[arg(long, conflicts_with = "nodes")]
+    pub tls: bool,
+    /// The `hearth` program [default: the one beside this program]
+    #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
+    pub hearth: Option<PathBuf>,
+
+    /// Uses a cluster that is running already. Give each node's ws:// or wss:// address.
+    #[arg(
+        long = "node",
+        value_name = "URL",
+        value_delimiter = ',',
+        help_heading = "On other machines"
+    )]
+    pub nodes: Vec<String>,
+    /// That cluster's relays, which readers then use.
+    #[arg(
+        long = "relay",
+        value_name = "URL",
+        value_delimiter = ',',
+        requires = "nodes",
+        help_heading = "On other machines"
+    )]
+    pub relays: Vec<String>,
+    /// The PEM certificates to trust for that cluster [default: the system's]
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "nodes",
+        help_heading = "On other machines"
+    )]
+    pub roots: Option<PathBuf>,
+    /// Applies the workload's `scale`.
+    #[arg(long, requires = "nodes", help_heading = "On other machines")]
+    pub scale: bool,
+    /// Waits here for `hearth-load worker` processes, instead of starting its own.
+    #[arg(
+        long,
+        value_name = "IP:PORT",
+        requires = "workers",
+        help_heading = "On other machines"
+    )]
+    pub listen: Option<SocketAddr>,
+    /// How many workers to wait for.
+    #[arg(
+        long,
+        value_name = "N",
+        requires = "listen",
+        help_heading = "On other machines"
+    )]
+    pub workers: Option<usize>,
+}

@@ -1,0 +1,201 @@
+//! Where a run takes place: its cluster, and the workers that will load it.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::Options;
+use super::crew::Recruit;
+use crate::clock::Clock;
+use crate::cluster::cores::Cores;
+use crate::cluster::{Process, Spec};
+use crate::control::TOKEN_VARIABLE;
+use crate::workload::{FaultKind, Workload};
+
+/// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
+const CLIENTS_PER_WORKER: usize = 16_000;
+
+/// Fewer clients than this are not worth another process.
+const LEAST_CLIENTS_PER_WORKER: usize = 50;
+
+/// The `hearth-load` and `hearth` programs.
+pub(super) struct Programs {
+    pub(super) tool: PathBuf,
+    pub(super) hearth: PathBuf,
+}
+
+impl Programs {
+    pub(super) fn find(options: &Options) -> Result<Self> {
+        let tool = std::env::current_exe()?;
+        let hearth = options
+            .hearth
+            .clone()
+            .unwrap_or_else(|| tool.with_file_name("hearth"));
+        ensure!(
+            hearth.is_file() || !options.nodes.is_empty(),
+            "{} is missing; build it too, with `cargo build --release`",
+            hearth.display()
+        );
+        Ok(Self { tool, hearth })
+    }
+}
+
+/// The cluster that a workload needs on one machine.
+pub(super) fn spec(
+    workload: &Workload,
+    options: &Options,
+    programs: &Programs,
+    cores: &Cores,
+    folder: &Path,
+) -> Spec {
+    let needs = |kind| workload.fault.iter().any(|fault| fault.kind == kind);
+    let round_trip = Duration::from_secs_f64(workload.population.replica_rtt_ms / 1000.0);
+    Spec {
+        hearth: programs.hearth.clone(),
+        launcher: Some(programs.tool.clone()),
+        folder: folder.join("cluster"),
+        replicas: workload.population.replicas,
+        node_cores: cores.nodes.clone(),
+        relay_cores: cores.relays.clone(),
+        tls: options.tls,
+        proxies: (needs(FaultKind::Isolate) || !round_trip.is_zero()).then_some(round_trip),
+        volumes: needs(FaultKind::Power),
+        sync_dials: needs(FaultKind::SlowDisk),
+    }
+}
+
+/// How many workers one copy has for personal servers, and for readers.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Staffing {
+    pub(super) homes: usize,
+    pub(super) readers: usize,
+}
+
+impl Staffing {
+    /// For workers on this machine. They keep apart, so that busy readers do not delay verdicts.
+    pub(super) fn for_cores(workload: &Workload, cores: usize) -> Self {
+        let workers = |clients: usize, cores: usize| {
+            clients
+                .div_ceil(LEAST_CLIENTS_PER_WORKER)
+                .min(cores.max(1))
+                .max(clients.div_ceil(CLIENTS_PER_WORKER))
+        };
+        let homes = workers(workload.population.personal_servers as usize, cores / 2);
+        Self {
+            homes,
+            readers: workers(reader_count(workload), cores - cores / 4),
+        }
+    }
+
+    /// For a given number of workers. A lone one hosts everything.
+    pub(super) fn for_workers(workload: &Workload, workers: usize) -> Self {
+        let wanted = if reader_count(workload) == 0 {
+            workers
+        } else {
+            workers.div_ceil(2)
+        };
+        // A duplicate's carrier lives beside the original, so each worker needs two personal servers.
+        let homes = wanted
+            .min(workload.population.personal_servers as usize / 2)
+            .max(1);
+        Self {
+            homes,
+            readers: workers - homes,
+        }
+    }
+
+    pub(super) fn total(self) -> usize {
+        self.homes + self.readers
+    }
+}
+
+fn reader_count(workload: &Workload) -> usize {
+    workload
+        .readers
+        .iter()
+        .map(|block| block.count as usize)
+        .sum()
+}
+
+/// Takes in workers, from this machine or from others.
+pub(super) struct Office {
+    listener: TcpListener,
+    token: String,
+    /// The workers that were started here.
+    pub(super) workers: Vec<Process>,
+}
+
+impl Office {
+    /// Listens for workers at `listen`, or else on loopback for workers of its own.
+    pub(super) fn open(listen: Option<SocketAddr>) -> Result<Self> {
+        let token = match listen {
+            Some(_) => std::env::var(TOKEN_VARIABLE).with_context(|| {
+                format!("set {TOKEN_VARIABLE} to a secret word, here and for each worker")
+            })?,
+            None => format!("{:032x}", rand::random::<u128>()),
+        };
+        let address = listen.unwrap_or(([127, 0, 0, 1], 0).into());
+        let listener = TcpListener::bind(address)
+            .with_context(|| format!("cannot listen for workers at {address}"))?;
+        listener.set_nonblocking(true)?;
+        Ok(Self {
+            listener,
+            token,
+            workers: Vec::new(),
+        })
+    }
+
+    pub(super) fn start_workers(&mut self, count: usize, tool: &Path, folder: &Path) -> Result<()> {
+        for number in 1..=count {
+            let mut worker =
+                Process::new(format!("worker-{number}"), Some(tool), tool, &[], folder);
+            worker
+                .command()
+                .args([
+                    "worker",
+                    "--coordinator",
+                    &self.listener.local_addr()?.to_string(),
+                ])
+                .env(TOKEN_VARIABLE, &self.token);
+            worker.start()?;
+            self.workers.push(worker);
+        }
+        Ok(())
+    }
+
+    /// Waits for `count` workers.
+    pub(super) fn recruit(
+        &mut self,
+        count: usize,
+        clock: Clock,
+        abandoned: &AtomicBool,
+    ) -> Result<Vec<Recruit>> {
+        let mut recruits = Vec::new();
+        while recruits.len() < count {
+            ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
+            if let Some(failure) = self.failure() {
+                bail!("{failure}");
+            }
+            match Recruit::accept(&self.listener, &self.token, clock)? {
+                Some(recruit) => recruits.push(recruit),
+                None => std::thread::sleep(Duration::from_millis(5)),
+            }
+        }
+        Ok(recruits)
+    }
+
+    /// How a worker that was started here failed, if one has.
+    pub(super) fn failure(&mut self) -> Option<String> {
+        self.workers.iter_mut().find_map(|worker| {
+            let status = worker.ended().filter(|status| !status.success())?;
+            Some(format!(
+                "{} failed ({status}):\n{}",
+                worker.name,
+                worker.last_words()
+            ))
+        })
+    }
+}

@@ -1,0 +1,214 @@
+//! A worker process: it hosts simulated personal servers or readers, and does as it is told.
+//!
+//! All its clients run on one thread. Three more threads read the coordinator's socket, hold
+//! orders until they are due, and write notices, so that the clients' thread never waits for those.
+
+mod dial;
+mod first_view;
+mod home;
+mod homes;
+mod missing;
+mod pacer;
+mod reader;
+mod records;
+mod shape;
+mod shared;
+mod witness;
+
+use std::io::{BufReader, Write};
+use std::net::TcpStream;
+use std::rc::Rc;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use hearth_core::Seq;
+use rustix::process::{Resource, Rlimit};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{JoinSet, LocalSet, spawn_local};
+
+pub(crate) use self::dial::Servers;
+use self::homes::Homes;
+use self::reader::{Reader, Stage};
+use self::shared::Shared;
+use crate::clock::{Clock, MILLISECOND, Micros};
+use crate::cluster::Usage;
+use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, TOKEN_VARIABLE, socket};
+
+/// How many of a worker's readers get their first view at once, before time 0.
+const PREPARING_READERS: usize = 64;
+
+/// How often a worker of readers looks at how late it is.
+const PULSE: Micros = 20 * MILLISECOND;
+
+/// Works for the coordinator at `address` until its run ends.
+pub fn work(address: &str) -> Result<()> {
+    let token = std::env::var(TOKEN_VARIABLE)
+        .with_context(|| format!("set {TOKEN_VARIABLE} to the coordinator's token"))?;
+    let most = rustix::process::getrlimit(Resource::Nofile).maximum;
+    // Some systems refuse their own maximum. A shortage then shows as failed connections.
+    let _ = rustix::process::setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: most,
+            maximum: most,
+        },
+    );
+
+    let mut writer = TcpStream::connect(address)
+        .with_context(|| format!("cannot reach the coordinator at {address}"))?;
+    writer.set_nodelay(true)?;
+    let mut reader = BufReader::new(writer.try_clone()?);
+    socket::send(&mut writer, &Notice::Hello(token))?;
+    let clock = find_clock(&mut reader, &mut writer)
+        .context("the coordinator hung up; is the token its own?")?;
+    let Command::Brief(briefing) = socket::receive(&mut reader)? else {
+        bail!("the coordinator sent no briefing")
+    };
+
+    let (to_pacer, received) = mpsc::channel();
+    let (to_clients, due) = tokio::sync::mpsc::unbounded_channel();
+    let (to_coordinator, notices) = mpsc::channel::<Vec<u8>>();
+    thread::spawn(move || {
+        std::iter::from_fn(|| socket::receive(&mut reader).ok())
+            .try_for_each(|command| to_pacer.send(command).ok())
+    });
+    thread::spawn(move || pacer::pace(clock, received, to_clients));
+    let sender = thread::spawn(move || {
+        notices
+            .into_iter()
+            .try_for_each(|bytes| writer.write_all(&bytes))
+    });
+
+    let shared = Rc::new(Shared::new(*briefing, clock, to_coordinator)?);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let served = LocalSet::new().block_on(&runtime, serve(Rc::clone(&shared), due));
+    if let Err(error) = &served {
+        shared.tell(&Notice::Unable(format!("{error:#}")));
+    }
+    shared.flush_notices();
+    drop(shared);
+    sender.join().expect("writing does not panic")?;
+    served
+}
+
+fn find_clock(reader: &mut BufReader<TcpStream>, writer: &mut TcpStream) -> Result<Clock> {
+    let own = Clock::default();
+    let (mut low, mut high) = (Micros::MIN, Micros::MAX);
+    for _ in 0..CLOCK_PROBES {
+        let sent = own.now();
+        socket::send(writer, &Notice::AskTime)?;
+        let Command::Time(theirs) = socket::receive(reader)? else {
+            bail!("the coordinator did not tell the time")
+        };
+        (low, high) = (low.max(theirs - own.now()), high.min(theirs - sent));
+    }
+    // If the two clocks could be the same one, they are.
+    Ok(Clock {
+        offset: if (low..=high).contains(&0) {
+            0
+        } else {
+            low.midpoint(high)
+        },
+    })
+}
+
+async fn serve(shared: Rc<Shared>, mut commands: UnboundedReceiver<Command>) -> Result<()> {
+    let notifier = Rc::clone(&shared);
+    spawn_local(async move { notifier.send_notices().await });
+    let mut homes = None;
+    let mut readers = Readers::default();
+    loop {
+        match commands.recv().await.context("the coordinator has gone")? {
+            Command::Groups(groups) => _ = shared.groups.set(groups),
+            Command::Orders(orders) => {
+                let homes = homes.get_or_insert_with(|| Homes::new(&shared));
+                orders
+                    .into_iter()
+                    .try_for_each(|(at, home, order)| homes.obey(at, home, order))?;
+            }
+            Command::Readers { plans, heads } => readers.add(&shared, plans, &heads),
+            Command::GetReady => {
+                while !readers.are_ready() || homes.as_ref().is_some_and(|homes| !homes.are_ready())
+                {
+                    anyhow::ensure!(!commands.is_closed(), "the coordinator has gone");
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+                shared.tell(&Notice::Ready);
+            }
+            Command::Start { zero, end } => readers.start(&shared, zero, end),
+            Command::Finish { heads, deadline } => {
+                readers.finish(heads, deadline).await?;
+                if let Some(path) = shared.briefing.records.as_ref().filter(|_| homes.is_some()) {
+                    shared.records.borrow().keep(path)?;
+                }
+                shared.tell(&Notice::Done(
+                    Usage::of(std::process::id()).unwrap_or_default(),
+                ));
+                return Ok(());
+            }
+            Command::Time(_) | Command::Brief(_) => bail!("the coordinator started again"),
+        }
+    }
+}
+
+/// A worker's readers.
+#[derive(Default)]
+struct Readers {
+    tasks: JoinSet<()>,
+    stage: watch::Sender<Stage>,
+    /// Each reader holds a share of this until it is prepared.
+    unprepared: Rc<()>,
+}
+
+impl Readers {
+    fn add(&mut self, shared: &Rc<Shared>, plans: Vec<ReaderPlan>, heads: &[Seq]) {
+        let turns = Rc::new(Semaphore::new(PREPARING_READERS));
+        for plan in plans {
+            let (head, stage) = (heads[plan.group as usize], self.stage.subscribe());
+            let (mut reader, turns, unprepared) = (
+                Reader::new(shared, plan),
+                Rc::clone(&turns),
+                Rc::clone(&self.unprepared),
+            );
+            self.tasks.spawn_local(async move {
+                let turn = turns.acquire().await;
+                reader.prepare(head).await;
+                drop((turn, unprepared));
+                reader.run(stage).await;
+            });
+        }
+    }
+
+    fn are_ready(&self) -> bool {
+        Rc::strong_count(&self.unprepared) == 1
+    }
+
+    fn start(&self, shared: &Rc<Shared>, zero: Micros, end: Micros) {
+        self.stage
+            .send_modify(|stage| stage.span = Some((zero, end)));
+        if self.tasks.is_empty() {
+            return;
+        }
+        let shared = Rc::clone(shared);
+        spawn_local(async move {
+            for due in (zero..end).step_by(PULSE as usize) {
+                shared.clock.sleep_until(due).await;
+                shared.tell(&Notice::ReaderLag(shared.clock.now() - due));
+            }
+        });
+    }
+
+    async fn finish(&mut self, heads: Vec<Seq>, deadline: Micros) -> Result<()> {
+        self.stage
+            .send_modify(|stage| stage.finish = Some((heads.into(), deadline)));
+        while let Some(ended) = self.tasks.join_next().await {
+            ended?;
+        }
+        Ok(())
+    }
+}

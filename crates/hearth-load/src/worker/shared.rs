@@ -1,0 +1,149 @@
+//! What all the clients of one worker share. They run on one thread, so nothing is locked.
+
+use std::cell::{OnceCell, RefCell};
+use std::sync::mpsc::Sender;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use hearth_client::{Config, Connection};
+use hearth_core::GroupId;
+use rand::Rng;
+use tokio::sync::Notify;
+
+use super::dial::Servers;
+use super::records::Records;
+use super::shape::Throttle;
+use crate::check::Record;
+use crate::clock::{Clock, Micros};
+use crate::control::{Briefing, Notice, socket};
+use crate::draw;
+use crate::population::Group;
+
+/// Notices wait this long for company. They carry their own times, so no figure depends on it.
+const NOTICE_DELAY: Duration = Duration::from_millis(1);
+
+pub(super) struct Shared {
+    pub(super) briefing: Briefing,
+    pub(super) clock: Clock,
+    pub(super) groups: OnceCell<Vec<GroupId>>,
+    pub(super) records: RefCell<Records>,
+    nodes: Servers,
+    relays: Option<Servers>,
+    notices: RefCell<Vec<u8>>,
+    has_notices: Notify,
+    to_coordinator: Sender<Vec<u8>>,
+}
+
+/// Who a connection is for.
+#[derive(Clone)]
+pub(super) enum Caller {
+    /// The tool itself, whose links are not shaped.
+    Porter(u32),
+    Home(u32),
+    Reader(u32, Option<Throttle>),
+}
+
+impl Shared {
+    pub(super) fn new(
+        briefing: Briefing,
+        clock: Clock,
+        to_coordinator: Sender<Vec<u8>>,
+    ) -> Result<Self> {
+        let servers = |addresses| Servers::new(addresses, briefing.roots.as_deref());
+        Ok(Self {
+            nodes: servers(&briefing.nodes)?,
+            relays: (!briefing.relays.is_empty())
+                .then(|| servers(&briefing.relays))
+                .transpose()?,
+            records: RefCell::new(Records::open(
+                briefing.seed,
+                briefing.private,
+                briefing.records.as_deref(),
+            )?),
+            briefing,
+            clock,
+            groups: OnceCell::new(),
+            notices: RefCell::default(),
+            has_notices: Notify::new(),
+            to_coordinator,
+        })
+    }
+
+    /// A client that is not connected yet.
+    pub(super) fn connection(&self, caller: Caller) -> Connection {
+        let Briefing {
+            worker,
+            seed,
+            ref population,
+            host,
+            ..
+        } = self.briefing;
+        let round_trip = Duration::from_secs_f64(population.client_rtt_ms / 1000.0);
+        let (mut rng, servers, round_trip, throttle) = match caller {
+            Caller::Porter(place) => (
+                draw::stream(seed, "porter", u64::from(worker) << 32 | u64::from(place)),
+                &self.nodes,
+                Duration::ZERO,
+                None,
+            ),
+            Caller::Home(home) => (
+                draw::stream(seed, "home", home.into()),
+                &self.nodes,
+                round_trip,
+                None,
+            ),
+            Caller::Reader(id, throttle) => (
+                draw::stream(seed, "reader", id.into()),
+                self.relays.as_ref().unwrap_or(&self.nodes),
+                round_trip,
+                throttle,
+            ),
+        };
+        let network = servers.shaped(worker, rng.random(), round_trip, throttle);
+        Connection::new(
+            network,
+            Config {
+                seed: rng.random(),
+                host: Some(host),
+                ..Config::default()
+            },
+        )
+    }
+
+    pub(super) fn group_id(&self, group: Group) -> GroupId {
+        self.groups
+            .get()
+            .expect("groups are named before they are used")[group as usize]
+    }
+
+    pub(super) fn tell(&self, notice: &Notice) {
+        let mut notices = self.notices.borrow_mut();
+        if notices.is_empty() {
+            self.has_notices.notify_one();
+        }
+        socket::encode(notice, &mut notices);
+    }
+
+    pub(super) fn record(&self, record: Record) {
+        self.tell(&Notice::Record(Box::new(record)));
+    }
+
+    pub(super) fn flush_notices(&self) {
+        // If the coordinator has gone, the command socket closes too and ends the worker.
+        let _ = self.to_coordinator.send(self.notices.take());
+    }
+
+    pub(super) async fn send_notices(&self) {
+        loop {
+            self.has_notices.notified().await;
+            tokio::time::sleep(NOTICE_DELAY).await;
+            self.flush_notices();
+        }
+    }
+}
+
+/// The time that an edit written `age` ago states, in microseconds since 1970.
+pub(super) fn created_us(age: Micros) -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    (now.as_micros() as u64).saturating_sub(age as u64)
+}
