@@ -1,0 +1,9 @@
+//! The machine, against the rules on a ledger that keeps everything in memory.
+
+mod damage;
+mod model;
+mod node;
+mod recovery;
+mod serving;
+mod snapshots;
+mod traffic;

@@ -1,0 +1,204 @@
+//! Applying and reading, with nothing failing.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use hearth_core::wire::call::GetPages;
+use hearth_core::{
+    Action, Answer, Blob, Device, Edit, GroupId, Nonce, PageKey, Run, SecretKey, Wait,
+};
+use hearth_replica::consensus::{Report, Task};
+use hearth_replica::machine::{Budget, Command};
+use rand::Rng;
+
+use crate::model::Model;
+use crate::node::{Node, SHARD, TIGHT};
+
+#[test]
+fn answers_and_roots_do_not_depend_on_what_is_cached_or_when_flushes_end() {
+    for seed in 0..4 {
+        let mut model = Model::new(seed);
+        let (mut tight, mut roomy) = (Node::new(TIGHT), Node::new(Budget::default()));
+        for step in 0..40 {
+            model.grow(1);
+            let checkpoint = model.traffic.rng.random_bool(0.4);
+            for node in [&mut tight, &mut roomy] {
+                node.catch_up(&model);
+                if checkpoint {
+                    node.freeze();
+                }
+                if model.traffic.rng.random_bool(0.4) {
+                    node.machine.work().unwrap();
+                }
+                node.machine.upkeep().unwrap();
+            }
+            if step % 13 == 0 {
+                model.check(&tight.machine);
+            }
+        }
+        for node in [&tight, &roomy] {
+            node.flush().unwrap();
+            model.check(&node.machine);
+            model.check_checkpoints(&node.machine);
+        }
+        assert_eq!(tight.machine.digests(), roomy.machine.digests());
+    }
+}
+
+#[test]
+fn readers_see_one_gap_free_log_while_commands_are_applied_and_flushed() {
+    let mut model = Model::new(1);
+    model.grow(60);
+    let (node, done) = (Node::new(TIGHT), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        for (&id, ledger) in &model.groups {
+            let reader = node.machine.group(SHARD, id).unwrap();
+            let done = &done;
+            scope.spawn(move || {
+                let counts: Vec<_> = (0..8).map(PageKey::Count).collect();
+                while !done.load(SeqCst) {
+                    let (head, entries) = reader.log(0, usize::MAX).unwrap();
+                    assert_eq!(entries.entries(), &ledger.entries[..head as usize]);
+                    let (head, pages) = reader.pages(&counts).unwrap();
+                    let entries = ledger.entries[..head as usize].iter();
+                    let posts = entries
+                        .filter(|entry| entry.touches().iter().any(|key| counts.contains(key)));
+                    let counted: u32 = pages.iter().filter_map(|page| page.count()).sum();
+                    assert_eq!(counted as usize, posts.count());
+                }
+            });
+        }
+        scope.spawn(|| {
+            while !done.load(SeqCst) {
+                node.work().unwrap();
+                node.machine.upkeep().unwrap();
+            }
+        });
+        for (index, (command, _)) in (0..).zip(&model.commands) {
+            node.apply(2 * index + 1, command.clone());
+            let index = 2 * index + 2;
+            node.machine.run(SHARD, Task::Checkpoint { index }).unwrap();
+        }
+        done.store(true, SeqCst);
+    });
+    model.check(&node.machine);
+}
+
+#[test]
+fn a_group_that_was_never_founded_is_empty_and_takes_no_room() {
+    let mut model = Model::new(1);
+    let group = GroupId([9; 20]);
+    model.command(vec![stranger(group, 0)]);
+    let node = Node::with(&model);
+    model.check(&node.machine);
+    let call = GetPages {
+        group,
+        keys: vec![PageKey::Core],
+        newest: vec![],
+    };
+    let found = node
+        .machine
+        .group(SHARD, group)
+        .unwrap()
+        .proven(&call, 1)
+        .unwrap();
+    assert_eq!((found.checkpoint, &found.pages[0].bytes), (None, &None));
+}
+
+fn stranger(group: GroupId, created_us: u64) -> Blob {
+    let device = Device::root(SecretKey::from_seed(&[3; 32]));
+    let edit = Edit {
+        created_us,
+        nonce: Nonce([0; 8]),
+        after: None,
+        action: Action::Leave {},
+    };
+    device.seal(
+        Some(group),
+        [device.draft(Some(group), &edit).unwrap()].iter(),
+    )
+}
+
+#[test]
+fn strangers_past_their_allowance_are_told_to_retry_and_get_no_verdict() {
+    let model = Model::new(1);
+    let (node, group) = (Node::with(&model), *model.groups.keys().next().unwrap());
+    let runs = [stranger(group, 1), stranger(group, 2)];
+    let applied = node.apply(9, Command::encode(0, 1, runs.iter().map(|run| &run[..])));
+    assert_eq!(applied.strangers, 1);
+    assert!(matches!(applied.answers[0][..], [Answer::Rejected(_)]));
+    assert!(matches!(applied.answers[1][..], [Answer::Retry(retry)] if retry.why == Wait::Busy));
+    let id = Run::open(&runs[1]).unwrap().edits[0].0;
+    assert_eq!(
+        node.machine
+            .group(SHARD, group)
+            .unwrap()
+            .decided(&[id])
+            .unwrap()
+            .1,
+        [None]
+    );
+}
+
+#[test]
+fn an_edit_that_spells_out_a_null_keeps_its_signed_bytes() {
+    let mut model = Model::new(1);
+    model.grow(1);
+    let post = model.traffic.target(0);
+    let react = Action::React {
+        post,
+        emoji: "x".into(),
+        on: true,
+    };
+    let mut run = Run::open(&model.traffic.single(0, 2, react).1).unwrap();
+    run.edits[0].1.after = None;
+    let mut edit = Blob::of(&run.edits[0].1).to_vec();
+    edit[0] += 1;
+    edit.splice(1..1, *b"\x65after\xf6");
+    run.run.edits = vec![edit.into()];
+    model.command(vec![Blob::of(&run.run)]);
+    assert!(matches!(model.commands[2].1[0][..], [Answer::Saved(_)]));
+    model.check(&Node::with(&model).machine);
+}
+
+#[test]
+fn bytes_that_are_no_command_or_no_run_change_nothing() {
+    let mut model = Model::new(1);
+    let node = Node::with(&model);
+    assert!(node.apply(9, "junk".into()).answers.is_empty());
+    assert_eq!(
+        node.apply(10, Command::encode(0, 0, [&b"junk"[..]]))
+            .answers,
+        [[]]
+    );
+    model.check(&node.machine);
+}
+
+#[test]
+fn rules_from_a_newer_program_stop_the_node() {
+    let mut command = Command::encode(0, 0, []).to_vec();
+    command[0] += 1;
+    let task = Task::Apply {
+        index: 1,
+        command: command.into(),
+        token: None,
+    };
+    let error = Node::new(TIGHT).machine.run(SHARD, task).unwrap_err();
+    assert!(error.to_string().contains("upgrade this node"));
+}
+
+#[test]
+fn commands_go_unreported_while_too_much_waits_to_be_flushed() {
+    let mut model = Model::new(1);
+    let mut node = Node::new(Budget {
+        frozen_bytes: 0,
+        ..TIGHT
+    });
+    node.catch_up(&model);
+    node.freeze();
+    model.grow(2);
+    node.catch_up(&model);
+    assert_eq!(node.reports(), [Report::Applied(1)]);
+    node.work().unwrap();
+    assert_eq!(node.reports(), [Report::Applied(5), Report::Flushed(2)]);
+}
