@@ -5,6 +5,8 @@
 //! groups go on while the catalog has no majority.
 
 mod plan;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::fmt;

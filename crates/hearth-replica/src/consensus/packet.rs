@@ -140,15 +140,15 @@ pub(super) struct Chunk {
 }
 
 /// What a replica durably holds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Claim {
     pub(super) id: ReplicaId,
     pub(super) term: u64,
     pub(super) vote: u64,
     /// The term and index of its last item.
     pub(super) last: (u64, u64),
-    /// Whether its node is known to have lost what it once acknowledged.
-    pub(super) lost: bool,
+    /// The earlier identities whose data it still holds.
+    pub(super) former: Vec<ReplicaId>,
     pub(super) accepts_loss: bool,
 }
 

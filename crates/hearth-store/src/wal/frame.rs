@@ -46,12 +46,7 @@ impl<'a> Frame<'a> {
         buffer.clear();
         buffer.resize(HEADER_BYTES, 0);
         changes.iter().for_each(|change| put(buffer, change));
-        let (header, body) = buffer.split_at_mut(HEADER_BYTES);
-        header[..8].copy_from_slice(&number.to_le_bytes());
-        header[8..12].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[12..16].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-        let header_crc = salted_crc(salt, &header[..16]);
-        header[16..].copy_from_slice(&header_crc.to_le_bytes());
+        seal(buffer, salt, number);
         let body = &buffer[HEADER_BYTES..];
         (Self { number, body }, buffer)
     }
@@ -107,6 +102,16 @@ impl<'a> Frame<'a> {
         }
         Some(())
     }
+}
+
+/// Fills in the header at the start of `frame`.
+pub(super) fn seal(frame: &mut [u8], salt: u32, number: u64) {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
+    header[..8].copy_from_slice(&number.to_le_bytes());
+    header[8..12].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[12..16].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    let header_crc = salted_crc(salt, &header[..16]);
+    header[16..].copy_from_slice(&header_crc.to_le_bytes());
 }
 
 /// A checked header's number, body size and body checksum.

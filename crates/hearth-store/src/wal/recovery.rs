@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use super::contents::Contents;
 use super::frame::Frame;
 use super::mark::{self, Mark};
-use super::{Error, Segment};
+use super::{Error, Segment, fitted};
 use crate::disk::{Disk, File};
 
 const SET_ASIDE_PREFIX: &str = "damaged-";
@@ -81,7 +81,10 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
         return damaged(format!("it ends at frame {last_frame} of {synced} synced"));
     }
     files.mark.frame = last_frame;
+    fitted(files.mark.write(&*files.mark_file))?;
     for number in reclaimed {
+        // The mark that gave this segment up may not have been synced.
+        files.mark.write_durably(&*files.mark_file)?;
         disk.remove(&Segment::name(*number))?;
     }
     disk.sync()?;

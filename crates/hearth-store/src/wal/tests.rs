@@ -1,1 +1,310 @@
 //! Stories of crashes and damage.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::ShardId;
+use crate::disk::{MemoryDisk, RealDisk};
+
+const SMALL_SEGMENT_BYTES: u64 = 1_000;
+const BUSY: ShardId = ShardId(0);
+const IDLE: ShardId = ShardId(1);
+
+fn open(disk: &MemoryDisk) -> (Wal, Recovered) {
+    Wal::open(Arc::new(disk.clone()), SMALL_SEGMENT_BYTES, 7).unwrap()
+}
+
+fn item(index: u64) -> Item {
+    Item {
+        term: index / 10,
+        kind: 1,
+        data: format!("item {index:040}").into(),
+    }
+}
+
+fn append(shard: ShardId, index: u64) -> Change {
+    Change::Append(Items {
+        shard,
+        first_index: index,
+        items: vec![item(index)],
+    })
+}
+
+fn job(changes: impl IntoIterator<Item = Change>) -> Job {
+    Job {
+        changes: changes.into_iter().collect(),
+        ..Job::default()
+    }
+}
+
+fn items_of(wal: &Wal, shard: ShardId, first_index: u64) -> Vec<Item> {
+    wal.load(Load {
+        shard,
+        first_index,
+        max_bytes: usize::MAX,
+    })
+    .unwrap()
+    .items
+}
+
+/// A disk whose log has three segments, and items 1 to 30.
+fn written_disk() -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let (mut wal, _) = open(&disk);
+    for index in 1..=30 {
+        wal.run(job([append(BUSY, index)])).unwrap();
+    }
+    assert_eq!(wal.files.segments.len(), 3);
+    disk
+}
+
+fn flip(disk: &MemoryDisk, name: &str, offset: u64) {
+    let (file, mut byte) = (disk.open(name).unwrap(), [0]);
+    file.read_at(offset, &mut byte).unwrap();
+    file.write_at(offset, &[byte[0] ^ 1 << (offset % 8)])
+        .unwrap();
+}
+
+/// Asserts that harm is reported, or else that nothing is lost, and says which.
+fn is_reported(disk: &MemoryDisk) -> bool {
+    let (wal, recovered) = open(disk);
+    let is_reported = matches!(recovered.condition, Condition::Damaged(_));
+    let expected: Vec<Item> = (1..=30).filter(|_| !is_reported).map(item).collect();
+    assert_eq!(items_of(&wal, BUSY, 1), expected);
+    is_reported
+}
+
+#[test]
+fn a_real_folder_keeps_items_and_values_and_knows_its_copy() {
+    let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let open = |path| Wal::open(Arc::new(RealDisk::new(path).unwrap()), SEGMENT_BYTES, 7).unwrap();
+    let (mut wal, recovered) = open(folder.path());
+    assert_eq!(recovered.condition, Condition::Empty);
+    wal.run(job([
+        append(BUSY, 1),
+        append(BUSY, 2),
+        Change::Put(9, "vote".into()),
+    ]))
+    .unwrap();
+
+    let (wal, recovered) = open(folder.path());
+    assert_eq!(recovered.condition, Condition::Intact);
+    assert_eq!(recovered.values, BTreeMap::from([(9, "vote".into())]));
+    assert_eq!(items_of(&wal, BUSY, 2), [item(2)]);
+
+    for name in wal.disk.list().unwrap() {
+        std::fs::copy(folder.path().join(&name), copy.path().join(&name)).unwrap();
+    }
+    assert_eq!(open(copy.path()).1.condition, Condition::Copied);
+    let (mut wal, recovered) = open(copy.path());
+    assert_eq!(recovered.condition, Condition::Copied);
+    wal.run(job([append(BUSY, 3)])).unwrap();
+    assert_eq!(open(copy.path()).1.condition, Condition::Intact);
+}
+
+#[test]
+fn an_append_replaces_the_items_from_its_index_on() {
+    let disk = written_disk();
+    let other = Item { term: 9, ..item(0) };
+    let items = vec![other.clone()];
+    open(&disk)
+        .0
+        .run(job([Change::Append(Items {
+            shard: BUSY,
+            first_index: 3,
+            items,
+        })]))
+        .unwrap();
+    assert_eq!(items_of(&open(&disk).0, BUSY, 1), [item(1), item(2), other]);
+}
+
+#[test]
+fn every_flipped_bit_and_every_cut_in_a_segment_is_reported() {
+    let disk = written_disk();
+    for name in (1..=3).map(Segment::name) {
+        for offset in 0..disk.open(&name).unwrap().size_bytes().unwrap() {
+            let (flipped, cut) = (disk.image(), disk.image());
+            flip(&flipped, &name, offset);
+            cut.open(&name).unwrap().truncate(offset).unwrap();
+            assert!(
+                is_reported(&flipped) && is_reported(&cut),
+                "byte {offset} of {name}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_missing_file_is_reported_and_the_rest_are_kept_aside() {
+    let disk = written_disk();
+    for name in disk.paths() {
+        let harmed = disk.image();
+        harmed.remove(&name).unwrap();
+        assert!(is_reported(&harmed), "{name}");
+        assert_eq!(
+            harmed
+                .paths()
+                .iter()
+                .filter(|n| n.starts_with("damaged-"))
+                .count(),
+            3
+        );
+    }
+}
+
+#[test]
+fn harm_to_the_mark_never_costs_an_item_silently() {
+    let disk = written_disk();
+    for offset in (0..50).chain(4_090..4_140) {
+        let (flipped, cut) = (disk.image(), disk.image());
+        flip(&flipped, mark::NAME, offset);
+        cut.open(mark::NAME).unwrap().truncate(offset).unwrap();
+        assert!(!is_reported(&flipped) && is_reported(&cut));
+    }
+}
+
+#[test]
+fn a_later_frame_shows_damage_that_a_lagging_mark_would_miss() {
+    let disk = MemoryDisk::default();
+    let (mut wal, _) = open(&disk);
+    let old_mark = wal.files.mark;
+    for index in 1..=3 {
+        wal.run(job([append(BUSY, index)])).unwrap();
+    }
+    old_mark.write_durably(&*wal.files.mark_file).unwrap();
+    flip(&disk, &Segment::name(1), 60);
+    assert!(is_reported(&disk));
+}
+
+#[test]
+fn damage_while_running_is_found_when_the_item_is_read() {
+    let disk = written_disk();
+    let (wal, _) = open(&disk);
+    flip(
+        &disk,
+        &Segment::name(1),
+        wal.files.contents.logs[&BUSY].places[0].offset.into(),
+    );
+    let loaded = wal.load(Load {
+        shard: BUSY,
+        first_index: 1,
+        max_bytes: 0,
+    });
+    assert!(matches!(loaded, Err(Error::Damaged(_))));
+}
+
+#[test]
+fn an_idle_shard_pins_no_segment() {
+    let disk = MemoryDisk::default();
+    let (mut wal, _) = open(&disk);
+    wal.run(job([append(IDLE, 1), Change::Put(9, "vote".into())]))
+        .unwrap();
+    for index in 1..=500 {
+        let changes = job([append(BUSY, index), Change::Compact(BUSY, index - 1)]);
+        let done = wal
+            .run(Job {
+                reclaim: true,
+                ..changes
+            })
+            .unwrap();
+        assert!(done.size_bytes < 3 * SMALL_SEGMENT_BYTES);
+    }
+    let (wal, recovered) = open(&disk);
+    assert_eq!(items_of(&wal, IDLE, 1), [item(1)]);
+    assert_eq!(recovered.values[&9], "vote");
+    assert_eq!(recovered.logs[&BUSY], (500, vec![item(500).stub()]));
+}
+
+#[test]
+fn a_full_disk_hands_the_job_back_and_takes_it_when_there_is_room() {
+    let disk = written_disk();
+    let used_bytes = (1 << 40) - disk.free_bytes().unwrap();
+    for room_bytes in (0..1_200).step_by(7) {
+        let disk = disk.image();
+        let (mut wal, _) = open(&disk);
+        disk.set_capacity_bytes(used_bytes + room_bytes);
+        for index in 31..=50 {
+            if let Some(refused) = wal.run(job([append(BUSY, index)])).unwrap().refused {
+                assert_eq!(open(&disk.image()).1.logs[&BUSY].1.len() as u64, index - 1);
+                disk.set_capacity_bytes(1 << 40);
+                assert!(wal.run(refused).unwrap().refused.is_none());
+            }
+        }
+        assert_eq!(
+            items_of(&open(&disk).0, BUSY, 1),
+            (1..=50).map(item).collect::<Vec<_>>()
+        );
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_keeps_every_finished_job_and_is_never_called_damage() {
+    for seed in 0..300 {
+        let (disk, mut rng) = (MemoryDisk::default(), StdRng::seed_from_u64(seed));
+        let mut finished = 0;
+        for _ in 0..10 {
+            disk.fail_after(Some(rng.random_range(0..120)));
+            if let Ok((mut wal, recovered)) =
+                Wal::open(Arc::new(disk.clone()), SMALL_SEGMENT_BYTES, 7)
+            {
+                assert!(
+                    matches!(recovered.condition, Condition::Empty | Condition::Intact),
+                    "seed {seed}"
+                );
+                let (first, stubs) = recovered
+                    .logs
+                    .get(&BUSY)
+                    .cloned()
+                    .unwrap_or((1, Vec::new()));
+                let last = first + stubs.len() as u64 - 1;
+                assert!(last == finished || last == finished + 1, "seed {seed}");
+                assert_eq!(
+                    items_of(&wal, BUSY, first),
+                    (first..=last).map(item).collect::<Vec<_>>()
+                );
+                finished = last;
+                let next = |index: u64| Job {
+                    reclaim: true,
+                    ..job([
+                        append(BUSY, index),
+                        Change::Compact(BUSY, index.saturating_sub(4)),
+                    ])
+                };
+                while wal.run(next(finished + 1)).is_ok() {
+                    finished += 1;
+                }
+            }
+            if rng.random() {
+                disk.lose_power(&mut rng);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_frame_of_any_content_is_read_without_a_panic() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let changes = [
+        append(BUSY, 5),
+        Change::Put(1, "x".into()),
+        Change::Compact(BUSY, 5),
+        append(IDLE, 1),
+    ];
+    let mut valid = Vec::new();
+    Frame::encode(&mut valid, 7, 1, &changes);
+    let mut malformed = 0;
+    for _ in 0..20_000 {
+        let mut bytes = valid.clone();
+        for _ in 0..rng.random_range(1..8) {
+            let at = rng.random_range(frame::HEADER_BYTES..bytes.len());
+            bytes[at] = [0, 255, rng.random()][rng.random_range(0..3)];
+        }
+        frame::seal(&mut bytes, 7, 1);
+        let frame = Frame::decode(&bytes, 7).unwrap();
+        malformed += u32::from(contents::Contents::default().apply(frame, 1, 0).is_none());
+    }
+    assert!(malformed > 0);
+}

@@ -119,7 +119,6 @@ impl Replica {
             self.caught_up = false;
         } else if index <= self.effective_index() {
             self.caught_up |= self.feed.has_applied(index);
-            self.must_save |= std::mem::take(&mut self.lost);
         }
     }
 }

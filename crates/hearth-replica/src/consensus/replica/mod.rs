@@ -41,13 +41,17 @@ use saved::Saved;
 /// The most appends that a follower may have yet to acknowledge. Then items pile into larger ones.
 const MAX_APPENDS_IN_FLIGHT: usize = 32;
 
+/// The most former identities that a replica remembers, beside those that its log still names.
+const MAX_FORMER: usize = 16;
+
 pub(super) struct Replica {
     shard: ShardId,
     raft: Raft<Log>,
     /// The membership in effect, which Raft's always matches.
     members: Members,
-    /// Whether this node is known to have lost what it acknowledged, and has not voted since.
-    lost: bool,
+    /// The identities that were given up only because the files had been copied. As far as is
+    /// known, this replica still holds all that they acknowledged.
+    former: Vec<ReplicaId>,
     /// Whether it was found, while running, to contradict its leader. It is then removed.
     pub(super) broken: bool,
     /// Whether its state is fit to answer reads from.
@@ -107,7 +111,7 @@ impl Replica {
             shard,
             raft,
             members: Members::default(),
-            lost: saved.lost,
+            former: saved.former.clone(),
             broken: false,
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
@@ -130,13 +134,24 @@ impl Replica {
     }
 
     /// Gives up this replica's identity, as its disk may have forgotten something. It keeps its
-    /// log, which is a true if old one, and so has less to fetch as a learner.
+    /// log, which is a true if old one, and so has less to fetch as a learner. `lost` says
+    /// that it is known to have forgotten something.
     pub(super) fn renew(&mut self, host: &mut Host, lost: bool) {
+        let ids = [self.id()]
+            .into_iter()
+            .chain(std::mem::take(&mut self.former));
+        let is_member = |id| {
+            self.possible_members()
+                .any(|m| m.all().any(|member| member == id))
+        };
+        let kept = ids
+            .enumerate()
+            .filter(|(age, id)| !lost && (*age < MAX_FORMER || is_member(*id)));
+        self.former = kept.map(|(_, id)| id).collect();
         self.raft.id = ReplicaId::fresh(host.node, &mut host.rng).0;
         self.raft.msgs.clear();
         self.step_down();
         self.raft.post_conf_change();
-        self.lost |= lost;
         self.caught_up = false;
         self.survey = resume::Survey::default();
         self.settle(host);

@@ -79,9 +79,16 @@ impl Replica {
         replica
     }
 
-    /// The membership in effect, and those that may yet be.
-    fn possible_members(&self) -> impl Iterator<Item = &Members> {
-        let (first_index, _) = self.effective_members();
+    /// The memberships that may be in effect somewhere. One that was imposed ends all before it.
+    pub(super) fn possible_members(&self) -> impl Iterator<Item = &Members> {
+        let imposed = self
+            .log()
+            .memberships()
+            .rfind(|(_, members)| members.imposed_by.is_some());
+        let first_index = self
+            .effective_members()
+            .0
+            .max(imposed.map_or(0, |(index, _)| index));
         let possible = self
             .log()
             .memberships()
@@ -168,7 +175,7 @@ impl Replica {
             term: self.raft.term,
             vote: self.raft.vote,
             last: (self.raft.raft_log.last_term(), self.log().last()),
-            lost: self.lost,
+            former: self.former.clone(),
             accepts_loss: host.accepts_loss,
         }
     }
@@ -183,7 +190,7 @@ impl Replica {
         };
         let claim_of = |node| match node == host.node {
             true => Some((node, self.claim(host))),
-            false => Some((node, *round.claims.get(&node)?)),
+            false => Some((node, round.claims.get(&node)?.clone())),
         };
         let claims: Option<BTreeMap<_, _>> =
             self.voting_nodes().into_iter().map(claim_of).collect();
@@ -208,21 +215,23 @@ impl Replica {
                 tracing::warn!(shard = %self.shard, "resuming from the most advanced log");
                 let voters = claims.values().map(|claim| claim.id).collect();
                 self.survey = Survey::default();
-                self.impose(host, voters, self.members.placement.clone());
+                let newest = self.possible_members().last();
+                let placement = newest.map(|members| members.placement.clone());
+                self.impose(host, voters, placement.unwrap_or_default());
             }
             Some(_) => {}
         }
     }
 
     fn should_resume(&mut self, host: &Host, claims: &BTreeMap<NodeId, Claim>) -> bool {
-        let is_live = |id: ReplicaId| claims[&id.node()].id == id;
+        let is_live = |id: ReplicaId| claims.get(&id.node()).is_some_and(|claim| claim.id == id);
         let is_stuck = !self.members.has_majority(is_live)
             || self.vacant_ms(host) >= PATIENCE_MS && !self.members.all_voters().all(is_live);
         let most_advanced = claims.iter().max_by_key(|(_, claim)| claim.last);
         if !is_stuck || most_advanced.is_none_or(|(node, _)| *node != host.node) {
             return false;
         }
-        let has_lost = |id: &&ReplicaId| !is_live(**id) && claims[&id.node()].lost;
+        let has_lost = |id: &&ReplicaId| !is_live(**id) && !claims[&id.node()].former.contains(id);
         let has_kept = |half: &[ReplicaId]| half.iter().filter(has_lost).count() * 2 <= half.len();
         if self
             .possible_members()

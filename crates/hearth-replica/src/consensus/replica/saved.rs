@@ -13,7 +13,7 @@ use crate::consensus::members::{Members, ReplicaId};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved {
     pub(super) id: ReplicaId,
-    pub(super) lost: bool,
+    pub(super) former: Vec<ReplicaId>,
     pub(super) term: u64,
     pub(super) vote: u64,
     /// It may lag.
@@ -27,7 +27,7 @@ impl Saved {
     pub(super) fn blank(id: ReplicaId) -> Self {
         Self {
             id,
-            lost: true,
+            former: Vec::new(),
             term: 0,
             vote: 0,
             commit: 0,
@@ -41,7 +41,7 @@ impl Replica {
     pub(super) fn save(&mut self, host: &mut Host) {
         let saved = Saved {
             id: self.id(),
-            lost: self.lost,
+            former: self.former.clone(),
             term: self.raft.term,
             vote: self.raft.vote,
             commit: self.raft.raft_log.committed,

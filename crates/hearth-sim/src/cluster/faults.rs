@@ -1,0 +1,207 @@
+//! All that can be done to a node, its disk and its links.
+
+use hearth_replica::NodeId;
+use hearth_store::disk::{Disk, MemoryDisk};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::network::Arrival;
+use super::process::Process;
+use super::{Cluster, Machine, Weather};
+
+/// Harm to one file.
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    /// One bit is flipped.
+    Flip,
+    /// Its end is cut off.
+    Cut,
+    /// It is removed.
+    Remove,
+}
+
+impl<M: Machine> Cluster<M> {
+    /// Starts a node that is down, with its usual command. It stays down if its disk fails.
+    pub fn start(&mut self, id: NodeId) {
+        if self.is_running(id) {
+            return;
+        }
+        let _span = self.span(id);
+        let (config, disk) = (self.settings.config.clone(), self.disk(id).clone());
+        match Process::start(id, config, &disk, &mut self.oracle, self.rng.random()) {
+            Ok(process) => self.node(id).process = Some(process),
+            Err(error) => return self.on_failure(id, &error),
+        }
+        for peer in self.running() {
+            self.reconnect(id, peer);
+        }
+    }
+
+    /// Closes the link between two nodes, and opens another.
+    pub fn reconnect(&mut self, a: NodeId, b: NodeId) {
+        for (from, to) in [(a, b), (b, a)] {
+            self.network
+                .schedule(self.now_ms + 1, from, to, Arrival::LinkDown);
+            self.network
+                .schedule(self.now_ms + 5, from, to, Arrival::LinkUp);
+        }
+    }
+
+    /// Ends a node's process at once. Its links close, and its unsynced writes survive.
+    pub fn kill(&mut self, id: NodeId) {
+        self.halt(id);
+        for peer in self.running() {
+            let at_ms = self.now_ms + self.rng.random_range(1..=5);
+            if !self.network.cuts.contains(&(id, peer)) {
+                self.network
+                    .schedule(at_ms.min(self.now_ms + 4), id, peer, Arrival::LinkDown);
+            }
+        }
+    }
+
+    /// Cuts a node's power. Its links go silent, and any of its unsynced writes may be lost.
+    pub fn cut_power(&mut self, id: NodeId) {
+        self.halt(id);
+        self.disk(id).clone().lose_power(&mut self.rng);
+    }
+
+    fn halt(&mut self, id: NodeId) {
+        let node = self.node(id);
+        (node.process, node.paused_until_ms) = (None, 0);
+        self.oracle.stop(id);
+    }
+
+    /// A node stops if its disk fails, and for no other reason.
+    pub(super) fn on_failure(&mut self, id: NodeId, error: &anyhow::Error) {
+        let node = self.node(id);
+        let is_full = node.disk.free_bytes().is_ok_and(|free| free < 8_192);
+        assert!(
+            node.is_failing || is_full,
+            "node {id} stopped on a sound disk: {error:#}"
+        );
+        tracing::info!("stopped: {error:#}");
+        node.is_failing = false;
+        node.disk.fail_after(None);
+        match self.rng.random() {
+            true => self.cut_power(id),
+            false => self.kill(id),
+        }
+    }
+
+    /// Makes a node's disk fail after this many more writes and syncs. The node then stops, and
+    /// may lose power, in the middle of whatever it was doing.
+    pub fn fail_disk_after(&mut self, id: NodeId, changes: u64) {
+        self.node(id).is_failing = true;
+        self.disk(id).fail_after(Some(changes));
+    }
+
+    /// Freezes a node. Its clock goes on.
+    pub fn pause(&mut self, id: NodeId, for_ms: u64) {
+        self.node(id).paused_until_ms = self.now_ms + for_ms;
+    }
+
+    /// Stalls a node's disk.
+    pub fn stall_disk(&mut self, id: NodeId, for_ms: u64) {
+        self.node(id).stalled_until_ms = self.now_ms + for_ms;
+    }
+
+    /// Makes each of a node's syncs take up to this long.
+    pub fn set_sync_ms(&mut self, id: NodeId, sync_ms: u64) {
+        self.node(id).sync_ms = sync_ms;
+    }
+
+    /// Leaves only this much space on a node's disk, or with `None` plenty.
+    pub fn set_free_bytes(&mut self, id: NodeId, free_bytes: Option<u64>) {
+        const PLENTY: u64 = 1 << 40;
+        let disk = self.disk(id);
+        disk.set_capacity_bytes(PLENTY);
+        let used_bytes = PLENTY - disk.free_bytes().expect("a memory disk knows its size");
+        disk.set_capacity_bytes(free_bytes.map_or(PLENTY, |free| used_bytes + free));
+    }
+
+    /// Moves a node's clock, forwards or backwards.
+    pub fn jump_clock(&mut self, id: NodeId, by_ms: i64) {
+        let node = self.node(id);
+        node.clock_ahead_ms = node.clock_ahead_ms.saturating_add_signed(by_ms);
+        if let Some(process) = &mut node.process {
+            process.has_input = true;
+        }
+    }
+
+    /// Stops all packets from one node to another, with no word to either.
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.network.cuts.insert((from, to));
+    }
+
+    /// Cuts a node off from all others, both ways.
+    pub fn isolate(&mut self, id: NodeId) {
+        for peer in self.ids() {
+            self.cut(id, peer);
+            self.cut(peer, id);
+        }
+    }
+
+    /// Mends every cut.
+    pub fn mend_cuts(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    /// Sets how the network treats packets.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Ends every passing fault, and starts every node.
+    pub fn heal(&mut self) {
+        self.mend_cuts();
+        self.set_weather(Weather::FAIR);
+        for id in self.ids() {
+            self.set_free_bytes(id, None);
+            let node = self.node(id);
+            (node.paused_until_ms, node.stalled_until_ms, node.sync_ms) = (0, 0, 1);
+            node.is_failing = false;
+            node.disk.fail_after(None);
+            self.start(id);
+        }
+    }
+
+    /// A node's disk.
+    pub fn disk(&self, id: NodeId) -> &MemoryDisk {
+        &self.nodes[&id].disk
+    }
+
+    /// Kills a node and gives it another disk: an empty one, a copy, or an old image.
+    pub fn swap_disk(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.kill(id);
+        disk.fail_after(None);
+        let node = self.node(id);
+        (node.disk, node.is_failing) = (disk, false);
+    }
+
+    /// Kills a node and harms one of its files whose path starts with `prefix`.
+    pub fn damage(&mut self, id: NodeId, prefix: &str, damage: Damage) {
+        self.swap_disk(id, self.disk(id).clone());
+        let disk = self.disk(id).clone();
+        let mut paths = disk.paths();
+        paths.retain(|path| path.starts_with(prefix));
+        let Some(path) = paths.choose(&mut self.rng) else {
+            return;
+        };
+        let mut harm = || {
+            let file = disk.open(path)?;
+            let offset = self.rng.random_range(0..file.size_bytes()?.max(1));
+            tracing::info!("{damage:?} at byte {offset} of {path} on node {id}");
+            match damage {
+                Damage::Flip if file.size_bytes()? > 0 => {
+                    let mut byte = [0];
+                    file.read_at(offset, &mut byte)?;
+                    file.write_at(offset, &[byte[0] ^ 1 << self.rng.random_range(0..8)])?;
+                }
+                Damage::Flip | Damage::Cut => file.truncate(offset)?,
+                Damage::Remove => disk.remove(path)?,
+            }
+            file.sync()
+        };
+        harm().expect("the disk is sound");
+    }
+}

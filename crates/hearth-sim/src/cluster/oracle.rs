@@ -1,0 +1,168 @@
+//! What consensus promises, checked on everything that it gives to any machine.
+//!
+//! - **One log.** An index holds the same task, after the same task, on every node and for ever.
+//!   So a command that any node applied is never lost, moved or skipped.
+//! - **True answers.** A token comes back once, and with the command that it was proposed with.
+//! - **Fresh reads.** A confirmed read sees all that any node had applied when it was asked for.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hearth_replica::consensus::{Refusal, Report, Task, Token};
+use hearth_replica::{NodeId, ShardId};
+
+/// What became of a proposal or a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The command was applied at this index, or the read saw the state as of it.
+    At(u64),
+    /// It was refused.
+    Refused(Refusal),
+}
+
+enum Request {
+    Proposal(Bytes),
+    /// It must see at least this index.
+    Read(u64),
+}
+
+#[derive(Default)]
+pub(super) struct Oracle {
+    /// The index before each task, and its command, which a checkpoint lacks.
+    log: BTreeMap<(ShardId, u64), (u64, Option<Bytes>)>,
+    /// The last task that each machine has had.
+    cursors: BTreeMap<(NodeId, ShardId), u64>,
+    /// The index of each snapshot whose last chunk a machine has.
+    imports: BTreeMap<(NodeId, ShardId), u64>,
+    open: BTreeMap<Token, (NodeId, Request)>,
+    pub(super) outcomes: BTreeMap<Token, Outcome>,
+    last_token: Token,
+    pub(super) snapshots: u64,
+}
+
+impl Oracle {
+    /// The last task of `shard` that any node has had.
+    pub(super) fn head(&self, shard: ShardId) -> u64 {
+        let last = self.log.range((shard, 0)..(shard, u64::MAX)).next_back();
+        last.map_or(0, |((_, index), _)| *index)
+    }
+
+    pub(super) fn cursor(&self, node: NodeId, shard: ShardId) -> u64 {
+        self.cursors.get(&(node, shard)).copied().unwrap_or(0)
+    }
+
+    pub(super) fn commands(&self) -> u64 {
+        self.log
+            .values()
+            .filter(|(_, command)| command.is_some())
+            .count() as u64
+    }
+
+    pub(super) fn has_open_requests(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub(super) fn propose(&mut self, node: NodeId, command: Bytes) -> Token {
+        self.request(node, Request::Proposal(command))
+    }
+
+    pub(super) fn read(&mut self, node: NodeId, shard: ShardId) -> Token {
+        self.request(node, Request::Read(self.head(shard)))
+    }
+
+    fn request(&mut self, node: NodeId, request: Request) -> Token {
+        self.last_token += 1;
+        self.open.insert(self.last_token, (node, request));
+        self.last_token
+    }
+
+    pub(super) fn close(&mut self, token: Token, outcome: Outcome) {
+        self.answer(token, outcome);
+    }
+
+    fn answer(&mut self, token: Token, outcome: Outcome) -> Request {
+        self.outcomes.insert(token, outcome);
+        self.open.remove(&token).expect("a token came back twice").1
+    }
+
+    /// Forgets all after each shard's index in `heads`, as the operator has accepted its loss.
+    pub(super) fn forget_after(&mut self, heads: impl Fn(ShardId) -> u64) {
+        self.log.retain(|(shard, index), _| *index <= heads(*shard));
+    }
+
+    pub(super) fn stop(&mut self, node: NodeId) {
+        self.open.retain(|_, (asked, _)| *asked != node);
+        self.cursors.retain(|(of, _), _| *of != node);
+        self.imports.retain(|(of, _), _| *of != node);
+    }
+
+    pub(super) fn start(&mut self, node: NodeId, flushed: &BTreeMap<ShardId, u64>) {
+        self.cursors.extend(
+            flushed
+                .iter()
+                .map(|(shard, index)| ((node, *shard), *index)),
+        );
+    }
+
+    pub(super) fn task(&mut self, node: NodeId, shard: ShardId, task: &Task) {
+        let cursor = self.cursor(node, shard);
+        let (index, command) = match task {
+            Task::Apply {
+                index,
+                command,
+                token,
+            } => {
+                if let Some(token) = token {
+                    let request = self.answer(*token, Outcome::At(*index));
+                    let is_its = matches!(request, Request::Proposal(sent) if sent == command);
+                    assert!(
+                        is_its,
+                        "node {node} answered a proposal with another's outcome"
+                    );
+                }
+                (*index, Some(command.clone()))
+            }
+            Task::Checkpoint { index } => (*index, None),
+            Task::Read(token) => {
+                let request = self.answer(*token, Outcome::At(cursor));
+                let is_fresh = matches!(request, Request::Read(head) if cursor >= head);
+                return assert!(
+                    is_fresh,
+                    "node {node} confirmed a stale read of shard {shard}"
+                );
+            }
+            Task::Import {
+                index, last: true, ..
+            } => {
+                self.imports.insert((node, shard), *index);
+                return;
+            }
+            Task::Discard => {
+                self.cursors.remove(&(node, shard));
+                return;
+            }
+            Task::Import { .. } | Task::Export { .. } | Task::EndExport { .. } => return,
+        };
+        let step = (cursor, command);
+        let is_one_log = match self.log.get(&(shard, index)) {
+            Some(known) => *known == step,
+            None => cursor == self.head(shard) && index > cursor,
+        };
+        assert!(
+            is_one_log,
+            "node {node} forked shard {shard} at {index}, after {cursor}"
+        );
+        self.log.insert((shard, index), step);
+        self.cursors.insert((node, shard), index);
+    }
+
+    pub(super) fn report(&mut self, node: NodeId, shard: ShardId, report: &Report) {
+        if let Report::Imported { accepted } = report
+            && let Some(index) = self.imports.remove(&(node, shard))
+            && *accepted
+        {
+            self.cursors.insert((node, shard), index);
+            self.snapshots += 1;
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! One running node: consensus, and stand-ins for the threads of its log and its machine.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use hearth_replica::consensus::{Config, Consensus, Report, Task};
+use hearth_replica::{NodeId, ShardId};
+use hearth_store::disk::{Disk, MemoryDisk};
+use hearth_store::wal::{Done, Job, Wal};
+use rand::Rng;
+
+use super::oracle::Oracle;
+
+/// What a node applies its commands to. An error stops the node.
+pub trait Machine: Sized {
+    /// Recovers from `disk`, and gives each intact shard's flushed index.
+    fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)>;
+    /// Does a task, or queues it for [`Machine::work`].
+    fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()>;
+    /// Does one step of background work, if there is any.
+    fn work(&mut self) -> anyhow::Result<()>;
+    /// The reports since the last call.
+    fn take_reports(&mut self) -> Vec<(ShardId, Report)>;
+}
+
+pub(super) struct Process<M> {
+    pub(super) consensus: Consensus,
+    pub(super) machine: M,
+    wal: Wal,
+    job: Option<(u64, Stage)>,
+    pub(super) tasks: VecDeque<(ShardId, Task)>,
+    /// Whether consensus has had input since its last poll.
+    pub(super) has_input: bool,
+}
+
+/// A crash can come before a job, during it, or between it and the news of it.
+enum Stage {
+    Waiting(Job),
+    Finished(Done),
+}
+
+impl<M: Machine> Process<M> {
+    pub(super) fn start(
+        node: NodeId,
+        config: Config,
+        disk: &MemoryDisk,
+        oracle: &mut Oracle,
+        seed: u64,
+    ) -> anyhow::Result<Self> {
+        let (machine, flushed) = M::open(disk.folder("state")?)?;
+        let (consensus, wal) = Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
+        oracle.start(node, &flushed);
+        Ok(Self {
+            consensus,
+            machine,
+            wal,
+            job: None,
+            tasks: VecDeque::new(),
+            has_input: true,
+        })
+    }
+
+    pub(super) fn take_job(&mut self, job: Job, due_ms: u64) {
+        assert!(self.job.is_none(), "consensus started two jobs at once");
+        self.job = Some((due_ms, Stage::Waiting(job)));
+    }
+
+    pub(super) fn step_log(&mut self, now_ms: u64) -> anyhow::Result<()> {
+        match self.job.take_if(|(due_ms, _)| *due_ms <= now_ms) {
+            Some((_, Stage::Waiting(job))) => {
+                self.job = Some((now_ms, Stage::Finished(self.wal.run(job)?)))
+            }
+            Some((_, Stage::Finished(done))) => {
+                self.consensus.job_done(done);
+                self.has_input = true;
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Lets the machine do some of its tasks, and background work too if it `has_disk`.
+    pub(super) fn step_machine(
+        &mut self,
+        node: NodeId,
+        has_disk: bool,
+        oracle: &mut Oracle,
+        rng: &mut impl Rng,
+    ) -> anyhow::Result<()> {
+        while let Some((shard, task)) = self.tasks.pop_front_if(|_| rng.random_bool(0.8)) {
+            oracle.task(node, shard, &task);
+            self.machine.run(shard, task)?;
+        }
+        if has_disk && rng.random_bool(0.2) {
+            self.machine.work()?;
+        }
+        for (shard, report) in self.machine.take_reports() {
+            oracle.report(node, shard, &report);
+            self.consensus.report(shard, report);
+            self.has_input = true;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! One seeded run: rounds of chaos, each followed by a calm in which everything must recover.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::chaos::Chaos;
+use crate::{Cluster, Machine, Settings};
+
+/// The nodes and replicas of the clusters that are tried. The usual two come more often.
+const SHAPES: [(u16, usize); 10] = [
+    (3, 3),
+    (3, 3),
+    (3, 3),
+    (3, 3),
+    (5, 5),
+    (5, 5),
+    (5, 5),
+    (5, 3),
+    (4, 3),
+    (1, 1),
+];
+const ROUNDS: usize = 3;
+/// A calm goes on until the cluster has been ready for this long, so that peers have heard from
+/// each other, and late packets have come.
+const CALM_MS: u64 = 1_000;
+
+/// The clients of a run.
+pub trait Workload {
+    /// What the nodes run for them.
+    type Machine: Machine;
+    /// Sets up on a cluster that is ready.
+    fn new(cluster: &mut Cluster<Self::Machine>, rng: StdRng) -> Self;
+    /// Acts for a millisecond, and panics if a promise is broken. It starts nothing new unless it
+    /// `is_busy`.
+    fn step(&mut self, cluster: &mut Cluster<Self::Machine>, is_busy: bool);
+    /// Whether all that was started has ended as it should.
+    fn is_done(&mut self, cluster: &mut Cluster<Self::Machine>) -> bool;
+}
+
+/// What happened in a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// A hash of every packet and its time. It is the same whenever the run is.
+    pub digest: u64,
+    /// The time that passed.
+    pub simulated_ms: u64,
+    /// The packets that nodes sent each other.
+    pub packets: u64,
+    /// The jobs that their write-ahead logs did.
+    pub jobs: u64,
+    /// The commands that were committed.
+    pub commands: u64,
+    /// The snapshots that were installed.
+    pub snapshots: u64,
+}
+
+/// Runs workload `W` under the faults that `seed` draws.
+///
+/// # Panics
+/// If a promise is broken, or the cluster does not recover once the faults end.
+pub fn run<W: Workload>(seed: u64) -> Summary {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (nodes, replicas) = SHAPES[rng.random_range(0..SHAPES.len())];
+    let mut settings = Settings {
+        replicas,
+        shards: rng.random_range(1..=3),
+        ..Settings::small(nodes)
+    };
+    settings.config.lagging_log_bytes >>= rng.random_range(0..3);
+    settings.config.batch_bytes >>= rng.random_range(0..4);
+    tracing::info!(?settings);
+
+    let mut cluster = Cluster::new(settings, rng.random());
+    let mut workload = W::new(&mut cluster, StdRng::from_rng(&mut rng));
+    let mut chaos = Chaos::new(StdRng::from_rng(&mut rng));
+    for _ in 0..ROUNDS {
+        for _ in 0..rng.random_range(1_000..10_000) {
+            chaos.step(&mut cluster);
+            workload.step(&mut cluster, true);
+            cluster.step();
+        }
+        tracing::info!(ms = cluster.now_ms(), "calm");
+        chaos.begin_calm(&mut cluster);
+        let mut ready_ms = 0;
+        cluster.wait_until("the cluster recovers under load", |cluster| {
+            workload.step(cluster, true);
+            ready_ms = if cluster.is_ready() { ready_ms + 1 } else { 0 };
+            ready_ms >= CALM_MS
+        });
+    }
+    cluster.wait_until("everything ends and all replicas agree", |cluster| {
+        workload.step(cluster, false);
+        workload.is_done(cluster) && cluster.has_converged()
+    });
+    cluster.summary()
+}

@@ -1,0 +1,191 @@
+//! The least machine and load that exercise consensus: opaque commands, and a state that is only
+//! an index. The oracle does the checking, so these runs are quick and many.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearth_replica::ShardId;
+use hearth_replica::consensus::{Report, Task};
+use hearth_store::disk::Disk;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::{Cluster, Machine, Workload};
+
+/// The chunks in a snapshot.
+const CHUNKS: u64 = 4;
+
+/// A machine that keeps each shard's flushed index in a file.
+pub struct Tally {
+    disk: Arc<dyn Disk>,
+    flushed: BTreeMap<ShardId, u64>,
+    /// The index to store for a shard, and what to report then.
+    stores: VecDeque<(ShardId, u64, Report)>,
+    /// The index and next chunk of each snapshot being read.
+    exports: BTreeMap<u64, (u64, u64)>,
+    /// The same for each one being written.
+    imports: BTreeMap<ShardId, (u64, u64)>,
+    reports: Vec<(ShardId, Report)>,
+}
+
+impl Tally {
+    fn store(&self, shard: ShardId, index: u64) -> io::Result<()> {
+        let file = self.disk.create("draft")?;
+        file.write_at(0, &[index.to_le_bytes(), (!index).to_le_bytes()].concat())?;
+        file.sync()?;
+        self.disk.rename("draft", &shard.0.to_string())?;
+        self.disk.sync()
+    }
+}
+
+fn chunk_of(index: u64, number: u64) -> Bytes {
+    format!("chunk {number} of the state at {index}").into()
+}
+
+impl Machine for Tally {
+    fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
+        disk.sync()?;
+        let mut flushed = BTreeMap::new();
+        for name in disk.list()? {
+            let mut words = [[0; 8]; 2];
+            let is_whole = disk
+                .open(&name)?
+                .read_at(0, words.as_flattened_mut())
+                .is_ok();
+            let [index, check] = words.map(u64::from_le_bytes);
+            if let Ok(shard) = name.parse()
+                && is_whole
+                && check == !index
+            {
+                flushed.insert(ShardId(shard), index);
+            }
+        }
+        let tally = Self {
+            disk,
+            flushed: flushed.clone(),
+            stores: VecDeque::new(),
+            exports: BTreeMap::new(),
+            imports: BTreeMap::new(),
+            reports: Vec::new(),
+        };
+        Ok((tally, flushed))
+    }
+
+    fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
+        match task {
+            Task::Apply { index, .. } => self.reports.push((shard, Report::Applied(index))),
+            Task::Checkpoint { index } => {
+                self.stores
+                    .push_back((shard, index, Report::Flushed(index)))
+            }
+            Task::Discard => self.stores.push_back((shard, 0, Report::Discarded)),
+            Task::Read(_) => {}
+            Task::EndExport { export } => drop(self.exports.remove(&export)),
+            Task::Export { export } => {
+                let flushed = self.flushed.get(&shard).copied().unwrap_or(0);
+                let (index, number) = self.exports.entry(export).or_insert((flushed, 0));
+                let chunk = chunk_of(*index, *number);
+                *number += 1;
+                let (index, last) = (*index, *number == CHUNKS);
+                self.reports.push((
+                    shard,
+                    Report::Exported {
+                        export,
+                        index,
+                        chunk,
+                        last,
+                    },
+                ));
+            }
+            Task::Import {
+                index,
+                chunk,
+                first,
+                last,
+            } => {
+                if first {
+                    self.imports.insert(shard, (index, 0));
+                }
+                let (begun, number) = self.imports.get_mut(&shard).expect("a snapshot was begun");
+                assert_eq!(
+                    (index, chunk),
+                    (*begun, chunk_of(index, *number)),
+                    "a chunk is misplaced"
+                );
+                *number += 1;
+                assert_eq!(last, *number == CHUNKS, "a snapshot is cut short");
+                let report = Report::Imported { accepted: true };
+                match last {
+                    true => self.stores.push_back((shard, index, report)),
+                    false => self.reports.push((shard, report)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn work(&mut self) -> anyhow::Result<()> {
+        let Some(&(shard, index, _)) = self.stores.front() else {
+            return Ok(());
+        };
+        match self.store(shard, index) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => return Ok(()),
+            stored => stored?,
+        }
+        self.flushed.insert(shard, index);
+        self.reports.extend(
+            self.stores
+                .pop_front()
+                .map(|(shard, _, report)| (shard, report)),
+        );
+        Ok(())
+    }
+
+    fn take_reports(&mut self) -> Vec<(ShardId, Report)> {
+        std::mem::take(&mut self.reports)
+    }
+}
+
+/// Random commands and confirmed reads, through random nodes.
+pub struct Commands {
+    rng: StdRng,
+    /// The chance of a command in each millisecond.
+    rate: f64,
+}
+
+impl Workload for Commands {
+    type Machine = Tally;
+
+    fn new(_: &mut Cluster<Tally>, mut rng: StdRng) -> Self {
+        let rate = [0.01, 0.1, 0.3][rng.random_range(0..3)];
+        Self { rng, rate }
+    }
+
+    fn step(&mut self, cluster: &mut Cluster<Tally>, is_busy: bool) {
+        let rng = &mut self.rng;
+        if !is_busy || !rng.random_bool(self.rate) {
+            return;
+        }
+        let id = *cluster.ids().choose(rng).expect("there are nodes");
+        // Half of all go to the first shard, so that others are nearly idle.
+        let shard = cluster
+            .shards()
+            .choose(rng)
+            .filter(|_| rng.random())
+            .unwrap_or(ShardId(0));
+        if rng.random_bool(0.3) {
+            cluster.read(id, shard);
+        } else if let Some(leader) = cluster.view(id).and_then(|view| view.route(shard).leader) {
+            let mut command = vec![0; rng.random_range(8..600)];
+            rng.fill(&mut command[..8]);
+            cluster.propose(leader, shard, command.into());
+        }
+    }
+
+    fn is_done(&mut self, _: &mut Cluster<Tally>) -> bool {
+        true
+    }
+}

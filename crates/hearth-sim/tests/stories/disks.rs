@@ -1,0 +1,193 @@
+//! Disks that are empty, old, moved, damaged, full or failing.
+
+use hearth_sim::Damage;
+use hearth_store::disk::MemoryDisk;
+
+use super::*;
+
+/// A bare majority, with A and B in it, holds a write that the others lack. A's part goes away, and
+/// B comes back on the disk that `lie` makes from an earlier image of it. No write may be taken
+/// until A's part returns.
+fn b_forgets(lie: impl Fn(&mut Cluster, MemoryDisk)) {
+    with_3_and_5(|cluster| {
+        let ids = cluster.ids();
+        let (laggards, holders): (Vec<_>, Vec<_>) =
+            ids.iter().partition(|id| **id == C || id.0 == 5);
+        write(cluster, A);
+        let image = cluster.disk(B).image();
+        for (laggard, holder) in laggards
+            .iter()
+            .flat_map(|l| holders.iter().map(move |h| (*l, *h)))
+        {
+            if holder != B {
+                cluster.cut(holder, laggard);
+            }
+        }
+        let index = write_many(cluster, A, 5);
+        cluster.wait(200);
+        for id in holders.iter().filter(|id| **id != B) {
+            cluster.kill(*id);
+        }
+        lie(cluster, image);
+        cluster.start(B);
+        assert_stopped(cluster, &[B, C]);
+        assert!(!answers(cluster, B) && cluster.applied(C, SHARD) < index);
+        cluster.heal();
+        assert!(write(cluster, C) > index);
+    });
+}
+
+#[test]
+fn an_empty_disk_cannot_outvote_an_acknowledged_write() {
+    b_forgets(|cluster, _| cluster.swap_disk(B, MemoryDisk::default()));
+}
+
+#[test]
+fn an_old_copy_cannot_outvote_an_acknowledged_write() {
+    b_forgets(|cluster, image| {
+        cluster.swap_disk(B, image.copy());
+    });
+}
+
+#[test]
+fn a_rollback_in_place_is_caught_by_a_peer_even_one_that_has_restarted() {
+    b_forgets(|cluster, image| {
+        cluster.swap_disk(B, image);
+        cluster.cut_power(C);
+        cluster.start(C);
+    });
+}
+
+#[test]
+fn a_rollback_is_caught_however_often_the_node_restarts_unseen() {
+    b_forgets(|cluster, image| {
+        cluster.swap_disk(B, image);
+        cluster.isolate(B);
+        for _ in 0..5 {
+            cluster.start(B);
+            cluster.wait(700);
+            cluster.kill(B);
+        }
+        cluster.mend_cuts();
+    });
+}
+
+#[test]
+fn a_damaged_log_cannot_outvote_an_acknowledged_write() {
+    for damage in [Damage::Flip, Damage::Cut, Damage::Remove] {
+        b_forgets(|cluster, _| cluster.damage(B, "wal/0", damage));
+    }
+}
+
+#[test]
+fn a_copy_that_no_reachable_peer_can_vouch_for_does_not_vote() {
+    let mut cluster = cluster(3);
+    write(&mut cluster, A);
+    cluster.kill(C);
+    cluster.wait(100);
+    let copy = cluster.disk(B).copy();
+    write(&mut cluster, A);
+    cluster.kill(A);
+    cluster.swap_disk(B, copy);
+    cluster.start(B);
+    cluster.start(C);
+    assert_stopped(&mut cluster, &[B, C]);
+    converge(&mut cluster);
+}
+
+#[test]
+fn each_node_in_turn_is_wiped_and_answers_only_once_it_has_caught_up() {
+    with_3_and_5(|cluster| {
+        for id in cluster.ids() {
+            let index = write_many(cluster, A, 200);
+            cluster.swap_disk(id, MemoryDisk::default());
+            cluster.start(id);
+            cluster.wait_until("it answers", |cluster| answers(cluster, id));
+            assert!(cluster.applied(id, SHARD) >= index);
+            converge(cluster);
+        }
+    });
+}
+
+#[test]
+fn lost_state_is_rebuilt_from_peers() {
+    with_3_and_5(|cluster| {
+        write_many(cluster, A, 300);
+        cluster.damage(B, "state/0", Damage::Flip);
+        converge(cluster);
+        assert!(cluster.summary().snapshots > 0);
+    });
+}
+
+#[test]
+fn a_node_started_on_another_nodes_folder_catches_up_as_itself() {
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        cluster.swap_disk(C, cluster.disk(B).image());
+        cluster.start(C);
+        write(cluster, C);
+    });
+}
+
+#[test]
+fn moved_folders_wait_for_all_and_resume_from_the_most_advanced() {
+    with_3_and_5(|cluster| {
+        cluster.isolate(C);
+        let index = write_many(cluster, A, 5);
+        for id in cluster.ids() {
+            cluster.swap_disk(id, cluster.disk(id).copy());
+        }
+        cluster.heal();
+        cluster.kill(A);
+        assert_stopped(cluster, &[B, C]);
+        cluster.start(A);
+        assert!(write(cluster, C) > index);
+    });
+}
+
+#[test]
+fn after_a_majority_is_lost_only_the_operator_can_go_on() {
+    let mut cluster = cluster(3);
+    write(&mut cluster, A);
+    cluster.wait(100);
+    cluster.isolate(C);
+    write(&mut cluster, A);
+    cluster.swap_disk(A, MemoryDisk::default());
+    cluster.swap_disk(B, MemoryDisk::default());
+    cluster.heal();
+    assert_stopped(&mut cluster, &[A, B, C]);
+    cluster.accept_loss(C);
+    write(&mut cluster, A);
+    converge(&mut cluster);
+}
+
+#[test]
+fn full_disks_refuse_writes_and_recover_when_space_returns() {
+    with_3_and_5(|cluster| {
+        cluster.set_free_bytes(A, Some(20_000));
+        write_many(cluster, B, 100);
+        assert_ne!(leader(cluster, B, SHARD), Some(A));
+        for id in cluster.ids() {
+            cluster.set_free_bytes(id, Some(0));
+        }
+        let leader = leader(cluster, B, SHARD).unwrap();
+        cluster.propose(leader, SHARD, "finds the disk full".into());
+        cluster.wait(50);
+        assert_eq!(
+            try_write(cluster, leader),
+            Outcome::Refused(Refusal::DiskFull)
+        );
+        cluster.wait(5_000);
+        cluster.heal();
+        write(cluster, A);
+    });
+}
+
+#[test]
+fn a_failed_sync_stops_the_node_and_loses_nothing() {
+    with_3_and_5(|cluster| {
+        cluster.fail_disk_after(A, 1);
+        write(cluster, B);
+        assert!(cluster.view(A).is_none());
+    });
+}

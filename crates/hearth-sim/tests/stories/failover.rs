@@ -1,0 +1,131 @@
+//! Leaders that die, freeze, are cut off, stall or leave. Times are virtual, so they are exact.
+
+use super::*;
+
+fn led_by(cluster: &Cluster, id: NodeId) -> usize {
+    cluster
+        .shards()
+        .filter(|shard| leader(cluster, B, *shard) == Some(id))
+        .count()
+}
+
+/// The longest that a write through B waits after `fault`, over several seeds and both sizes.
+fn longest_wait_ms(fault: impl Fn(&mut Cluster)) -> u64 {
+    let wait_ms = |seed: u64| {
+        let mut cluster = Cluster::new(Settings::small(3 + 2 * (seed % 2) as u16), seed);
+        write_many(&mut cluster, B, 1 + seed as usize);
+        cluster.propose(A, SHARD, "under way".into());
+        cluster.wait(seed % 5);
+        fault(&mut cluster);
+        let since_ms = cluster.now_ms();
+        write(&mut cluster, B);
+        let wait_ms = cluster.now_ms() - since_ms;
+        converge(&mut cluster);
+        wait_ms
+    };
+    (0..40).map(wait_ms).max().unwrap()
+}
+
+#[test]
+fn a_killed_leader_is_replaced_at_once() {
+    assert!(longest_wait_ms(|cluster| cluster.kill(A)) <= 200);
+}
+
+#[test]
+fn a_silent_leader_is_replaced_after_about_a_second() {
+    assert!(longest_wait_ms(|cluster| cluster.pause(A, 60_000)) <= 1_400);
+    assert!(longest_wait_ms(|cluster| cluster.isolate(A)) <= 1_400);
+    assert!(longest_wait_ms(|cluster| cluster.cut_power(A)) <= 1_400);
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_is_replaced() {
+    let deafen =
+        |cluster: &mut Cluster| cluster.ids().into_iter().for_each(|id| cluster.cut(id, A));
+    assert!(longest_wait_ms(deafen) <= 2_500);
+}
+
+#[test]
+fn a_leader_with_a_stalled_disk_gives_up() {
+    assert!(longest_wait_ms(|cluster| cluster.stall_disk(A, 60_000)) <= 1_500);
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_freeze_confirms_nothing_old() {
+    with_3_and_5(|cluster| {
+        cluster.pause(A, 60_000);
+        let index = write(cluster, B);
+        cluster.wait(58_000);
+        cluster.isolate(A);
+        assert_eq!(read(cluster, A), Outcome::Refused(Refusal::NoMajority));
+        cluster.mend_cuts();
+        assert!(matches!(read(cluster, A), Outcome::At(at) if at >= index));
+    });
+}
+
+#[test]
+fn a_leader_without_a_majority_refuses_writes_until_one_returns() {
+    let mut cluster = cluster(3);
+    cluster.kill(B);
+    cluster.kill(C);
+    assert_eq!(
+        try_write(&mut cluster, A),
+        Outcome::Refused(Refusal::Unknown)
+    );
+    assert_stopped(&mut cluster, &[A]);
+    assert!(answers(&cluster, A));
+    cluster.start(C);
+    write(&mut cluster, A);
+}
+
+#[test]
+fn a_graceful_stop_hands_over_first_and_the_shards_come_back() {
+    let mut cluster = Cluster::new(
+        Settings {
+            shards: 64,
+            ..Settings::small(3)
+        },
+        1,
+    );
+    cluster.wait(1_000);
+    assert_eq!([A, B, C].map(|id| led_by(&cluster, id)), [22, 21, 21]);
+    cluster.consensus(A).unwrap().hand_over();
+    let took_ms = cluster.wait_until("it has handed over", |c| {
+        c.view(A).unwrap().has_handed_over()
+    });
+    assert!(took_ms <= 20);
+    cluster.kill(A);
+    cluster.wait(20);
+    assert!(led_by(&cluster, B) >= 28 && led_by(&cluster, C) >= 28);
+    assert_eq!(led_by(&cluster, B) + led_by(&cluster, C), 64);
+    cluster.start(A);
+    cluster.wait_until("the leaders are spread again", |cluster| {
+        led_by(cluster, A) == 22
+    });
+}
+
+#[test]
+fn load_slow_disks_clock_jumps_and_one_followers_troubles_cause_no_election() {
+    with_3_and_5(|cluster| {
+        cluster.wait(1_000);
+        let term = status(cluster, A).term;
+        for id in cluster.ids() {
+            cluster.set_sync_ms(id, 600);
+        }
+        for round in 0..20_000 {
+            cluster.propose(A, SHARD, vec![0; 200].into());
+            match round % 4_000 {
+                0 => cluster.jump_clock(B, 3_600_000),
+                500 => cluster.jump_clock(A, -3_600_000),
+                1_000 => cluster.reconnect(A, C),
+                1_500 => cluster.isolate(C),
+                3_500 => cluster.mend_cuts(),
+                _ => cluster.step(),
+            }
+        }
+        assert_eq!(
+            (leader(cluster, B, SHARD), status(cluster, B).term),
+            (Some(A), term)
+        );
+    });
+}
