@@ -41,7 +41,7 @@ impl ServerArgs {
 }
 
 /// Every connection takes a descriptor, and the usual soft limit is about a thousand.
-fn raise_descriptor_limit() {
+pub(crate) fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // macOS reports no maximum, but refuses more than this.
     let current = maximum.or(Some(10_240));

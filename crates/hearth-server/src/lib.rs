@@ -11,8 +11,12 @@ pub mod cli;
 pub mod cluster;
 mod config;
 mod credentials;
+mod feed;
 pub mod node;
+mod read;
+pub mod relay;
 mod server;
+mod upstream;
 
 pub use config::{Config, Tls};
 pub use server::Server;

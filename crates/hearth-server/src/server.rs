@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use axum::Router;
 use hearth_core::wire::Hello;
-use hearth_core::{Blob, FORMAT_VERSION};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -15,7 +14,8 @@ use tokio::time::{sleep, timeout};
 use crate::admission::Admission;
 use crate::api::{self, Listener, Part, Service};
 use crate::bodies::Bodies;
-use crate::node::{Node, Observer, Opened, Threads};
+use crate::node::{Dialer, Node, Observer, Opened, Threads};
+use crate::read::{self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source};
 use crate::{Config, admin};
 
 /// How long a stopping node waits for others to take its shards.
@@ -38,24 +38,28 @@ pub struct Server {
 struct Host {
     node: Arc<Node>,
     admission: Arc<Admission>,
+    bodies: Arc<Bodies>,
+    reads: Arc<Reads>,
 }
 
 impl Service for Host {
     fn hello(&self) -> Hello {
-        Hello {
-            v: FORMAT_VERSION,
-            host: self.node.host_key().public(),
-            challenge: Blob::default(),
-            credit: self.admission.credit(),
-        }
+        self.reads.hello(self.admission.credit())
     }
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
-        vec![Box::new(self.admission.submitter())]
+        let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
+        let holders = &self.bodies.holders;
+        vec![
+            Box::new(self.admission.submitter()),
+            Box::new(Session::new(caller.clone())),
+            Box::new(holders.supplier(move |pass| caller.verify(pass).is_ok())),
+        ]
     }
 
     fn routes(&self) -> Router {
-        self.admission.routes()
+        let reads = read::xrpc::routes(self.reads.clone());
+        self.admission.routes().merge(reads)
     }
 }
 
@@ -79,13 +83,17 @@ impl Running {
         let admin_listener = api::bind(config.admin_listen)?;
         let bodies = Bodies::start(&node, config)?;
         let admission = Admission::new(&node, bodies.clone(), config);
-        let observers: Vec<Arc<dyn Observer>> = vec![bodies.clone()];
+        let dialer = Dialer::new(node.clone(), config);
+        let replicas = Replicas::new(node.clone(), bodies.clone(), dialer);
+        let reads = Reads::new(Passes::of_host(node.host_key()), Source::Node(replicas));
+        // Bodies come first, so that a feed which is woken finds them.
+        let observers: Vec<Arc<dyn Observer>> = vec![bodies.clone(), reads.feeds.clone()];
 
-        let mut threads = opened.start(config, observers)?;
+        let mut threads = opened.start(config, observers, Arc::new(ForNodes(reads.clone())))?;
         admission
             .start(&mut threads)
             .inspect_err(|_| admission.stop())?;
-        let host = Arc::new(Host { node, admission });
+        let host = Arc::new(Host { node, admission, bodies, reads });
         runtime.spawn(admin::serve(
             admin_listener,
             host.node.clone(),

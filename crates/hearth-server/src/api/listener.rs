@@ -66,7 +66,7 @@ impl Listener {
                 // Closing at once sends the client on to another node.
                 continue;
             };
-            let (router, place) = (router.clone(), Place(Arc::new(place)));
+            let (router, place) = (router.clone(), Some(Place(Arc::new(place))));
             match self.tls.clone() {
                 None => tokio::spawn(serve_http(stream, router, place)),
                 Some(tls) => tokio::spawn(async move {
@@ -111,7 +111,15 @@ fn router(service: Arc<dyn Service>) -> Router {
         .with_state(())
 }
 
-async fn serve_http<S>(stream: S, router: Router, place: Place)
+/// Serves a stream that was accepted elsewhere, and does not count against the limit.
+pub(crate) async fn serve_stream<S>(stream: S, service: Arc<dyn Service>)
+where
+    S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+{
+    serve_http(stream, router(service), None).await;
+}
+
+async fn serve_http<S>(stream: S, router: Router, place: Option<Place>)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
@@ -143,7 +151,7 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
     let salted = [key, b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11"].concat();
     let proof = data_encoding::BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, &salted).as_ref());
 
-    let place = request.extensions_mut().remove::<Place>();
+    let place = request.extensions_mut().remove::<Option<Place>>();
     let upgrading = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
         if let Ok(stream) = upgrading.await {

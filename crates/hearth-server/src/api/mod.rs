@@ -13,7 +13,7 @@ use axum::Router;
 use bytes::Bytes;
 use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
-pub(crate) use listener::{accept, bind, socket_for};
+pub(crate) use listener::{accept, bind, serve_stream, socket_for};
 
 /// What a [`Listener`] serves.
 pub trait Service: Send + Sync + 'static {

@@ -22,10 +22,13 @@ use tokio_rustls::TlsStream;
 use super::Node;
 use super::driver::Input;
 use super::link::{Lane, Outlet};
-use crate::{api, credentials};
+use crate::api::{self, Service};
+use crate::{Config, credentials};
 
 /// Names the protocol and its version.
 const GREETING: [u8; 7] = *b"hearth\x01";
+/// In place of a lane: any node may open such a connection to any other, when it needs one.
+const READS: u8 = 2;
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
 /// Callers past this many, not yet known to be nodes, are hung up on.
 const HANDSHAKES: usize = 256;
@@ -33,12 +36,60 @@ const REDIAL_WAIT: Duration = Duration::from_millis(100);
 
 type Stream = TlsStream<BufReader<TcpStream>>;
 
+/// Opens connections to other nodes.
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    node: Arc<Node>,
+    /// The addresses in the settings, which go before the catalog's.
+    addresses: BTreeMap<u16, String>,
+    /// Where dialled links leave from.
+    source: IpAddr,
+}
+
+impl Dialer {
+    pub(crate) fn new(node: Arc<Node>, config: &Config) -> Self {
+        Self {
+            node,
+            addresses: config.peers.clone(),
+            source: config.peer_listen.ip(),
+        }
+    }
+
+    /// A connection on which `peer` serves reads, in the clients' protocol.
+    pub(crate) async fn for_reads(&self, peer: NodeId) -> io::Result<Stream> {
+        self.dial(peer, READS).await
+    }
+
+    async fn dial(&self, peer: NodeId, lane: u8) -> io::Result<Stream> {
+        let in_catalog = || Some(self.node.catalog().nodes().get(&peer)?.address.clone());
+        let name = self.addresses.get(&peer.0).cloned().or_else(in_catalog);
+        let found = lookup_host(name.unwrap_or_default()).await?;
+        let address = found.min_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
+        let address = address.ok_or(io::ErrorKind::NotFound)?;
+        let socket = api::socket_for(address)?;
+        let can_reach = address.ip().is_loopback() || !self.source.is_loopback();
+        if address.is_ipv4() == self.source.is_ipv4() && can_reach {
+            socket.bind(SocketAddr::new(self.source, 0))?;
+        }
+        let mut stream = TcpSocket::connect(socket, address).await?;
+        stream.set_nodelay(true)?;
+        let me = self.node.id().0.to_le_bytes();
+        let opening = [&GREETING[..], &[lane], &me].concat();
+        stream.write_all(&opening).await?;
+        let connector = &self.node.credentials.connector;
+        let connecting = connector.connect(credentials::name_of(peer), buffered(stream));
+        let mut stream = connecting.await?;
+        // The other side checks our certificate last, and sends one byte if it is content.
+        stream.read_u8().await?;
+        Ok(stream.into())
+    }
+}
+
 pub(super) struct Mesh {
     pub(super) node: Arc<Node>,
-    /// The addresses in the settings, which go before the catalog's.
-    pub(super) addresses: BTreeMap<u16, String>,
-    /// Where dialled links leave from.
-    pub(super) source: IpAddr,
+    pub(super) dialer: Dialer,
+    /// Serves the nodes that connect to read.
+    pub(super) reads: Arc<dyn Service>,
     /// The consensus thread, for [`Lane::Quick`].
     pub(super) quick: Handle,
     /// The server's main threads, for [`Lane::Bulk`].
@@ -64,7 +115,7 @@ impl Mesh {
         let mut dialled = BTreeSet::new();
         loop {
             let catalog = catalogs.borrow_and_update().clone();
-            let configured = self.addresses.keys().copied().map(NodeId);
+            let configured = self.dialer.addresses.keys().copied().map(NodeId);
             for peer in configured.chain(catalog.nodes().keys().copied()) {
                 if peer < self.node.id() && dialled.insert(peer) {
                     for lane in [Lane::Quick, Lane::Bulk] {
@@ -82,7 +133,7 @@ impl Mesh {
     async fn keep_dialling(self: Arc<Self>, peer: NodeId, lane: Lane) {
         let mut last_failure = None;
         loop {
-            let dialled = timeout(HANDSHAKE_WAIT, self.dial(peer, lane)).await;
+            let dialled = timeout(HANDSHAKE_WAIT, self.dialer.dial(peer, lane as u8)).await;
             match dialled.unwrap_or_else(|late| Err(late.into())) {
                 Ok(stream) => self.serve(peer, lane, stream).await,
                 Err(error) => {
@@ -94,30 +145,6 @@ impl Mesh {
             }
             sleep(REDIAL_WAIT).await;
         }
-    }
-
-    async fn dial(&self, peer: NodeId, lane: Lane) -> io::Result<Stream> {
-        let in_catalog = || Some(self.node.catalog().nodes().get(&peer)?.address.clone());
-        let name = self.addresses.get(&peer.0).cloned().or_else(in_catalog);
-        let found = lookup_host(name.unwrap_or_default()).await?;
-        let address = found.min_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
-        let address = address.ok_or(io::ErrorKind::NotFound)?;
-        let socket = api::socket_for(address)?;
-        let can_reach = address.ip().is_loopback() || !self.source.is_loopback();
-        if address.is_ipv4() == self.source.is_ipv4() && can_reach {
-            socket.bind(SocketAddr::new(self.source, 0))?;
-        }
-        let mut stream = TcpSocket::connect(socket, address).await?;
-        stream.set_nodelay(true)?;
-        let me = self.node.id().0.to_le_bytes();
-        let opening = [&GREETING[..], &[lane as u8], &me].concat();
-        stream.write_all(&opening).await?;
-        let connector = &self.node.credentials.connector;
-        let connecting = connector.connect(credentials::name_of(peer), buffered(stream));
-        let mut stream = connecting.await?;
-        // The other side checks our certificate last, and sends one byte if it is content.
-        stream.read_u8().await?;
-        Ok(stream.into())
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener) {
@@ -143,6 +170,12 @@ impl Mesh {
         let [greeting @ .., lane, low, high] = opening;
         let peer = NodeId(u16::from_le_bytes([low, high]));
         let lane = match lane {
+            READS if greeting == GREETING => {
+                let stream = self.authenticate(peer, stream.into_std()?).await?;
+                tokio::spawn(api::serve_stream(stream, self.reads.clone()));
+                return Ok(());
+            }
+            _ if peer <= self.node.id() => return Err(io::Error::other("a lower number dialled")),
             0 if greeting == GREETING => Lane::Quick,
             1 if greeting == GREETING => Lane::Bulk,
             _ => return Err(io::Error::other("the caller is not a node of this version")),
@@ -163,7 +196,7 @@ impl Mesh {
         let is_named = chain
             .first()
             .is_some_and(|own| credentials::names(own, peer));
-        if !is_named || peer <= self.node.id() {
+        if !is_named {
             return Err(io::Error::other("the certificate is for another node"));
         }
         stream.write_u8(1).await?;

@@ -36,6 +36,7 @@ use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::Disk;
 pub use link::Lane;
+pub(crate) use mesh::Dialer;
 pub use peers::{Message, Peers, Request, Unreachable};
 pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use super::apply::{self, Applier, Herald};
 use super::driver::{self, Driver, Input};
-use super::mesh::Mesh;
+use super::mesh::{Dialer, Mesh};
 use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, audit};
 use crate::credentials::Credentials;
@@ -103,6 +103,7 @@ impl Opened {
         self,
         config: &Config,
         observers: Vec<Arc<dyn Observer>>,
+        reads: Arc<dyn crate::api::Service>,
     ) -> Result<Threads> {
         let Self {
             node,
@@ -152,9 +153,9 @@ impl Opened {
         };
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let mesh = Mesh {
+            dialer: Dialer::new(node.clone(), config),
             node,
-            addresses: config.peers.clone(),
-            source: config.peer_listen.ip(),
+            reads,
             quick: runtime.handle().clone(),
             bulk: Handle::current(),
         };

@@ -1,0 +1,218 @@
+//! A group's newest frames, and what they say about who may read.
+//!
+//! The buffer covers the numbers after `base`, up to `head`, with no gap. Everything up to `base`
+//! is in the log, since only applied entries get here. So any cursor is served by exactly one of
+//! the two, and a reader that crosses from one to the other needs no hand-over.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hearth_core::log::frame::Incoming;
+use hearth_core::{ChannelNo, Did, EditId, Effect, Frame, FrameHeader, Invalid, Seq, Standing};
+
+use super::shared::SharedFrame;
+
+/// How long a frame is kept: enough for a reader to move here from a server that died.
+pub(super) const KEEP: Duration = Duration::from_secs(5);
+
+/// An entry after which some reader may have lost access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Exclusion {
+    /// The entry's number.
+    pub(super) seq: Seq,
+    /// The member who went, or revoked a key. If absent, the group became private.
+    pub(super) member: Option<Did>,
+}
+
+/// Whether a reader who was let in at some number can still be sent what the buffer holds.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Admittance {
+    /// Nothing since concerns them.
+    Holds,
+    /// They must be checked again, because of this entry or of ones that are no longer held.
+    InDoubt(Option<Exclusion>),
+}
+
+struct Held {
+    frame: Arc<SharedFrame>,
+    since: Instant,
+    /// The posts that it has a body for.
+    posts: Vec<EditId>,
+}
+
+/// The newest frames of one group.
+pub(super) struct Buffer {
+    base: Seq,
+    head: Seq,
+    /// Whether the group is public as of `head`.
+    public: bool,
+    frames: VecDeque<Held>,
+    size_bytes: usize,
+    /// Every exclusion after `base`, in order.
+    exclusions: VecDeque<Exclusion>,
+    /// The newest exclusion that may have been forgotten.
+    forgotten: Seq,
+    /// Where each post's bodies are.
+    bodies: HashMap<EditId, Vec<(ChannelNo, Seq)>>,
+}
+
+impl Buffer {
+    /// An empty buffer that goes on from entry `head`.
+    pub(super) fn new(head: Seq, public: bool) -> Self {
+        Self {
+            base: head,
+            head,
+            public,
+            frames: VecDeque::new(),
+            size_bytes: 0,
+            exclusions: VecDeque::new(),
+            forgotten: head,
+            bodies: HashMap::default(),
+        }
+    }
+
+    /// A reader whose cursor is below this must read the log.
+    pub(super) fn base(&self) -> Seq {
+        self.base
+    }
+
+    pub(super) fn head(&self) -> Seq {
+        self.head
+    }
+
+    pub(super) fn is_public(&self) -> bool {
+        self.public
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Adds a whole frame, which may begin before the head. `entries` are the frame's own.
+    pub(super) fn push(
+        &mut self,
+        frame: &Frame,
+        header: &FrameHeader,
+        entries: &[Incoming],
+        now: Instant,
+    ) -> Result<(), Invalid> {
+        if header.first > self.head + 1 {
+            return Err(Invalid::Shape("a frame leaves a gap in the log"));
+        }
+        if header.last <= self.head {
+            return Ok(());
+        }
+        let frame = Arc::new(SharedFrame::new(frame.clone(), header.last));
+        self.size_bytes += frame.size_bytes;
+        self.frames.push_back(Held {
+            frame: frame.clone(),
+            since: now,
+            posts: Vec::new(),
+        });
+        let mut posts = Vec::new();
+        for Incoming { entry, body, .. } in entries {
+            let is_new = entry.seq > self.head;
+            match (&entry.effect, body.and(entry.content()).zip(entry.section())) {
+                (_, Some(((post, _), channel))) if is_new => {
+                    let places = self.bodies.entry(post).or_default();
+                    places.push((channel, entry.seq));
+                    posts.push(post);
+                }
+                // Only the frame that first brought an entry keeps its body, so that there is one
+                // place to drop it from.
+                (_, Some((_, channel))) => frame.drop_body(channel, entry.seq),
+                _ if !is_new => {}
+                // A retraction without a place is not of any post in the log.
+                (Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. }, _) => {
+                    self.drop_bodies(post);
+                }
+                (effect, _) => self.track(entry.seq, entry.author, effect),
+            }
+        }
+        self.frames.back_mut().expect("just pushed").posts = posts;
+        self.head = header.last;
+        Ok(())
+    }
+
+    fn track(&mut self, seq: Seq, author: Did, effect: &Effect) {
+        let member = match effect {
+            Effect::Profile { profile } => {
+                let was_public = std::mem::replace(&mut self.public, profile.public);
+                if !was_public || profile.public {
+                    return;
+                }
+                None
+            }
+            _ if self.public => return,
+            Effect::Standing {
+                did,
+                from: Some(Standing::Active),
+                ..
+            } => Some(*did),
+            Effect::RevokeKey { .. } => Some(author),
+            _ => return,
+        };
+        self.exclusions.push_back(Exclusion { seq, member });
+    }
+
+    fn drop_bodies(&mut self, post: &EditId) {
+        for (channel, seq) in self.bodies.remove(post).unwrap_or_default() {
+            let holder = self.frames.partition_point(|held| held.frame.last < seq);
+            self.frames[holder].frame.drop_body(channel, seq);
+        }
+    }
+
+    /// Lets go of frames that are old, or that take the buffer past `most_bytes`. The newest stays
+    /// until it is old, so that readers who keep up never go to the log.
+    pub(super) fn trim(&mut self, most_bytes: usize, now: Instant) {
+        while let Some(oldest) = self.frames.front() {
+            let crowded = self.size_bytes > most_bytes && self.frames.len() > 1;
+            if !crowded && now.duration_since(oldest.since) < KEEP {
+                break;
+            }
+            let Held { frame, posts, .. } = self.frames.pop_front().expect("just seen");
+            self.base = frame.last;
+            self.size_bytes -= frame.size_bytes;
+            for post in posts {
+                if let Some(places) = self.bodies.get_mut(&post) {
+                    places.retain(|(_, seq)| *seq > frame.last);
+                    if places.is_empty() {
+                        self.bodies.remove(&post);
+                    }
+                }
+            }
+        }
+        while let Some(old) = self.exclusions.pop_front_if(|old| old.seq <= self.base) {
+            self.forgotten = old.seq;
+        }
+    }
+
+    /// Judges a reader, anonymous or `member`, who could read as of entry `checked`.
+    pub(super) fn admittance(&self, checked: Seq, member: Option<&Did>) -> Admittance {
+        if checked < self.forgotten {
+            return Admittance::InDoubt(None);
+        }
+        let unseen = self.exclusions.partition_point(|seen| seen.seq <= checked);
+        let concerns = |it: &&Exclusion| it.member.is_none_or(|gone| Some(&gone) == member);
+        match self.exclusions.range(unseen..).find(concerns) {
+            Some(exclusion) => Admittance::InDoubt(Some(*exclusion)),
+            None => Admittance::Holds,
+        }
+    }
+
+    /// The next frame for a cursor that is not below the base.
+    pub(super) fn after(&self, cursor: Seq) -> Option<&Arc<SharedFrame>> {
+        debug_assert!(cursor >= self.base);
+        if cursor >= self.head {
+            return None;
+        }
+        // Most readers want the newest.
+        let next = match self.frames.iter().nth_back(1) {
+            Some(held) if held.frame.last <= cursor => self.frames.len() - 1,
+            _ => self.frames.partition_point(|it| it.frame.last <= cursor),
+        };
+        Some(&self.frames[next].frame)
+    }
+}

@@ -1,0 +1,180 @@
+//! One reader of one group: a cursor that is asked for its next message when its socket has room.
+//!
+//! A reader is let in as of some number. Before each message, the buffer is asked whether anything
+//! after that number, up to its head, could have shut them out, and nothing past that head is
+//! sent. So no entry reaches a reader who had lost access before it, however far behind they are.
+//!
+//! A follower stands still while its socket is full. So whatever it does that others may be
+//! waiting on, such as reading the log, it does in a task of its own.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearth_core::Seq;
+use hearth_core::wire::{Follow, Pass, Problem, ProblemCode};
+use tokio::sync::watch;
+
+use super::buffer::{Admittance, Exclusion};
+use super::pump::FRAME_ENTRIES;
+use super::shared::{Filter, SharedFrame};
+use super::{Feed, Seat, State};
+use crate::read::Caller;
+
+/// A reader's place in a feed.
+pub(crate) struct Follower {
+    seat: Seat,
+    state: watch::Receiver<State>,
+    caller: Arc<Caller>,
+    /// It is looked at only if the group is, or becomes, private.
+    pass: Option<Box<Pass>>,
+    filter: Filter,
+    /// The last entry that the reader has.
+    cursor: Seq,
+    /// The reader could read the group as of this entry.
+    checked: Seq,
+    /// The lowest number at which a checkpoint is news to the reader.
+    next_checkpoint: Seq,
+    /// Why the reader gets nothing more.
+    shut_out: Option<Problem>,
+}
+
+enum Step {
+    Frame(Arc<SharedFrame>),
+    Checkpoint(Seq, Bytes),
+    /// Read the log, up to this entry.
+    CatchUp(Seq),
+    /// Check the reader's access again.
+    Check(Option<Exclusion>),
+    Wait,
+}
+
+impl Follower {
+    /// Joins the group's feed. The reader must be [admitted](Self::admit) next.
+    pub(crate) fn new(order: Follow, caller: Arc<Caller>) -> Self {
+        let seat = caller.reads.feeds.join(order.group, &caller.reads);
+        Self {
+            state: seat.0.state.subscribe(),
+            seat,
+            caller,
+            pass: order.pass,
+            filter: Filter::new(order.channels, order.bodies),
+            cursor: order.after,
+            checked: 0,
+            next_checkpoint: order.after,
+            shut_out: None,
+        }
+    }
+
+    pub(crate) fn feed(&self) -> &Arc<Feed> {
+        &self.seat.0
+    }
+
+    /// Waits for the feed to open, and lets the reader in if they may read the group.
+    pub(crate) async fn admit(&mut self) -> Result<(), Problem> {
+        self.caller.check_route(&self.seat.0.group)?;
+        let public_at = {
+            let opened = self.state.wait_for(|it| !matches!(it, State::Opening));
+            match &*opened.await.expect("the feed holds the sender") {
+                State::Closed(problem) => return Err(problem.clone()),
+                State::Open(open) if open.buffer.is_public() => Some(open.buffer.head()),
+                _ => None,
+            }
+        };
+        self.checked = match public_at {
+            Some(head) => head,
+            None => self.access().await?,
+        };
+        Ok(())
+    }
+
+    /// The reader's next frame or checkpoint, or why there will be none.
+    pub(crate) async fn next(&mut self) -> Result<Bytes, Problem> {
+        loop {
+            match self.step()? {
+                Step::Frame(frame) => {
+                    self.cursor = frame.last;
+                    return Ok(frame.message(&self.filter));
+                }
+                Step::Checkpoint(seq, message) => {
+                    self.next_checkpoint = seq + 1;
+                    return Ok(message);
+                }
+                Step::CatchUp(last) => return self.read_log(last, self.filter.bodies).await,
+                Step::Check(exclusion) => {
+                    if let Err(problem) = self.check_again(exclusion).await {
+                        self.shut_out = Some(problem.clone());
+                        return self.last_frame(exclusion).await.ok_or(problem);
+                    }
+                }
+                Step::Wait => {
+                    let changed = self.state.changed().await;
+                    changed.expect("the feed holds the sender");
+                }
+            }
+        }
+    }
+
+    fn step(&mut self) -> Result<Step, Problem> {
+        let state = self.state.borrow_and_update();
+        let contents = match (&*state, &self.shut_out) {
+            (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
+            (State::Open(contents), _) => contents,
+            (State::Opening, _) => unreachable!("the reader was let in after the feed opened"),
+        };
+        let buffer = &contents.buffer;
+        let member = self.pass.as_ref().map(|pass| &pass.author);
+        if let Admittance::InDoubt(exclusion) = buffer.admittance(self.checked, member) {
+            return Ok(Step::Check(exclusion));
+        }
+        self.checked = self.checked.max(buffer.head());
+        Ok(match &contents.checkpoint {
+            Some((seq, message)) if (self.next_checkpoint..=self.cursor).contains(seq) => {
+                Step::Checkpoint(*seq, message.clone())
+            }
+            _ if self.cursor < buffer.base() => Step::CatchUp(buffer.base()),
+            _ => (buffer.after(self.cursor).cloned()).map_or(Step::Wait, Step::Frame),
+        })
+    }
+
+    /// The number as of which the reader may read.
+    async fn access(&self) -> Result<Seq, Problem> {
+        let (caller, group) = (self.caller.clone(), self.feed().group);
+        let pass = self.pass.as_deref().cloned();
+        let access = async move { caller.access(group, pass).await };
+        self.caller.reads.finish(access).await
+    }
+
+    async fn check_again(&mut self, exclusion: Option<Exclusion>) -> Result<(), Problem> {
+        let seq = self.access().await?;
+        if seq < exclusion.map_or(self.checked + 1, |exclusion| exclusion.seq) {
+            return Err(lagging());
+        }
+        self.checked = seq;
+        Ok(())
+    }
+
+    /// A member who keeps up gets the entry that shut them out, so that their view can say why.
+    /// The entry that makes a group private is itself private.
+    async fn last_frame(&mut self, exclusion: Option<Exclusion>) -> Option<Bytes> {
+        let last = exclusion.map(|it| it.seq - Seq::from(it.member.is_none()))?;
+        if !(1..=FRAME_ENTRIES.into()).contains(&last.saturating_sub(self.cursor)) {
+            return None;
+        }
+        self.read_log(last, false).await.ok()
+    }
+
+    /// One frame of the entries after the cursor, which ends at `last` or before.
+    async fn read_log(&mut self, last: Seq, bodies: bool) -> Result<Bytes, Problem> {
+        let (reads, group, after) = (self.caller.reads.clone(), self.feed().group, self.cursor);
+        let limit = (last - after).min(FRAME_ENTRIES.into()) as u32;
+        let read = async move { reads.source.frame(group, after, limit, bodies).await };
+        let frame = self.caller.reads.finish(read).await?.ok_or_else(lagging)?;
+        self.cursor = frame.header.unverified()?.last;
+        Ok(self.filter.encode(&frame))
+    }
+}
+
+fn lagging() -> Problem {
+    ProblemCode::Unavailable
+        .because("the replica behind this server is catching up; follow the group again")
+}

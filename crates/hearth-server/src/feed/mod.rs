@@ -1,0 +1,172 @@
+//! Sends each followed group's log to its readers.
+//!
+//! A group has a [`Feed`] only while someone follows it. One task, the [`pump`], fills the feed's
+//! short [`buffer`] with frames: it seals them from this node's replica, or takes them from
+//! upstream. Each reader is a [`follower`]: nothing but a cursor. When its socket has room, it
+//! pulls from the buffer, or from the log if it is further behind. Nothing is queued for a reader,
+//! so a slow one holds up only itself.
+
+mod buffer;
+mod follower;
+mod pace;
+mod pump;
+mod shared;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hearth_core::wire::Problem;
+use hearth_core::{GroupId, Seq};
+use hearth_replica::ShardId;
+use hearth_replica::machine::{Applied, Checkpointed};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, watch};
+
+use self::buffer::Buffer;
+pub(crate) use self::follower::Follower;
+use self::pump::Supplier;
+use crate::node::Observer;
+use crate::read::{Confirmed, Reads, Rounds};
+
+/// Every feed of this process.
+#[derive(Default)]
+pub(crate) struct Feeds {
+    open: RwLock<HashMap<GroupId, Arc<Feed>>>,
+    /// The size of all their buffers.
+    buffered_bytes: AtomicUsize,
+}
+
+/// A pump pulls from the replica for itself, so these only wake it.
+impl Observer for Feeds {
+    fn applied(&self, _: ShardId, applied: &Applied) {
+        let open = self.open.read();
+        let advanced = applied.groups.iter().filter(|(_, it)| !it.is_empty());
+        for feed in advanced.filter_map(|(group, _)| open.get(group)) {
+            feed.news.notify_one();
+        }
+    }
+
+    fn checkpointed(&self, _: ShardId, checkpointed: &Checkpointed) {
+        let (open, groups) = (self.open.read(), checkpointed.groups.iter());
+        for feed in groups.filter_map(|group| open.get(group)) {
+            feed.look_again();
+        }
+    }
+
+    fn replaced(&self, _: ShardId) {
+        self.open.read().values().for_each(|feed| feed.look_again());
+    }
+}
+
+impl Feeds {
+    /// Counts one more reader of `group`, and starts its feed if it has none.
+    fn join(&self, group: GroupId, reads: &Arc<Reads>) -> Seat {
+        let mut open = self.open.write();
+        let feed = open.entry(group).or_insert_with(|| {
+            let feed = Arc::new(Feed::new(group));
+            reads.spawn(pump::run(feed.clone(), reads.clone()));
+            feed
+        });
+        feed.readers.fetch_add(1, Relaxed);
+        Seat(feed.clone())
+    }
+
+    /// Forgets `feed` if it has no reader, and says whether it did. None can join meanwhile.
+    fn remove_if_unread(&self, feed: &Feed) -> bool {
+        if feed.readers.load(Relaxed) > 0 {
+            return false;
+        }
+        let mut open = self.open.write();
+        feed.readers.load(Relaxed) == 0 && open.remove(&feed.group).is_some()
+    }
+}
+
+/// One group's stream of frames.
+pub(crate) struct Feed {
+    group: GroupId,
+    /// Only the pump writes this.
+    state: watch::Sender<State>,
+    readers: AtomicUsize,
+    wish: Mutex<pace::Wish>,
+    /// Wakes the pump.
+    news: Notify,
+    /// Whether the replica may have a checkpoint that the feed lacks.
+    checkpoint_due: AtomicBool,
+    /// Where the pump gets its frames now, which is also where probes go.
+    supplier: watch::Sender<Option<Supplier>>,
+    probes: Rounds<Confirmed>,
+}
+
+enum State {
+    Opening,
+    Open(Box<Contents>),
+    Closed(Problem),
+}
+
+struct Contents {
+    buffer: Buffer,
+    /// The newest checkpoint's number, and its message.
+    checkpoint: Option<(Seq, Bytes)>,
+}
+
+impl Feed {
+    fn new(group: GroupId) -> Self {
+        Self {
+            group,
+            state: watch::Sender::new(State::Opening),
+            readers: AtomicUsize::new(0),
+            wish: Mutex::default(),
+            news: Notify::new(),
+            checkpoint_due: AtomicBool::new(true),
+            supplier: watch::Sender::new(None),
+            probes: Rounds::default(),
+        }
+    }
+
+    /// A head that a majority confirmed after this call, unless none does in one round.
+    pub(crate) async fn probe(self: &Arc<Self>) -> Option<Confirmed> {
+        /// So that a group without a majority is not asked about in a tight loop.
+        const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
+        let feed = self.clone();
+        let round = move || {
+            let feed = feed.clone();
+            async move {
+                let supplier = feed.supplier.borrow().clone();
+                let head = match supplier {
+                    Some(supplier) => supplier.probe(feed.group).await,
+                    None => None,
+                };
+                (head, head.map_or(REST_AFTER_FAILURE, |_| feed.interval()))
+            }
+        };
+        self.probes.join(round).await
+    }
+
+    /// Takes a relay's wish for longer frames.
+    pub(crate) fn wish(&self, interval: Duration) {
+        self.wish.lock().make(interval, Instant::now());
+    }
+
+    /// The least time between frames, for the readers here and those of any relay downstream.
+    fn interval(&self) -> Duration {
+        let wished = self.wish.lock().interval(Instant::now());
+        pace::interval_for(self.readers.load(Relaxed)).max(wished)
+    }
+
+    fn look_again(&self) {
+        self.checkpoint_due.store(true, Relaxed);
+        self.news.notify_one();
+    }
+}
+
+/// One reader's hold on a feed, which lives while it has any.
+struct Seat(Arc<Feed>);
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.readers.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,266 @@
+//! Fills one feed, from this node's replica or from upstream.
+//!
+//! Either way it asks for what comes after the feed's own head. All replicas hold prefixes of one
+//! log, so the pump can change supplier at any moment, or find its shard replaced by a snapshot,
+//! and go on without a gap. A supplier that is behind the feed has nothing to give yet. Only a new
+//! epoch can rewrite the log, and that closes the feed.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hearth_core::wire::call::{GetGroup, Method};
+use hearth_core::wire::{Problem, ProblemCode, ServerMessage};
+use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+
+use super::buffer::{self, Buffer};
+use super::{Contents, Feed, Feeds, State};
+use crate::read::{Asker, Confirmed, Place, Reads, Replica, Source};
+use crate::upstream::{Lane, Link, Upstream};
+
+/// Bytes of frames that one feed keeps.
+const FEED_BYTES: usize = 16 << 20;
+/// Past this many bytes in all feeds, each that grows keeps only [`CROWDED_FEED_BYTES`].
+const ALL_FEEDS_BYTES: usize = 128 << 20;
+const CROWDED_FEED_BYTES: usize = 64 << 10;
+/// Entries in one frame.
+pub(super) const FRAME_ENTRIES: u32 = 1024;
+/// How often a pump lets go of old frames and looks whether its supplier is still the right one.
+const TICK: Duration = Duration::from_secs(1);
+/// How long an upstream may leave a probe unanswered before another is tried.
+const PROBE_WAIT: Duration = Duration::from_secs(2);
+/// The pause before trying another upstream.
+const RETRY: Duration = Duration::from_millis(20);
+/// A timer cannot wait less than this.
+const TIMER_STEP: Duration = Duration::from_millis(1);
+
+/// Where a feed's frames come from.
+#[derive(Clone)]
+pub(super) enum Supplier {
+    Here(Replica),
+    Upstream(Arc<Link>),
+}
+
+impl Supplier {
+    pub(super) async fn probe(&self, group: GroupId) -> Option<Confirmed> {
+        match self {
+            Self::Here(replica) => replica.confirmed_head().await,
+            Self::Upstream(link) => link.probe(group, PROBE_WAIT).await,
+        }
+    }
+}
+
+/// Runs `feed` until it has no reader, or cannot go on.
+pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
+    let feeds = &*reads.feeds;
+    let mut pump = Pump {
+        feeds,
+        feed: &feed,
+        source: &reads.source,
+        head: 0,
+        epoch: None,
+        counted_bytes: 0,
+    };
+    let unread = async {
+        sleep(buffer::KEEP).await;
+        while !feeds.remove_if_unread(&feed) {
+            sleep(buffer::KEEP).await;
+        }
+    };
+    tokio::select! {
+        () = unread => {}
+        Err(problem) = pump.supply() => {
+            feeds.open.write().remove(&feed.group);
+            feed.state.send_replace(State::Closed(problem));
+        }
+    }
+    feed.supplier.send_replace(None);
+    feeds.buffered_bytes.fetch_sub(pump.counted_bytes, Relaxed);
+}
+
+struct Pump<'a> {
+    feeds: &'a Feeds,
+    feed: &'a Feed,
+    source: &'a Source,
+    /// The buffer's head.
+    head: Seq,
+    /// The epoch of everything in the feed, once a supplier has told it.
+    epoch: Option<u32>,
+    /// This feed's part of [`Feeds::buffered_bytes`].
+    counted_bytes: usize,
+}
+
+/// Why the pump stopped using a supplier.
+enum Halt {
+    /// The supplier failed, and another may do.
+    Supplier(Problem),
+    /// The log was rewritten, so nothing that the feed holds can be trusted.
+    Epoch,
+}
+
+impl<P: Into<Problem>> From<P> for Halt {
+    fn from(problem: P) -> Self {
+        Self::Supplier(problem.into())
+    }
+}
+
+impl Pump<'_> {
+    async fn supply(&mut self) -> Result<Infallible, Problem> {
+        let group = self.feed.group;
+        let call = GetGroup { group }.into_call();
+        let found = GetGroup::output(self.source.call(call, &Asker::Operator).await?)?;
+        self.head = found.seq;
+        let contents = Contents {
+            buffer: Buffer::new(found.seq, found.core.profile.public),
+            checkpoint: None,
+        };
+        self.feed.state.send_replace(State::Open(contents.into()));
+        loop {
+            let outcome = match self.source.locate(group).await? {
+                Place::Here(replica) => self.seal_from(replica).await,
+                Place::Elsewhere(upstreams) => {
+                    let upstream = &upstreams[0];
+                    let outcome = self.take_from(upstream).await;
+                    outcome.inspect_err(|_| upstream.fault())
+                }
+            };
+            self.feed.supplier.send_replace(None);
+            match outcome {
+                Ok(()) => {}
+                Err(Halt::Supplier(problem)) => {
+                    tracing::debug!(%group, %problem, "a feed lost its supplier");
+                    self.publish(Vec::new(), None).ok();
+                    sleep(RETRY).await;
+                }
+                Err(Halt::Epoch) => {
+                    return Err(ProblemCode::Unavailable
+                        .because("the operator has started a new epoch; follow the group again"));
+                }
+            }
+        }
+    }
+
+    /// Seals frames for as long as this node answers for the group.
+    async fn seal_from(&mut self, replica: Replica) -> Result<(), Halt> {
+        let feed = self.feed;
+        feed.supplier
+            .send_replace(Some(Supplier::Here(replica.clone())));
+        feed.checkpoint_due.store(true, Relaxed);
+        while replica.answers() {
+            let started = Instant::now();
+            self.enter(replica.epoch())?;
+            let before = self.head;
+            let checkpoint = match feed.checkpoint_due.swap(false, Relaxed) {
+                true => replica.checkpoint()?,
+                false => None,
+            };
+            let head = replica.head()?;
+            let frame = match head.saturating_sub(before) {
+                0 => None,
+                behind if behind <= FRAME_ENTRIES.into() => replica.newest_frame(before)?,
+                _ => replica.frame(before, FRAME_ENTRIES, true).await?,
+            };
+            self.publish(Vec::from_iter(frame), checkpoint)?;
+            if self.head < head {
+                continue;
+            }
+            let interval = feed.interval();
+            if self.head > before && interval >= TIMER_STEP {
+                sleep_until(started + interval).await;
+            }
+            timeout(TICK, feed.news.notified()).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Takes frames from `upstream` until it fails, or this node can answer for the group itself.
+    async fn take_from(&mut self, upstream: &Upstream) -> Result<(), Halt> {
+        let (feed, group) = (self.feed, self.feed.group);
+        let link = upstream.link(Lane::Frames).await?;
+        let mut subscription = link.follow(group, self.head)?;
+        feed.supplier
+            .send_replace(Some(Supplier::Upstream(link.clone())));
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let (mut frames, mut checkpoint) = (Vec::new(), None);
+            tokio::select! {
+                messages = subscription.next() => for message in messages? {
+                    match message {
+                        ServerMessage::Frame(frame) => frames.push(frame),
+                        ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
+                        ServerMessage::Head(head) => self.enter(head.epoch)?,
+                        ServerMessage::Ended(ended) => return Err(ended.problem.into()),
+                        _ => {}
+                    }
+                },
+                _ = ticks.tick() => {
+                    if self.source.is_here(&group) {
+                        return Ok(());
+                    }
+                    if feed.interval() >= TIMER_STEP {
+                        link.pace(group, feed.interval())?;
+                    }
+                }
+            }
+            self.publish(frames, checkpoint)?;
+        }
+    }
+
+    fn enter(&mut self, epoch: u32) -> Result<(), Halt> {
+        if *self.epoch.get_or_insert(epoch) != epoch {
+            return Err(Halt::Epoch);
+        }
+        Ok(())
+    }
+
+    /// Adds what is new and lets go of what is old, in one step, so that readers wake once.
+    fn publish(
+        &mut self,
+        frames: Vec<Frame>,
+        checkpoint: Option<Signed<Checkpoint>>,
+    ) -> Result<(), Halt> {
+        let mut opened = Vec::new();
+        for frame in &frames {
+            let header = frame.header.unverified()?;
+            self.enter(header.epoch)?;
+            opened.push((frame, frame.entries(&header, None)?, header));
+        }
+        let checkpoint = match checkpoint {
+            Some(signed) => {
+                let Checkpoint { epoch, seq, .. } = signed.unverified()?;
+                self.enter(epoch)?;
+                Some((seq, ServerMessage::Checkpoint(signed).encode().into()))
+            }
+            None => None,
+        };
+        let most_bytes = match self.feeds.buffered_bytes.load(Relaxed) > ALL_FEEDS_BYTES {
+            true => CROWDED_FEED_BYTES,
+            false => FEED_BYTES,
+        };
+        let (now, mut outcome) = (std::time::Instant::now(), Ok(()));
+        self.feed.state.send_if_modified(|state| {
+            let State::Open(contents) = state else {
+                unreachable!("a feed is open while its pump has a supplier");
+            };
+            let buffer = &mut contents.buffer;
+            outcome = opened
+                .iter()
+                .try_for_each(|(frame, entries, header)| buffer.push(frame, header, entries, now));
+            buffer.trim(most_bytes, now);
+            let counted = std::mem::replace(&mut self.counted_bytes, buffer.size_bytes());
+            let all_bytes = &self.feeds.buffered_bytes;
+            all_bytes.fetch_add(self.counted_bytes.wrapping_sub(counted), Relaxed);
+            let advanced = std::mem::replace(&mut self.head, buffer.head()) < buffer.head();
+            let number = |checkpoint: &Option<(Seq, _)>| checkpoint.as_ref().map(|(seq, _)| *seq);
+            let newer = number(&checkpoint) > number(&contents.checkpoint);
+            if newer {
+                contents.checkpoint = checkpoint;
+            }
+            advanced || newer
+        });
+        Ok(outcome?)
+    }
+}

@@ -1,0 +1,113 @@
+//! One frame, encoded once for each kind of reader.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearth_core::log::frame::follows;
+use hearth_core::wire::ServerMessage;
+use hearth_core::{ChannelNo, Frame, Section, Seq};
+use parking_lot::Mutex;
+
+/// A frame keeps encodings of up to this many times its own size. Past that, a reader with a
+/// filter of its own pays for it alone.
+const KEPT_COPIES: usize = 4;
+/// About what a frame takes beside its header's bytes and its sections.
+const ENVELOPE_BYTES: usize = 200;
+
+/// The part of each frame that a reader wants.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Filter {
+    /// Sorted; all channels, if absent.
+    channels: Option<Arc<[ChannelNo]>>,
+    /// Whether bodies are wanted.
+    pub(super) bodies: bool,
+}
+
+impl Filter {
+    /// Lists of the same channels make equal filters, in whatever order.
+    pub(crate) fn new(channels: Option<Vec<ChannelNo>>, bodies: bool) -> Self {
+        let channels = channels.map(|mut channels| {
+            channels.sort_unstable();
+            channels.dedup();
+            channels.into()
+        });
+        Self { channels, bodies }
+    }
+
+    /// The message that carries this part of `frame`.
+    pub(super) fn encode(&self, frame: &Frame) -> Bytes {
+        let sections = frame
+            .sections
+            .iter()
+            .filter(|section| follows(self.channels.as_deref(), section.channel))
+            .map(|section| Section {
+                bodies: section.bodies.clone().filter(|_| self.bodies),
+                ..section.clone()
+            });
+        let frame = Frame {
+            header: frame.header.clone(),
+            sections: sections.collect(),
+        };
+        ServerMessage::Frame(frame).encode().into()
+    }
+}
+
+/// A whole frame, with the messages that have been made of it.
+pub(super) struct SharedFrame {
+    /// The last number covered.
+    pub(super) last: Seq,
+    /// About the size of its longest message.
+    pub(super) size_bytes: usize,
+    forms: Mutex<Forms>,
+}
+
+struct Forms {
+    frame: Frame,
+    messages: Vec<(Filter, Bytes)>,
+    kept_bytes: usize,
+}
+
+impl SharedFrame {
+    pub(super) fn new(frame: Frame, last: Seq) -> Self {
+        let sections = frame.sections.iter().map(|section| {
+            section.entries.len() + section.bodies.as_ref().map_or(0, |bodies| bodies.len())
+        });
+        Self {
+            last,
+            size_bytes: ENVELOPE_BYTES + frame.header.bytes.len() + sections.sum::<usize>(),
+            forms: Mutex::new(Forms {
+                frame,
+                messages: Vec::new(),
+                kept_bytes: 0,
+            }),
+        }
+    }
+
+    /// The message for readers with this filter. They all get the same memory.
+    pub(super) fn message(&self, filter: &Filter) -> Bytes {
+        let mut forms = self.forms.lock();
+        if let Some((_, message)) = forms.messages.iter().find(|(kept, _)| kept == filter) {
+            return message.clone();
+        }
+        let message = filter.encode(&forms.frame);
+        if forms.kept_bytes < KEPT_COPIES * self.size_bytes {
+            forms.kept_bytes += message.len();
+            forms.messages.push((filter.clone(), message.clone()));
+        }
+        message
+    }
+
+    /// Takes out the body of entry `seq`, and forgets every message that held it.
+    pub(super) fn drop_body(&self, channel: ChannelNo, seq: Seq) {
+        let forms = &mut *self.forms.lock();
+        let mut sections = forms.frame.sections.iter_mut();
+        let Some(section) = sections.find(|section| section.channel == Some(channel)) else {
+            return;
+        };
+        let mut bodies = section.bodies().unwrap_or_default();
+        bodies.retain(|(pinned_by, _)| *pinned_by != seq);
+        section.bodies = Section::pack_bodies(bodies);
+        forms.messages.retain(|(filter, _)| !filter.bodies);
+        forms.kept_bytes = forms.messages.iter().map(|(_, kept)| kept.len()).sum();
+    }
+}

@@ -1,0 +1,57 @@
+//! Who may read a group: anyone if it is public, and else its current members, by a key that they
+//! have not revoked.
+
+use hearth_core::PageKey;
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_replica::machine::GroupReader;
+
+use super::Asker;
+use super::replica::unreadable;
+
+/// Refuses a group that does not exist, as far as a replica that may be `stale` can tell.
+pub(super) fn check_exists(group: &GroupReader, stale: bool) -> Result<(), Problem> {
+    match group.head().map_err(unreadable)? {
+        0 => Err(unknown_group(stale)),
+        _ => Ok(()),
+    }
+}
+
+/// Judges `asker` by the replica as it is now.
+///
+/// A reader who is told `Forbidden` erases what they hold of the group, so a `stale` replica, which
+/// may lack their joining, never says that.
+pub(super) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(), Problem> {
+    let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
+    let public = pages[0].core().is_some_and(|core| core.profile.public);
+    match asker {
+        _ if public => Ok(()),
+        Asker::Operator => Ok(()),
+        Asker::Anyone => Err(ProblemCode::AuthRequired
+            .because("this group is private; send a member's pass with the request")),
+        Asker::Member(pass) => match group.is_member(&pass.author, pass.key).map_err(unreadable)? {
+            (_, true) => Ok(()),
+            _ if stale => Err(unconfirmed()),
+            _ => Err(ProblemCode::Forbidden.because(
+                "this group is private, and the pass is not a current member's, or its key is \
+                 revoked; join the group, or use another device",
+            )),
+        },
+    }
+}
+
+pub(super) fn unconfirmed() -> Problem {
+    ProblemCode::Unavailable.because(
+        "this group is private, and this server cannot confirm its list of members; try again \
+         soon, or try another server",
+    )
+}
+
+pub(super) fn unknown_group(stale: bool) -> Problem {
+    if stale {
+        return ProblemCode::Unavailable.because(
+            "this server knows of no such group, but cannot confirm that it is current; try \
+             again soon, or try another server",
+        );
+    }
+    ProblemCode::NotFound.because("this host has no such group; check the id and the address")
+}

@@ -1,0 +1,226 @@
+//! Builds each call's reply from a replica. All of this may read the disk, and so runs on threads
+//! that may block.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hearth_core::page::PAGE_ROWS;
+use hearth_core::wire::call::{
+    Bodies, EditVerdict, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, Group, Log,
+    MemberView, Members, Pages, Posts, Verdicts,
+};
+use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
+use hearth_core::{
+    Blob, ChannelNo, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run, SecretKey, Seq, Signed,
+};
+use hearth_replica::machine::GroupReader;
+
+use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES};
+use super::replica::unreadable;
+
+/// One group on this node, about to be asked.
+pub(super) struct Answerer<'a> {
+    pub(super) id: GroupId,
+    pub(super) group: &'a GroupReader,
+    pub(super) host: &'a SecretKey,
+    pub(super) epoch: u32,
+    pub(super) stale: bool,
+}
+
+/// Some pages at one moment.
+struct Moment {
+    seq: Seq,
+    keys: Vec<PageKey>,
+    pages: Vec<Arc<Page>>,
+}
+
+impl Moment {
+    fn page(&self, key: PageKey) -> Option<&Page> {
+        let place = self.keys.iter().position(|held| *held == key)?;
+        Some(&self.pages[place])
+    }
+}
+
+impl Answerer<'_> {
+    /// The reply, but for any bodies.
+    pub(super) fn answer(&self, call: &Call) -> Result<Reply, Problem> {
+        Ok(match call {
+            Call::GetGroup(_) => Reply::GetGroup(self.core()?.into()),
+            Call::GetMembers(get) => Reply::GetMembers(self.members(get)?.into()),
+            Call::GetPosts(get) => Reply::GetPosts(self.posts(get)?.into()),
+            Call::GetPages(get) => Reply::GetPages(self.pages(get)?.into()),
+            Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
+            Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
+            Call::GetBodies(_) => Reply::GetBodies(Box::new(Bodies {
+                seq: self.group.head().map_err(unreadable)?,
+                stale: self.stale,
+                bodies: Vec::new(),
+            })),
+        })
+    }
+
+    fn moment(&self, keys: Vec<PageKey>) -> Result<Moment, Problem> {
+        let (seq, pages) = self.group.pages(&keys).map_err(unreadable)?;
+        Ok(Moment { seq, keys, pages })
+    }
+
+    fn core(&self) -> Result<Group, Problem> {
+        let Moment { seq, pages, .. } = self.moment(vec![PageKey::Core])?;
+        Ok(Group {
+            seq,
+            stale: self.stale,
+            core: pages[0].core().cloned().unwrap_or_default(),
+        })
+    }
+
+    fn members(&self, get: &GetMembers) -> Result<Members, Problem> {
+        let wanted = || match &get.did {
+            Some(did) => match self.group.member(did).map_err(unreadable)? {
+                Some(number) => Ok::<_, Problem>(number..number + 1),
+                None => Ok(0..0),
+            },
+            None => Ok(get.from..get.from.saturating_add(get.limit.unwrap_or(DEFAULT_ROWS))),
+        };
+        // The number is read first, so that someone who is missing was missing at that number.
+        let head = self.group.head().map_err(unreadable)?;
+        let numbers = wanted()?;
+        let moment = self.moment(pages_of(&numbers).map(PageKey::Members).collect())?;
+        let seq = if numbers.is_empty() { head } else { moment.seq };
+        let members = numbers.filter_map(|number| {
+            let member = moment.page(PageKey::member(number))?.member(number)?;
+            Some(MemberView::new(number, member))
+        });
+        Ok(Members {
+            seq,
+            stale: self.stale,
+            members: members.collect(),
+        })
+    }
+
+    fn posts(&self, get: &GetPosts) -> Result<Posts, Problem> {
+        let channel = get.channel;
+        let (moment, indexes) = self.timeline(get)?;
+        let (mut posts, mut body_bytes) = (Vec::new(), 0);
+        for index in indexes.rev() {
+            let at = PostAt { channel, index };
+            let timeline = moment.page(PageKey::timeline(at));
+            let wrapper = timeline.and_then(|page| page.wrapper(at));
+            let wrapper = wrapper.ok_or_else(|| unreadable("a counted post has no wrapper"))?;
+            let mark = moment.page(PageKey::marks(at)).and_then(|it| it.mark(at));
+            body_bytes += wrapper.showable(mark).map_or(0, |it| it.size as usize);
+            if body_bytes > PAYLOAD_BYTES {
+                break;
+            }
+            posts.push(PostView::new(at, wrapper, mark));
+        }
+        posts.reverse();
+        Ok(Posts {
+            seq: moment.seq,
+            stale: self.stale,
+            posts,
+        })
+    }
+
+    /// The posts that are asked for, and their pages, as of one number. Which pages those are
+    /// depends on the count, so it is read again with them until it has not moved past them.
+    fn timeline(&self, get: &GetPosts) -> Result<(Moment, Range<u32>), Problem> {
+        let channel = get.channel;
+        self.check_channel(channel)?;
+        let mut covered = 0..0;
+        loop {
+            let rows = pages_of(&covered).flat_map(|page| {
+                [PageKey::Timeline(channel, page), PageKey::Marks(channel, page)]
+            });
+            let moment = self.moment([PageKey::Count(channel)].into_iter().chain(rows).collect())?;
+            let count = moment.pages[0].count().unwrap_or(0);
+            let end = get.before.map_or(count, |before| before.min(count));
+            let indexes = end.saturating_sub(get.limit.unwrap_or(DEFAULT_ROWS))..end;
+            if indexes.is_empty() || end <= covered.end {
+                return Ok((moment, indexes));
+            }
+            let arrived = if covered.is_empty() { 0 } else { end - covered.end };
+            let spare = if end == count { PAGE_ROWS + 2 * arrived } else { 0 };
+            covered = indexes.start..end.saturating_add(spare);
+        }
+    }
+
+    fn check_channel(&self, channel: ChannelNo) -> Result<(), Problem> {
+        let moment = self.moment(vec![PageKey::Core])?;
+        let channels = moment.pages[0].core().map_or(0, |core| core.channels.len());
+        if usize::from(channel) < channels {
+            return Ok(());
+        }
+        let code = match self.stale {
+            true => ProblemCode::Unavailable,
+            false => ProblemCode::NotFound,
+        };
+        Err(code.because(format!(
+            "the group has no channel {channel} as of entry {}; getGroup lists its channels",
+            moment.seq
+        )))
+    }
+
+    fn pages(&self, get: &GetPages) -> Result<Pages, Problem> {
+        let proven = self.group.proven(get, self.epoch).map_err(unreadable)?;
+        let checkpoint = proven.checkpoint;
+        Ok(Pages {
+            seq: self.group.head().map_err(unreadable)?,
+            stale: self.stale,
+            checkpoint: checkpoint.map(|checkpoint| Signed::new(&checkpoint, self.host)),
+            peaks: proven.peaks,
+            pages: proven.pages,
+            proof: proven.proof,
+        })
+    }
+
+    fn log(&self, get: &GetLog) -> Result<Log, Problem> {
+        let mut limit = get.limit.map_or(LOG_ENTRIES, |it| it.min(LOG_ENTRIES)) as usize;
+        loop {
+            let (seq, entries) = self.group.log(get.after, limit).map_err(unreadable)?;
+            let evidence = match entries.entries().last() {
+                Some(last) if get.evidence => self.group.evidence(get.after, last.seq),
+                _ => Ok(Vec::new()),
+            };
+            let evidence: Vec<Blob> = evidence.map_err(unreadable)?;
+            if evidence.iter().map(|run| run.len()).sum::<usize>() <= PAYLOAD_BYTES {
+                return Ok(Log {
+                    seq,
+                    stale: self.stale,
+                    frame: Frame::seal(self.id, self.epoch, entries.outgoing(), self.host),
+                    evidence,
+                });
+            }
+            limit = entries.entries().len() / 2;
+        }
+    }
+
+    fn verdicts(&self, get: &GetVerdicts) -> Result<Verdicts, Problem> {
+        let mut ids = get.ids.clone();
+        for run in &get.runs {
+            let run = Run::open(run)?;
+            if run.group != self.id {
+                return Err(Invalid::Shape("a run is for another group than the call").into());
+            }
+            run.verify()?;
+            ids.extend(run.edits.iter().map(|(id, _)| id));
+        }
+        let (seq, decided) = self.group.decided(&ids).map_err(unreadable)?;
+        let verdicts = ids.into_iter().zip(decided).filter_map(|(id, decided)| {
+            let verdict = decided?.verdict();
+            Some(EditVerdict { id, verdict })
+        });
+        Ok(Verdicts {
+            seq,
+            stale: self.stale,
+            verdicts: verdicts.collect(),
+        })
+    }
+}
+
+/// The numbers of the pages that hold these rows.
+fn pages_of(rows: &Range<u32>) -> Range<u32> {
+    match rows.is_empty() {
+        true => 0..0,
+        false => rows.start / PAGE_ROWS..rows.end.div_ceil(PAGE_ROWS),
+    }
+}

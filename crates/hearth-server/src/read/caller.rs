@@ -1,0 +1,156 @@
+//! One connection or request, and what it has shown about who is asking.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::SystemTime;
+
+use foldhash::HashSet;
+use hearth_core::wire::call::{GetMembers, Method};
+use hearth_core::wire::{Call, Pass, Problem, ProblemCode, Reply};
+use hearth_core::{GroupId, Hash, PublicKey, Seq, cbor};
+use parking_lot::Mutex;
+
+use super::fresh::Asked;
+use super::{Asker, Reads, limits};
+
+/// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
+/// only another check.
+const REMEMBERED: usize = 16 << 10;
+
+/// How a connection came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// To the listener for clients and relays.
+    Client,
+    /// From another node. It is never passed on, so a request cannot go round in a circle.
+    Node,
+}
+
+/// The other end of a connection.
+pub(crate) struct Caller {
+    pub(crate) reads: Arc<Reads>,
+    origin: Origin,
+    opened: SystemTime,
+    /// Whether it has shown the operator's pass.
+    vouched: AtomicBool,
+    /// The hashes of the passes that were found good.
+    verified: Mutex<HashSet<Hash>>,
+    /// The keys that were let into groups on a confirmed list of members.
+    admitted: Mutex<HashSet<(GroupId, PublicKey)>>,
+}
+
+impl Caller {
+    pub(crate) fn new(reads: Arc<Reads>, origin: Origin) -> Self {
+        Self {
+            opened: SystemTime::now(),
+            reads,
+            origin,
+            vouched: AtomicBool::new(false),
+            verified: Mutex::default(),
+            admitted: Mutex::default(),
+        }
+    }
+
+    pub(super) fn is_vouched(&self) -> bool {
+        self.vouched.load(Relaxed)
+    }
+
+    /// From now on takes the caller's word for passes, if `pass` is the operator's. Says whether
+    /// that is new.
+    pub(super) fn vouch(&self, pass: Pass) -> Result<bool, Problem> {
+        let Asker::Operator = self.identify(Some(pass))? else {
+            return Err(ProblemCode::Forbidden
+                .because("only a relay with the operator's credentials may vouch"));
+        };
+        Ok(!self.vouched.swap(true, Relaxed))
+    }
+
+    /// Checks a pass's challenge and signatures, once for each connection.
+    pub(crate) fn verify(&self, pass: &Pass) -> Result<(), Problem> {
+        if self.is_vouched() {
+            return Ok(());
+        }
+        let hash = Hash::of(&[&cbor::encode(pass)]);
+        if !self.verified.lock().contains(&hash) {
+            let passes = &self.reads.passes;
+            passes.check(pass, self.opened, SystemTime::now())?;
+            remember(&self.verified, hash);
+        }
+        Ok(())
+    }
+
+    fn identify(&self, pass: Option<Pass>) -> Result<Asker, Problem> {
+        let Some(pass) = pass else {
+            return Ok(Asker::Anyone);
+        };
+        self.verify(&pass)?;
+        Ok(self.reads.passes.holder(pass))
+    }
+
+    /// Refuses another node that asks about a group which this one would have to ask about too.
+    pub(crate) fn check_route(&self, group: &GroupId) -> Result<(), Problem> {
+        if self.origin == Origin::Node && !self.reads.source.is_here(group) {
+            return Err(ProblemCode::Unavailable
+                .because("no replica of this group's shard can answer yet; try again soon"));
+        }
+        Ok(())
+    }
+
+    /// Answers a call.
+    pub(crate) async fn call(&self, call: Call, pass: Option<Pass>) -> Result<Reply, Problem> {
+        let (asked, group) = (Asked::now(), call.group());
+        limits::check(&call)?;
+        let asker = self.identify(pass)?;
+        self.check_route(&group)?;
+        let needs_access = call.needs_access();
+        let mut reply = self.reads.source.call(call, &asker).await?;
+        if !asked.is_recent() {
+            reply.mark_stale();
+        }
+        // A relay judges its own connections.
+        if let Asker::Member(pass) = &asker
+            && !self.is_vouched()
+            && needs_access
+        {
+            self.admit(group, pass.key, reply.is_stale()).await?;
+        }
+        Ok(reply)
+    }
+
+    /// The number as of which the holder of `pass` may read `group`.
+    pub(crate) async fn access(&self, group: GroupId, pass: Option<Pass>) -> Result<Seq, Problem> {
+        Ok(GetMembers::output(self.call(nothing_of(group), pass).await?)?.seq)
+    }
+
+    /// A stale list of members may name someone who has since been banned. It is good enough only
+    /// for a key that this connection already showed against a confirmed list.
+    async fn admit(&self, group: GroupId, key: PublicKey, stale: bool) -> Result<(), Problem> {
+        if !stale {
+            remember(&self.admitted, (group, key));
+            return Ok(());
+        }
+        if self.admitted.lock().contains(&(group, key)) {
+            return Ok(());
+        }
+        let as_anyone = self.reads.source.call(nothing_of(group), &Asker::Anyone).await;
+        as_anyone.map(drop).map_err(|_| super::access::unconfirmed())
+    }
+}
+
+/// The cheapest call that needs access to a group.
+fn nothing_of(group: GroupId) -> Call {
+    Call::GetMembers(GetMembers {
+        group,
+        did: None,
+        from: 0,
+        limit: Some(0),
+    })
+}
+
+fn remember<T: Eq + std::hash::Hash>(set: &Mutex<HashSet<T>>, item: T) {
+    let mut set = set.lock();
+    if set.len() >= REMEMBERED {
+        set.clear();
+    }
+    set.insert(item);
+}

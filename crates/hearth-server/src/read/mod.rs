@@ -1,0 +1,101 @@
+//! Answers reads: who may read a group, how fresh an answer is, and where it comes from.
+//!
+//! A request comes through a WebSocket's [`Session`] or through [`xrpc`]. Its [`Caller`] checks the
+//! limits and the pass. The [`Source`] finds who holds the group: a [`Replica`] on this node, which
+//! confirms that it is current, judges [`access`] and builds the [`answer`]; or a server upstream,
+//! which runs this same code. A relay is all of this with no replicas.
+
+mod access;
+mod answer;
+mod caller;
+mod fresh;
+mod limits;
+mod pass;
+mod replica;
+mod rounds;
+mod session;
+mod source;
+pub(crate) mod xrpc;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::Router;
+use hearth_core::FORMAT_VERSION;
+use hearth_core::wire::{Hello, Problem, ProblemCode};
+use tokio::runtime::Handle;
+
+pub(crate) use self::caller::{Caller, Origin};
+pub(crate) use self::fresh::Confirmed;
+pub(crate) use self::pass::{Asker, Passes};
+pub(crate) use self::replica::{Replica, Replicas};
+pub(crate) use self::rounds::Rounds;
+pub(crate) use self::session::Session;
+pub(crate) use self::source::{Place, Source};
+use crate::api::{Part, Service};
+use crate::feed::Feeds;
+
+/// All that a process needs to serve readers.
+pub(crate) struct Reads {
+    passes: Passes,
+    pub(crate) source: Source,
+    pub(crate) feeds: Arc<Feeds>,
+    /// Where all work but sending is done.
+    runtime: Handle,
+}
+
+impl Reads {
+    /// It must be called inside the runtime that is to serve.
+    pub(crate) fn new(passes: Passes, source: Source) -> Arc<Self> {
+        Arc::new(Self {
+            passes,
+            source,
+            feeds: Arc::default(),
+            runtime: Handle::current(),
+        })
+    }
+
+    /// The greeting of a connection that may have `credit` backlog edits unanswered.
+    pub(crate) fn hello(&self, credit: u32) -> Hello {
+        Hello {
+            v: FORMAT_VERSION,
+            host: self.passes.host(),
+            challenge: self.passes.challenge(SystemTime::now()),
+            credit,
+        }
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
+    }
+
+    /// Runs `work` to its end, whether or not its result is being waited for.
+    pub(crate) async fn finish<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>> + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.runtime.spawn(work).await.map_err(stopping)?
+    }
+}
+
+/// What another node is served by, when it asks about a shard that it cannot answer for.
+pub(crate) struct ForNodes(pub(crate) Arc<Reads>);
+
+impl Service for ForNodes {
+    fn hello(&self) -> Hello {
+        self.0.hello(0)
+    }
+
+    fn parts(&self) -> Vec<Box<dyn Part>> {
+        let caller = Caller::new(self.0.clone(), Origin::Node);
+        vec![Box::new(Session::new(caller.into()))]
+    }
+
+    fn routes(&self) -> Router {
+        Router::new()
+    }
+}
+
+fn stopping(_: impl std::error::Error) -> Problem {
+    ProblemCode::Unavailable.because("this server is stopping; try another")
+}

@@ -1,0 +1,169 @@
+//! Challenges, and the passes that answer them.
+//!
+//! A challenge is a time and a nonce under a secret that all of a host's nodes and relays share.
+//! So any of them can check a challenge that another gave out, and none stores anything.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use aws_lc_rs::hmac;
+use hearth_core::wire::{Pass, Problem, ProblemCode};
+use hearth_core::{Blob, Device, Hash, PublicKey, SecretKey};
+
+/// How far a challenge's time may lie from the checker's, either way, since clocks differ.
+const LIFETIME: Duration = Duration::from_secs(600);
+/// The time in seconds (8 bytes), then the nonce (8).
+const STATEMENT_BYTES: usize = 16;
+
+/// Who a request is from, once their pass has been checked.
+#[derive(Clone, Debug)]
+pub(crate) enum Asker {
+    /// Someone who showed no pass.
+    Anyone,
+    /// The holder of this pass's key.
+    Member(Arc<Pass>),
+    /// A node or a relay, which may read every group.
+    Operator,
+}
+
+/// What a node or a relay needs to check passes, and to be let in upstream.
+#[derive(Clone)]
+pub(crate) struct Passes {
+    host: PublicKey,
+    secret: hmac::Key,
+    /// The host's key, or a key that it granted. Either speaks for the operator.
+    operator: Device,
+}
+
+impl Passes {
+    /// A node's, from the host's key.
+    pub(crate) fn of_host(host: &SecretKey) -> Self {
+        let operator = Device::root(host.clone());
+        Self::new(host.public(), &Self::secret_of(host), operator)
+    }
+
+    /// A relay's, from its credentials.
+    pub(crate) fn new(host: PublicKey, secret: &Hash, operator: Device) -> Self {
+        Self {
+            host,
+            secret: hmac::Key::new(hmac::HMAC_SHA256, &secret.0),
+            operator,
+        }
+    }
+
+    /// The secret under a host's challenges. Ed25519 signs the same way each time, and nothing
+    /// else signs this label, so only the key's holders can work it out.
+    pub(crate) fn secret_of(host: &SecretKey) -> Hash {
+        Hash::of(&[&host.sign(&Hash::of(&[b"hearth.challenge.1\0"])).0])
+    }
+
+    /// The key that signs frames and checkpoints.
+    pub(crate) fn host(&self) -> PublicKey {
+        self.host
+    }
+
+    /// A new challenge.
+    pub(crate) fn challenge(&self, now: SystemTime) -> Blob {
+        let nonce: [u8; 8] = rand::random();
+        let mut challenge = [unix_s(now).to_be_bytes(), nonce].concat();
+        challenge.extend(hmac::sign(&self.secret, &challenge).as_ref());
+        challenge.into()
+    }
+
+    /// The operator's answer to an upstream's challenge.
+    pub(crate) fn answer(&self, challenge: Blob) -> Pass {
+        Pass::new(&self.operator, self.host, challenge)
+    }
+
+    /// Checks a pass that came on a connection which `opened` at some time. A challenge that was
+    /// good then stays good there, so a connection never outlives the one that it was greeted with.
+    pub(crate) fn check(
+        &self,
+        pass: &Pass,
+        opened: SystemTime,
+        now: SystemTime,
+    ) -> Result<(), Problem> {
+        let refuse = |cause: &str| {
+            ProblemCode::AuthRequired.because(format!(
+                "{cause}; sign a new challenge from example.hearth.describeServer"
+            ))
+        };
+        let (statement, _) = pass
+            .challenge
+            .split_first_chunk::<STATEMENT_BYTES>()
+            .filter(|(statement, tag)| hmac::verify(&self.secret, &statement[..], tag).is_ok())
+            .ok_or_else(|| refuse("the pass's challenge is not from this host"))?;
+        let made_s = u64::from_be_bytes(*statement.first_chunk().expect("8 of 16 bytes"));
+        let good_at = |time| made_s.abs_diff(unix_s(time)) <= LIFETIME.as_secs();
+        if !good_at(opened) && !good_at(now) {
+            return Err(refuse("the pass's challenge has expired"));
+        }
+        pass.verify(self.host)
+            .map_err(|invalid| refuse(&format!("the pass is not valid ({invalid})")))
+    }
+
+    /// Who holds a pass that has been checked.
+    pub(crate) fn holder(&self, pass: Pass) -> Asker {
+        if pass.author == self.operator.author {
+            return Asker::Operator;
+        }
+        Asker::Member(Arc::new(pass))
+    }
+}
+
+fn unix_s(time: SystemTime) -> u64 {
+    let since = time.duration_since(SystemTime::UNIX_EPOCH);
+    since.map_or(0, |since| since.as_secs())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host(seed: u8) -> Passes {
+        Passes::of_host(&SecretKey::from_seed(&[seed; 32]))
+    }
+
+    fn pass(at: &Passes, challenge: Blob) -> Pass {
+        let member = Device::root(SecretKey::from_seed(&[9; 32]));
+        Pass::new(&member, at.host(), challenge)
+    }
+
+    #[test]
+    fn one_nodes_challenge_is_good_at_another_until_it_expires() {
+        let (now, one, other) = (SystemTime::now(), host(1), host(1));
+        let pass = pass(&one, one.challenge(now));
+        let (soon, later) = (now + LIFETIME, now + 2 * LIFETIME);
+        assert_eq!(other.check(&pass, soon, soon), Ok(()));
+        let late = other.check(&pass, later, later).unwrap_err();
+        assert!(late.message.contains("expired"), "{late}");
+    }
+
+    #[test]
+    fn a_connections_own_challenge_outlasts_the_lifetime() {
+        let (now, node) = (SystemTime::now(), host(1));
+        let pass = pass(&node, node.challenge(now));
+        assert_eq!(node.check(&pass, now, now + 9 * LIFETIME), Ok(()));
+    }
+
+    #[test]
+    fn a_challenge_from_another_host_or_with_another_time_is_refused() {
+        let (now, node) = (SystemTime::now(), host(1));
+        let mut redated = node.challenge(now).to_vec();
+        redated[7] ^= 1;
+        for challenge in [host(2).challenge(now), redated.into(), Blob::default()] {
+            assert!(node.check(&pass(&node, challenge), now, now).is_err());
+        }
+    }
+
+    #[test]
+    fn a_pass_in_the_operators_name_needs_the_hosts_grant() {
+        let (now, node) = (SystemTime::now(), host(1));
+        let mut forged = pass(&node, node.challenge(now));
+        forged.author = node.operator.author;
+        assert!(node.check(&forged, now, now).is_err());
+        let genuine = node.answer(node.challenge(now));
+        assert_eq!(node.check(&genuine, now, now), Ok(()));
+        assert!(matches!(node.holder(genuine), Asker::Operator));
+    }
+}

@@ -1,0 +1,291 @@
+//! Reading from this node's own replicas, and knowing when it has none to read.
+
+use std::fmt::Display;
+use std::io;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures_util::future::BoxFuture;
+use hearth_client::{Address, Dial, Network, Stream};
+use hearth_core::log::frame::Outgoing;
+use hearth_core::wire::call::BodyRef;
+use hearth_core::wire::{Call, PostStatus, Problem, ProblemCode, Reply};
+use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
+use hearth_replica::NodeId;
+use hearth_replica::machine::GroupReader;
+use hearth_store::ShardId;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::answer::Answerer;
+use super::fresh::{Confirmations, Confirmed};
+use super::limits::LOG_ENTRIES;
+use super::{Asker, Passes, Place, access, stopping};
+use crate::bodies::Bodies;
+use crate::node::{Dialer, Node};
+use crate::upstream::Upstream;
+
+/// Reads of the disk at once. Others wait their turn.
+const DISK_READS: usize = 8;
+/// A frame from the log brings bodies only if it is this near the head. That covers readers who
+/// come from a server that died, who would otherwise all ask for the same bodies.
+const BODIES_BEHIND: Seq = 50_000;
+/// A frame ends with the entry that takes it past this size.
+const FRAME_BYTES: usize = 512 << 10;
+
+/// This node's replicas, and the other nodes for the rest.
+pub(crate) struct Replicas {
+    node: Arc<Node>,
+    bodies: Arc<Bodies>,
+    passes: Passes,
+    dialer: Dialer,
+    confirmations: Mutex<HashMap<ShardId, Arc<Confirmations>>>,
+    peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
+    disk_reads: Arc<Semaphore>,
+}
+
+impl Replicas {
+    pub(crate) fn new(node: Arc<Node>, bodies: Arc<Bodies>, dialer: Dialer) -> Arc<Self> {
+        Arc::new(Self {
+            passes: Passes::of_host(node.host_key()),
+            node,
+            bodies,
+            dialer,
+            confirmations: Mutex::default(),
+            peers: Mutex::default(),
+            disk_reads: Arc::new(Semaphore::new(DISK_READS)),
+        })
+    }
+
+    pub(super) fn answers_for(&self, group: &GroupId) -> bool {
+        let shard = self.node.shard_of(group);
+        shard.is_some_and(|shard| self.node.route(shard).answers)
+    }
+
+    pub(super) async fn locate(self: &Arc<Self>, group: GroupId) -> Result<Place, Problem> {
+        let shard = match self.node.shard_of(&group) {
+            Some(shard) => shard,
+            None => {
+                let current = self.confirm(ShardId::CATALOG).await;
+                let shard = self.node.shard_of(&group);
+                shard.ok_or_else(|| access::unknown_group(!current))?
+            }
+        };
+        let route = self.node.route(shard);
+        if route.answers {
+            return Ok(Place::Here(Replica {
+                all: self.clone(),
+                shard,
+                group,
+            }));
+        }
+        // The leader comes last: it has the most to do, and may not be in the placement yet.
+        let mut holders = self.node.replicas(shard);
+        holders.retain(|holder| Some(*holder) != route.leader);
+        holders.extend(route.leader);
+        holders.retain(|holder| *holder != self.node.id());
+        if holders.is_empty() {
+            return Err(ProblemCode::Unavailable
+                .because("this group's only replica is still starting; try again soon"));
+        }
+        let upstreams = holders.into_iter().map(|holder| self.peer(holder));
+        Ok(Place::Elsewhere(upstreams.collect()))
+    }
+
+    fn peer(&self, peer: NodeId) -> Arc<Upstream> {
+        let mut peers = self.peers.lock();
+        let upstream = peers.entry(peer).or_insert_with(|| {
+            let dialer = Arc::new(ToPeer(self.dialer.clone(), peer));
+            let network = Network::new(Vec::new()).with_dialer(dialer);
+            // It only names the node in logs: the dialer knows where that is, and brings TLS.
+            let address = Address {
+                tls: false,
+                host: format!("node-{peer}"),
+                port: 80,
+            };
+            Upstream::new(address, network, self.passes.clone())
+        });
+        upstream.clone()
+    }
+
+    async fn confirm(&self, shard: ShardId) -> bool {
+        let of_shard = self.confirmations.lock().entry(shard).or_default().clone();
+        of_shard.confirm(&self.node, shard).await
+    }
+}
+
+struct ToPeer(Dialer, NodeId);
+
+impl Dial for ToPeer {
+    fn dial(&self, _: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let (dialer, peer) = (self.0.clone(), self.1);
+        Box::pin(async move { Ok(Box::new(dialer.for_reads(peer).await?) as _) })
+    }
+}
+
+/// One group in a replica that this node may answer from.
+#[derive(Clone)]
+pub(crate) struct Replica {
+    all: Arc<Replicas>,
+    shard: ShardId,
+    group: GroupId,
+}
+
+impl Replica {
+    /// Whether this node may still answer from it.
+    pub(crate) fn answers(&self) -> bool {
+        self.all.node.route(self.shard).answers
+    }
+
+    pub(crate) fn epoch(&self) -> u32 {
+        self.all.node.epoch()
+    }
+
+    /// A head that a majority confirmed after this call.
+    pub(crate) async fn confirmed_head(&self) -> Option<Confirmed> {
+        let epoch = self.epoch();
+        if !self.all.confirm(self.shard).await {
+            return None;
+        }
+        let seq = self.head().ok()?;
+        (self.epoch() == epoch).then_some(Confirmed { epoch, seq })
+    }
+
+    pub(super) async fn answer(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+        let stale = !self.all.confirm(self.shard).await;
+        let asker = asker.clone();
+        let build = self.read(move |replica, group| {
+            // Access is judged before, to spare the work, and after, in case it ended meanwhile.
+            let judge = || match call.needs_access() {
+                true => access::check(group, &asker, stale),
+                false => Ok(()),
+            };
+            access::check_exists(group, stale)?;
+            judge()?;
+            let answerer = Answerer {
+                id: replica.group,
+                group,
+                host: replica.all.node.host_key(),
+                epoch: replica.epoch(),
+                stale,
+            };
+            let reply = answerer.answer(&call)?;
+            judge()?;
+            Ok((call, reply))
+        });
+        let (call, mut reply) = build.await?;
+        self.add_bodies(call, &mut reply).await;
+        Ok(reply)
+    }
+
+    async fn add_bodies(&self, call: Call, reply: &mut Reply) {
+        let get = |refs| self.all.bodies.get(self.shard, self.group, refs);
+        match (call, reply) {
+            (Call::GetBodies(wanted), Reply::GetBodies(found)) => {
+                found.bodies = get(wanted.refs).await;
+            }
+            (_, Reply::GetPosts(found)) => {
+                let posts = found.posts.iter();
+                let refs = posts.filter(|post| post.status == PostStatus::Unavailable);
+                let refs = refs.map(|post| BodyRef {
+                    uri: post.uri,
+                    cid: post.cid,
+                });
+                let bodies = get(refs.collect()).await.into_iter();
+                let mut bodies: HashMap<_, _> = bodies.map(|body| (body.uri, body.bytes)).collect();
+                for post in &mut found.posts {
+                    if let Some(body) = bodies.remove(&post.uri) {
+                        post.fill(body);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The newest checkpoint, signed.
+    pub(crate) fn checkpoint(&self) -> Result<Option<Signed<Checkpoint>>, Problem> {
+        self.read_now(|replica, group| {
+            let checkpoint = group.checkpoint(replica.epoch()).map_err(unreadable)?;
+            Ok(checkpoint.map(|it| Signed::new(&it, replica.all.node.host_key())))
+        })
+    }
+
+    /// The last entry applied.
+    pub(crate) fn head(&self) -> Result<Seq, Problem> {
+        self.read_now(|_, group| group.head().map_err(unreadable))
+    }
+
+    /// The frame of the few entries after `after`, with bodies. They are in memory, so they are
+    /// sealed on this thread, and never wait behind a read of the disk.
+    pub(crate) fn newest_frame(&self, after: Seq) -> Result<Option<Frame>, Problem> {
+        self.read_now(|replica, group| replica.seal(group, after, LOG_ENTRIES, true))
+    }
+
+    /// The frame of up to `limit` entries after `after`.
+    pub(crate) async fn frame(
+        &self,
+        after: Seq,
+        limit: u32,
+        bodies: bool,
+    ) -> Result<Option<Frame>, Problem> {
+        let seal = move |replica: &Self, group: &_| replica.seal(group, after, limit, bodies);
+        self.read(seal).await
+    }
+
+    fn seal(
+        &self,
+        group: &GroupReader,
+        after: Seq,
+        limit: u32,
+        bodies: bool,
+    ) -> Result<Option<Frame>, Problem> {
+        let (head, entries) = group.log(after, limit as usize).map_err(unreadable)?;
+        let bodies = match bodies && head.saturating_sub(after) <= BODIES_BEHIND {
+            true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries()),
+            false => Vec::new(),
+        };
+        let mut size_bytes = 0;
+        let outgoing = entries.outgoing().enumerate().map_while(|(place, entry)| {
+            let body = bodies.get(place).and_then(Option::as_deref);
+            let fits = size_bytes < FRAME_BYTES;
+            size_bytes += entry.bytes.len() + body.map_or(0, <[u8]>::len);
+            fits.then_some(Outgoing { body, ..entry })
+        });
+        let host = self.all.node.host_key();
+        Ok(Frame::seal(self.group, self.epoch(), outgoing, host))
+    }
+
+    /// Does `work` on a thread that may wait for the disk.
+    async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self, &GroupReader) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let turn = self.all.disk_reads.clone().acquire_owned().await;
+        let (turn, replica) = (turn.map_err(stopping)?, self.clone());
+        let done = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            replica.read_now(work)
+        });
+        done.await.map_err(stopping)?
+    }
+
+    /// Does `work`, and throws its result away if the replica came into doubt meanwhile.
+    fn read_now<T>(
+        &self,
+        work: impl FnOnce(&Self, &GroupReader) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let group = self.all.node.machine().group(self.shard, self.group);
+        let result = work(self, &group.map_err(unreadable)?);
+        if !self.answers() {
+            return Err(unreadable("it is being rebuilt"));
+        }
+        result
+    }
+}
+
+pub(super) fn unreadable(cause: impl Display) -> Problem {
+    ProblemCode::Unavailable.because(format!(
+        "this node cannot read its replica of the group ({cause}); try again soon, or try another"
+    ))
+}

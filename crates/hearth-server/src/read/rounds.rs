@@ -1,0 +1,116 @@
+//! Merges many askers' questions into few, without ever giving one an answer that is too old.
+//!
+//! An asker never joins the round that is under way, because its question went out before they
+//! came. They join the next, which starts when that one ends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// Rounds of one question, whose answer is a `T`. Clones share the rounds.
+pub(crate) struct Rounds<T>(Arc<Mutex<State<T>>>);
+
+struct State<T> {
+    /// Whether a task is running rounds. It ends when nobody waits.
+    running: bool,
+    /// Those who wait for a round that has not started.
+    next: Option<watch::Sender<Option<T>>>,
+}
+
+impl<T> Default for Rounds<T> {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(State {
+            running: false,
+            next: None,
+        })))
+    }
+}
+
+impl<T> Clone for Rounds<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T: Clone + Send + Sync + 'static> Rounds<T> {
+    /// The answer to a round that starts after this call, if it gets one. `ask` runs one round,
+    /// and says how long to rest before another. All askers must pass the same question.
+    pub(crate) async fn join<F>(&self, ask: impl Fn() -> F + Send + 'static) -> Option<T>
+    where
+        F: Future<Output = (Option<T>, Duration)> + Send + 'static,
+    {
+        let mut answer = {
+            let mut state = self.0.lock();
+            if !std::mem::replace(&mut state.running, true) {
+                tokio::spawn(self.clone().run(ask));
+            }
+            let next = state.next.get_or_insert_with(|| watch::Sender::new(None));
+            next.subscribe()
+        };
+        let answer = answer.wait_for(Option::is_some).await.ok()?;
+        answer.clone()
+    }
+
+    async fn run<F: Future<Output = (Option<T>, Duration)>>(self, ask: impl Fn() -> F) {
+        while let Some(askers) = self.start_round() {
+            let (answer, rest) = ask().await;
+            askers.send_replace(answer);
+            drop(askers);
+            if !rest.is_zero() {
+                tokio::time::sleep(rest).await;
+            }
+        }
+    }
+
+    fn start_round(&self) -> Option<watch::Sender<Option<T>>> {
+        let mut state = self.0.lock();
+        state.running = state.next.is_some();
+        state.next.take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+    use tokio::sync::Semaphore;
+    use tokio::task::yield_now;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn those_who_come_during_a_round_share_the_next_one() {
+        let (started, gate) = (Arc::new(AtomicU32::new(0)), Arc::new(Semaphore::new(0)));
+        let rounds = Rounds::default();
+        let ask = || {
+            let (rounds, started, gate) = (rounds.clone(), started.clone(), gate.clone());
+            let round = move || {
+                let (number, gate) = (started.fetch_add(1, SeqCst) + 1, gate.clone());
+                async move {
+                    gate.acquire().await.unwrap().forget();
+                    (Some(number), Duration::ZERO)
+                }
+            };
+            tokio::spawn(async move { rounds.join(round).await })
+        };
+        let first = ask();
+        while started.load(SeqCst) == 0 {
+            yield_now().await;
+        }
+        let later: Vec<_> = (0..10).map(|_| ask()).collect();
+        yield_now().await;
+        gate.add_permits(2);
+        assert_eq!(first.await.unwrap(), Some(1));
+        for asker in later {
+            assert_eq!(asker.await.unwrap(), Some(2));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_round_without_an_answer_ends_the_wait() {
+        let rounds = Rounds::<u32>::default();
+        assert_eq!(rounds.join(|| async { (None, Duration::ZERO) }).await, None);
+    }
+}

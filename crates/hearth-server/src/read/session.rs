@@ -1,0 +1,243 @@
+//! The reading half of one WebSocket: its follows, its probes and its calls.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll};
+use hearth_core::wire::{
+    ClientMessage, Ended, Follow, Head, Pace, Probe, Problem, ProblemCode, Reply, Request,
+    Response, ServerMessage,
+};
+use hearth_core::{GroupId, Invalid, limits};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::{Caller, Confirmed};
+use crate::api::Part;
+use crate::feed::{Feed, Follower};
+
+/// Groups that one connection may follow, and probes that it may have unanswered. A relay has
+/// [`RELAY_SHARE`] times as much of each limit here.
+const FOLLOWS: usize = 16 << 10;
+/// Calls that one connection may have unanswered. It is not read while it has more.
+const CALLS: usize = 1024;
+/// Bytes of replies that may wait for one connection's socket.
+const UNSENT_BYTES: usize = 2 * limits::SERVER_MESSAGE_BYTES;
+const RELAY_SHARE: usize = 16;
+/// After this, an answer to a probe would buy its reader little, and it has sent another.
+const PROBE_WAIT: Duration = Duration::from_millis(limits::FRESH_MS / 2);
+
+/// A message, with the room that it takes until it is sent.
+type Finished = (Bytes, Option<OwnedSemaphorePermit>);
+
+/// One connection's reads.
+pub(crate) struct Session {
+    caller: Arc<Caller>,
+    followed: HashMap<GroupId, Followed>,
+    /// Each follower's messages. One that was stopped is here until it is next polled.
+    streams: SelectAll<Abortable<BoxStream<'static, Result<Bytes, Ended>>>>,
+    calls: JoinSet<Finished>,
+    probes: JoinSet<Option<Head>>,
+    /// One permit for each byte.
+    room: Arc<Semaphore>,
+}
+
+struct Followed {
+    feed: Arc<Feed>,
+    /// Becomes true when the reader is let in, and closes when they no longer follow.
+    admitted: watch::Receiver<bool>,
+    stream: AbortHandle,
+}
+
+impl Session {
+    pub(crate) fn new(caller: Arc<Caller>) -> Self {
+        Self {
+            caller,
+            followed: HashMap::default(),
+            streams: SelectAll::new(),
+            calls: JoinSet::new(),
+            probes: JoinSet::new(),
+            room: Arc::new(Semaphore::new(UNSENT_BYTES)),
+        }
+    }
+
+    fn allowed(&self, limit: usize) -> usize {
+        match self.caller.is_vouched() {
+            true => limit * RELAY_SHARE,
+            false => limit,
+        }
+    }
+
+    fn follow(&mut self, order: Follow) {
+        let group = order.group;
+        self.unfollow(&group);
+        let channels = order.channels.as_ref().map_or(0, Vec::len);
+        let (followed, most) = (self.followed.len() + 1, self.allowed(FOLLOWS));
+        let within = Invalid::within("the number of channels", channels, limits::CHANNELS)
+            .and(Invalid::within("the number of groups followed", followed, most));
+        if let Err(invalid) = within {
+            let problem = invalid.into();
+            return self.say(ServerMessage::Ended(Ended { group, problem }));
+        }
+        let follower = Follower::new(order, self.caller.clone());
+        let (feed, (admit, admitted)) = (follower.feed().clone(), watch::channel(false));
+        let (messages, stream) = stream::abortable(messages_of(group, follower, admit));
+        self.streams.push(messages);
+        let followed = Followed {
+            feed,
+            admitted,
+            stream,
+        };
+        self.followed.insert(group, followed);
+    }
+
+    fn unfollow(&mut self, group: &GroupId) {
+        if let Some(followed) = self.followed.remove(group) {
+            followed.stream.abort();
+        }
+    }
+
+    /// A head is told only to a reader of the group, and only if a majority confirms one.
+    fn probe(&mut self, Probe { group, token }: Probe) {
+        let has_room = self.probes.len() < self.allowed(FOLLOWS);
+        let Some(followed) = self.followed.get(&group).filter(|_| has_room) else {
+            return;
+        };
+        let (feed, mut admitted) = (followed.feed.clone(), followed.admitted.clone());
+        let confirm = async move {
+            admitted.wait_for(|admitted| *admitted).await.ok()?;
+            loop {
+                let confirmed = feed.probe().await;
+                admitted.has_changed().ok()?;
+                if let Some(Confirmed { epoch, seq }) = confirmed {
+                    return Some(Head {
+                        group,
+                        token,
+                        epoch,
+                        seq,
+                    });
+                }
+            }
+        };
+        let answer = async move { timeout(PROBE_WAIT, confirm).await.ok()? };
+        self.probes.spawn_on(answer, &self.caller.reads.runtime);
+    }
+
+    fn call(&mut self, Request { token, call, pass }: Request) {
+        let (caller, room) = (self.caller.clone(), self.room.clone());
+        let encode = move |reply| Bytes::from(ServerMessage::Reply(Response { token, reply }).encode());
+        let answer = async move {
+            let reply = caller.call(call, pass).await;
+            let message = encode(reply.unwrap_or_else(Reply::Problem));
+            match make_room(room, message.len()) {
+                Ok(permit) => (message, Some(permit)),
+                Err(problem) => (encode(Reply::Problem(problem)), None),
+            }
+        };
+        self.calls.spawn_on(answer, &self.caller.reads.runtime);
+    }
+
+    fn pace(&self, Pace { group, interval_us }: Pace) {
+        if let Some(followed) = self.followed.get(&group)
+            && self.caller.is_vouched()
+        {
+            let interval = Duration::from_micros(interval_us.into());
+            followed.feed.wish(interval);
+        }
+    }
+
+    fn say(&mut self, message: ServerMessage) {
+        let ready = async move { (message.encode().into(), None) };
+        self.calls.spawn_on(ready, &self.caller.reads.runtime);
+    }
+
+    fn poll_head(&mut self, cx: &mut Context) -> Option<Bytes> {
+        while let Poll::Ready(Some(answer)) = self.probes.poll_join_next(cx) {
+            if let Ok(Some(head)) = answer {
+                return Some(ServerMessage::Head(head).encode().into());
+            }
+        }
+        None
+    }
+}
+
+impl Part for Session {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        match message {
+            ClientMessage::Follow(order) => self.follow(order),
+            ClientMessage::Unfollow(order) => self.unfollow(&order.group),
+            ClientMessage::Probe(probe) => self.probe(probe),
+            ClientMessage::Call(request) => self.call(*request),
+            ClientMessage::Pace(pace) => self.pace(pace),
+            ClientMessage::Vouch(pass) => match self.caller.vouch(*pass) {
+                Ok(true) => self.room.add_permits(UNSENT_BYTES * (RELAY_SHARE - 1)),
+                Ok(false) => {}
+                Err(problem) => self.say(ServerMessage::Error(problem)),
+            },
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// Heads and replies go first: there are only as many as the client asked for.
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+        if let Some(head) = self.poll_head(cx) {
+            return Poll::Ready(head);
+        }
+        while let Poll::Ready(Some(finished)) = self.calls.poll_join_next(cx) {
+            if let Ok((message, _room)) = finished {
+                return Poll::Ready(message);
+            }
+        }
+        match self.streams.poll_next_unpin(cx) {
+            Poll::Ready(Some(Ok(message))) => Poll::Ready(message),
+            Poll::Ready(Some(Err(ended))) => {
+                self.unfollow(&ended.group);
+                Poll::Ready(ServerMessage::Ended(ended).encode().into())
+            }
+            Poll::Ready(None) | Poll::Pending => Poll::Pending,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.calls.len() >= self.allowed(CALLS) || self.streams.len() >= 2 * self.allowed(FOLLOWS)
+    }
+}
+
+/// A follower's messages. The stream is stopped at its first error.
+fn messages_of(
+    group: GroupId,
+    follower: Follower,
+    admit: watch::Sender<bool>,
+) -> BoxStream<'static, Result<Bytes, Ended>> {
+    let next = move |mut state: Box<(Follower, watch::Sender<bool>)>| async move {
+        let (follower, admit) = &mut *state;
+        let message = async {
+            if !*admit.borrow() {
+                follower.admit().await?;
+                admit.send_replace(true);
+            }
+            follower.next().await
+        };
+        let message = message.await.map_err(|problem| Ended { group, problem });
+        Some((message, state))
+    };
+    stream::unfold(Box::new((follower, admit)), next).boxed()
+}
+
+fn make_room(room: Arc<Semaphore>, size_bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
+    if size_bytes > limits::SERVER_MESSAGE_BYTES {
+        return Err(ProblemCode::InvalidRequest.because(format!(
+            "the reply would be {size_bytes} bytes, and the limit is {}; ask for less",
+            limits::SERVER_MESSAGE_BYTES
+        )));
+    }
+    room.try_acquire_many_owned(size_bytes as u32).map_err(|_| {
+        ProblemCode::Unavailable.because("too many replies are unread; read them, then ask again")
+    })
+}

@@ -1,0 +1,117 @@
+//! The command `hearth relay`.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use hearth_client::{Address, Network};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{Relay, RelayConfig, RelayCredentials};
+use crate::{Config, Tls, cli};
+
+/// Takes the load of many readers off the group servers.
+#[derive(Debug, Args)]
+pub struct RelayArgs {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    /// Writes credentials for a relay. Whoever has them can read every group of the cluster.
+    Credentials {
+        /// The configuration of any node of the cluster.
+        #[arg(long, value_name = "FILE")]
+        node: PathBuf,
+        /// The file to write.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Runs a relay, until SIGTERM or Ctrl-C.
+    Run(RunArgs),
+}
+
+#[derive(Debug, Args)]
+struct RunArgs {
+    /// The file that `hearth relay credentials` wrote.
+    #[arg(long, value_name = "FILE")]
+    credentials: PathBuf,
+    /// Where clients connect.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7710")]
+    listen: SocketAddr,
+    /// A node or another relay. Repeat it for each, in the order to try them.
+    #[arg(long = "upstream", value_name = "URL", required = true)]
+    upstreams: Vec<Address>,
+    /// Trusts only this PEM file's certificates for wss:// upstreams, and not the system's.
+    #[arg(long, value_name = "FILE")]
+    upstream_ca: Option<PathBuf>,
+    /// Allows ws:// upstreams on other machines. Anyone on the way can then read every group.
+    #[arg(long)]
+    plain_upstream: bool,
+    /// The PEM certificate chain to show to clients.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// Its PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Says that a proxy ends clients' TLS.
+    #[arg(long)]
+    behind_proxy: bool,
+}
+
+impl RelayArgs {
+    /// Runs the command.
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            Command::Credentials { node, out } => {
+                RelayCredentials::issue(&Config::load(&node)?)?.save(&out)
+            }
+            Command::Run(args) => run(args.config()?),
+        }
+    }
+}
+
+impl RunArgs {
+    fn config(self) -> Result<RelayConfig> {
+        for upstream in &self.upstreams {
+            let ip = upstream.host.parse::<IpAddr>();
+            let is_local = upstream.host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback());
+            ensure!(
+                upstream.tls || is_local || self.plain_upstream,
+                "{upstream} is on another machine, so it needs TLS; use wss://, or give \
+                 --plain-upstream if the network between is private"
+            );
+        }
+        let mut upstreams = Network::new(self.upstreams);
+        if let Some(path) = self.upstream_ca {
+            upstreams = std::fs::read(&path)
+                .and_then(|pem| upstreams.with_roots(&pem))
+                .with_context(|| format!("cannot use the certificates in {}", path.display()))?;
+        }
+        let tls = self.tls_certificate.zip(self.tls_key);
+        Ok(RelayConfig {
+            credentials: RelayCredentials::load(&self.credentials)?,
+            upstreams,
+            listen: self.listen,
+            tls: tls.map(|(certificate, key)| Tls { certificate, key }),
+            behind_proxy: self.behind_proxy,
+        })
+    }
+}
+
+fn run(config: RelayConfig) -> Result<()> {
+    cli::raise_descriptor_limit();
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().build()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let relay = Relay::start(config)?;
+        println!("ready: relaying on {}", relay.address());
+        tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    })
+}

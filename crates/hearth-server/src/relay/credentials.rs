@@ -1,0 +1,72 @@
+//! What makes a process one of the operator's relays.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use hearth_core::{Device, Did, Hash, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::credentials::Credentials;
+use crate::read::Passes;
+
+/// A key that the host's key has granted, as a member's root key grants a device. It can read
+/// every group of the host, private ones too, but cannot sign a frame or join the cluster.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayCredentials {
+    host: PublicKey,
+    /// The secret under the host's challenges.
+    challenges: Hash,
+    /// The seed of the relay's key.
+    seed: Hash,
+    grant: Signature,
+}
+
+impl RelayCredentials {
+    /// New credentials, from those of the node that `node` configures.
+    pub fn issue(node: &Config) -> Result<Self> {
+        let host = Credentials::load(&node.credentials)?.host_key;
+        let seed = rand::random();
+        Ok(Self {
+            host: host.public(),
+            challenges: Passes::secret_of(&host),
+            seed: Hash(seed),
+            grant: Device::grant(&host, SecretKey::from_seed(&seed).public()),
+        })
+    }
+
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+        read().with_context(|| {
+            format!(
+                "cannot use the credentials in {}; `hearth relay credentials` makes them",
+                path.display()
+            )
+        })
+    }
+
+    /// Writes a new file at `path`, for its owner's eyes only.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let write = || {
+            let mut options = OpenOptions::new();
+            let mut file = options.write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(toml::to_string(self)?.as_bytes())?;
+            anyhow::Ok(file.sync_all()?)
+        };
+        write().with_context(|| format!("cannot write a new file {}", path.display()))
+    }
+
+    pub(super) fn passes(&self) -> Passes {
+        let operator = Device {
+            author: Did::of(&self.host),
+            key: SecretKey::from_seed(&self.seed.0),
+            grant: Some(self.grant),
+        };
+        Passes::new(self.host, &self.challenges, operator)
+    }
+}

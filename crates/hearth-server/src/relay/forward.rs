@@ -1,0 +1,238 @@
+//! Passes a client's submissions, and its offers of bodies, upstream.
+//!
+//! A client that sends any gets an upstream connection of its own, so the node's credit, fair
+//! shares and requests for bodies work as if the relay were not there. The relay keeps nothing: if
+//! that connection fails it tells the client to reconnect, and the client's outbox sends again.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use hearth_client::WebSocket;
+use hearth_core::wire::{
+    Answers, Beat, ClientMessage, Outcome, Problem, ProblemCode, ServerMessage, Submit,
+};
+use hearth_core::{Wait, limits};
+use tokio::time::{Sleep, sleep, timeout};
+use tokio_websockets::Message;
+
+use crate::api::Part;
+use crate::api::xrpc::{Failure, input};
+use crate::read::Caller;
+use crate::upstream::Upstream;
+
+/// The client is not read while this many bytes wait to go upstream.
+const UNSENT_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
+/// An upstream that was sent something and says nothing for this long is given up.
+const SILENCE: Duration = Duration::from_secs(5);
+/// How long a plain XRPC submission waits for its answers.
+const SUBMIT_WAIT: Duration = Duration::from_secs(30);
+
+type Upstreams = Arc<[Arc<Upstream>]>;
+
+/// The writing half of one client's connection.
+pub(super) struct Forwarder {
+    caller: Arc<Caller>,
+    upstreams: Upstreams,
+    stage: Stage,
+    unsent: Vec<Vec<u8>>,
+    /// Bytes in `unsent`, or not yet flushed.
+    unsent_bytes: usize,
+}
+
+enum Stage {
+    Idle,
+    Connecting(BoxFuture<'static, Result<Pipe, Problem>>),
+    Open(Box<Pipe>),
+    /// The client is to be told this, and will reconnect.
+    Failed(Problem),
+}
+
+impl Forwarder {
+    pub(super) fn new(caller: Arc<Caller>, upstreams: Upstreams) -> Self {
+        Self {
+            caller,
+            upstreams,
+            stage: Stage::Idle,
+            unsent: Vec::new(),
+            unsent_bytes: 0,
+        }
+    }
+
+    fn poll_pipe(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Problem>> {
+        loop {
+            match &mut self.stage {
+                Stage::Idle => return Poll::Pending,
+                Stage::Failed(problem) => return Poll::Ready(Err(problem.clone())),
+                Stage::Connecting(pipe) => {
+                    self.stage = Stage::Open(ready!(pipe.poll_unpin(cx))?.into());
+                }
+                Stage::Open(pipe) => {
+                    self.unsent.drain(..).try_for_each(|it| pipe.queue(it))?;
+                    if pipe.poll_flush(cx)?.is_ready() {
+                        self.unsent_bytes = 0;
+                    }
+                    return pipe.poll_next(cx).map_ok(|(bytes, _)| bytes);
+                }
+            }
+        }
+    }
+}
+
+impl Part for Forwarder {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        // The upstream takes the relay's word for passes.
+        let checked = match &message {
+            ClientMessage::Submit(_) | ClientMessage::Supply(_) => Ok(()),
+            ClientMessage::Hold(hold) => {
+                let mut passes = hold.passes.iter();
+                passes.try_for_each(|pass| self.caller.verify(pass))
+            }
+            _ => return Some(message),
+        };
+        if let Err(problem) = checked {
+            self.stage = Stage::Failed(problem);
+            return None;
+        }
+        if let Stage::Idle = self.stage {
+            self.stage = Stage::Connecting(Pipe::open(self.upstreams.clone()).boxed());
+        }
+        let bytes = message.encode();
+        self.unsent_bytes += bytes.len();
+        self.unsent.push(bytes);
+        None
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+        Poll::Ready(ready!(self.poll_pipe(cx)).unwrap_or_else(|problem| {
+            (self.stage, self.unsent, self.unsent_bytes) = (Stage::Idle, Vec::new(), 0);
+            ServerMessage::Error(problem).encode().into()
+        }))
+    }
+
+    fn is_full(&self) -> bool {
+        self.unsent_bytes >= UNSENT_BYTES
+    }
+}
+
+/// One client's connection upstream.
+struct Pipe {
+    upstream: Arc<Upstream>,
+    socket: WebSocket,
+    /// Runs from when something is sent until anything is heard.
+    silence: Option<Pin<Box<Sleep>>>,
+}
+
+impl Pipe {
+    async fn open(upstreams: Upstreams) -> Result<Self, Problem> {
+        let (mut upstreams, mut failure) = (upstreams.to_vec(), None);
+        Upstream::rank(&mut upstreams);
+        for upstream in upstreams {
+            match upstream.connect().await {
+                Err(problem) => failure = Some(problem),
+                Ok((socket, operator)) => {
+                    let mut pipe = Self {
+                        upstream,
+                        socket,
+                        silence: None,
+                    };
+                    pipe.queue(ClientMessage::Vouch(operator.into()).encode())?;
+                    return Ok(pipe);
+                }
+            }
+        }
+        Err(failure.expect("a relay has an upstream"))
+    }
+
+    fn queue(&mut self, bytes: Vec<u8>) -> Result<(), Problem> {
+        let ping = self.silence.is_none().then(|| {
+            self.silence = Some(Box::pin(sleep(SILENCE)));
+            ClientMessage::Ping(Beat { token: 0 }).encode()
+        });
+        let mut messages = [bytes].into_iter().chain(ping).map(Message::binary);
+        let queued = messages.try_for_each(|message| self.socket.start_send_unpin(message));
+        queued.map_err(|_| self.lost())
+    }
+
+    fn poll_flush(&mut self, cx: &mut Context) -> Poll<Result<(), Problem>> {
+        self.socket.poll_flush_unpin(cx).map_err(|_| self.lost())
+    }
+
+    /// The next message for the client, as it came and decoded.
+    fn poll_next(&mut self, cx: &mut Context) -> Poll<Result<(Bytes, ServerMessage), Problem>> {
+        while let Poll::Ready(message) = self.socket.poll_next_unpin(cx) {
+            let message = message.and_then(Result::ok).ok_or_else(|| self.lost())?;
+            self.silence = None;
+            if !message.is_binary() {
+                continue;
+            }
+            let bytes = Bytes::from(message.into_payload());
+            match ServerMessage::decode(&bytes)? {
+                None | Some(ServerMessage::Pong(_)) => {}
+                Some(ServerMessage::Error(problem)) => return Poll::Ready(Err(problem)),
+                Some(message) => {
+                    if lacks_majority(&message) {
+                        self.upstream.fault();
+                    }
+                    return Poll::Ready(Ok((bytes, message)));
+                }
+            }
+        }
+        match self.silence.as_mut().map(|silence| silence.poll_unpin(cx)) {
+            Some(Poll::Ready(())) => Poll::Ready(Err(self.lost())),
+            _ => Poll::Pending,
+        }
+    }
+
+    fn lost(&self) -> Problem {
+        self.upstream.fault();
+        ProblemCode::Unavailable.because(
+            "the relay lost its group server; connect again, and send whatever has no answer",
+        )
+    }
+}
+
+fn lacks_majority(message: &ServerMessage) -> bool {
+    let ServerMessage::Answers(answers) = message else {
+        return false;
+    };
+    let mut outcomes = answers.runs.iter().map(|answered| &answered.outcome);
+    outcomes.any(|it| matches!(it, Outcome::Retry(retry) if retry.why == Wait::NoMajority))
+}
+
+/// The XRPC method `submit`.
+pub(super) fn routes(upstreams: Upstreams) -> Router {
+    let router = Router::new().route("/xrpc/example.hearth.submit", post(submit));
+    router.with_state(upstreams)
+}
+
+async fn submit(State(upstreams): State<Upstreams>, body: Body) -> Result<Json<Answers>, Failure> {
+    let submit: Submit = input(body).await?;
+    let (count, mut pipe) = (submit.runs.len(), Pipe::open(upstreams).await?);
+    pipe.queue(ClientMessage::Submit(submit).encode())?;
+    let mut all = Answers {
+        runs: Vec::new(),
+        credit: super::FIRST_CREDIT,
+    };
+    let gather = std::future::poll_fn(|cx| {
+        while all.runs.len() < count {
+            let _flushed = pipe.poll_flush(cx)?;
+            if let (_, ServerMessage::Answers(answers)) = ready!(pipe.poll_next(cx))? {
+                all.runs.extend(answers.runs);
+                all.credit = answers.credit;
+            }
+        }
+        Poll::Ready(Ok::<_, Problem>(()))
+    });
+    let gathered = timeout(SUBMIT_WAIT, gather).await;
+    gathered.map_err(|_| pipe.lost())??;
+    Ok(Json(all))
+}

@@ -1,0 +1,115 @@
+//! A relay: the read path of a node, with no replicas and no disk.
+//!
+//! It follows each group once upstream, however many of its own readers do, and merges their
+//! probes. It holds no signing key, so readers check the host's frames just as they would without
+//! it. Calls and submissions are passed on.
+
+mod cli;
+mod credentials;
+mod forward;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use axum::Router;
+use hearth_client::Network;
+use hearth_core::wire::Hello;
+use tokio::runtime::Runtime;
+
+pub use self::cli::RelayArgs;
+pub use self::credentials::RelayCredentials;
+use self::forward::Forwarder;
+use crate::Tls;
+use crate::api::{Listener, Part, Service};
+use crate::read::{self, Caller, Origin, Reads, Session, Source};
+use crate::upstream::Upstream;
+
+/// The backlog edits that a client may send before the node behind the relay has said how many.
+const FIRST_CREDIT: u32 = 64;
+
+/// A relay's settings.
+pub struct RelayConfig {
+    /// What lets it in upstream.
+    pub credentials: RelayCredentials,
+    /// Nodes or other relays, in the order to try them.
+    pub upstreams: Network,
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// The certificate for clients.
+    pub tls: Option<Tls>,
+    /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
+    pub behind_proxy: bool,
+}
+
+/// A running relay, on threads of its own. Dropping it stops it.
+pub struct Relay {
+    address: SocketAddr,
+    runtime: Option<Runtime>,
+}
+
+impl Relay {
+    /// Starts listening. Upstreams are connected to when they are first needed.
+    pub fn start(config: RelayConfig) -> Result<Self> {
+        ensure!(
+            config.listen.ip().is_loopback() || config.tls.is_some() || config.behind_proxy,
+            "other machines can reach {}, so it needs TLS; give --tls-certificate and --tls-key, \
+             or --behind-proxy if a proxy ends TLS",
+            config.listen
+        );
+        let (network, passes) = (&config.upstreams, config.credentials.passes());
+        ensure!(!network.servers().is_empty(), "a relay needs an upstream");
+        let upstream = |address| Upstream::new(address, network.clone(), passes.clone());
+        let upstreams: Vec<_> = network.servers().iter().cloned().map(upstream).collect();
+
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let mut relay = Self {
+            address: config.listen,
+            runtime: None,
+        };
+        let runtime = builder.thread_name("relay").enable_all().build()?;
+        let runtime = relay.runtime.insert(runtime).handle().clone();
+        let _entered = runtime.enter();
+        let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+        relay.address = listener.address()?;
+        let reads = Reads::new(passes, Source::Relay(upstreams.clone()));
+        let upstreams = upstreams.into();
+        runtime.spawn(listener.serve(Arc::new(Front { reads, upstreams })));
+        Ok(relay)
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// What a relay's clients are served by.
+struct Front {
+    reads: Arc<Reads>,
+    upstreams: Arc<[Arc<Upstream>]>,
+}
+
+impl Service for Front {
+    fn hello(&self) -> Hello {
+        self.reads.hello(FIRST_CREDIT)
+    }
+
+    fn parts(&self) -> Vec<Box<dyn Part>> {
+        let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
+        let forwarder = Forwarder::new(caller.clone(), self.upstreams.clone());
+        vec![Box::new(forwarder), Box::new(Session::new(caller))]
+    }
+
+    fn routes(&self) -> Router {
+        read::xrpc::routes(self.reads.clone()).merge(forward::routes(self.upstreams.clone()))
+    }
+}

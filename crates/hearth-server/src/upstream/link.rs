@@ -1,0 +1,253 @@
+//! One vouched connection to an upstream, shared by many feeds or many calls.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::{SinkExt, StreamExt};
+use hearth_client::WebSocket;
+use hearth_core::wire::{
+    Beat, Call, ClientMessage, Follow, Pace, Pass, Probe, Problem, ProblemCode, Reply, Request,
+    ServerMessage, Unfollow,
+};
+use hearth_core::{GroupId, Seq};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_websockets::Message;
+
+use crate::read::{Asker, Confirmed};
+
+/// Messages that wait to be written.
+const QUEUED_MESSAGES: usize = 32 << 10;
+/// Messages that wait for one feed's pump. When there are more, the link waits.
+const SUBSCRIPTION_MESSAGES: usize = 64;
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// An upstream that says nothing for this long is given up.
+const SILENCE: Duration = Duration::from_secs(3);
+/// How long a call may take. Fetching bodies from their owners is the slowest.
+const CALL_WAIT: Duration = Duration::from_secs(20);
+
+/// An open connection, or one that was.
+pub(crate) struct Link {
+    outgoing: mpsc::Sender<ClientMessage>,
+    operator: Pass,
+    next_token: AtomicU64,
+    waiting: Arc<Mutex<Waiting>>,
+}
+
+/// Who gets what comes in. It is emptied when the connection ends, which tells them all.
+#[derive(Default)]
+struct Waiting {
+    answers: HashMap<u64, oneshot::Sender<ServerMessage>>,
+    groups: HashMap<GroupId, mpsc::Sender<ServerMessage>>,
+}
+
+impl Link {
+    /// Takes over `socket`, and vouches with `operator`.
+    pub(super) fn start(socket: WebSocket, operator: Pass) -> Arc<Self> {
+        let (outgoing, queue) = mpsc::channel(QUEUED_MESSAGES);
+        let vouch = ClientMessage::Vouch(operator.clone().into());
+        outgoing.try_send(vouch).expect("the queue is empty");
+        let waiting = Arc::<Mutex<Waiting>>::default();
+        tokio::spawn(run(socket, queue, waiting.clone()));
+        Arc::new(Self {
+            outgoing,
+            operator,
+            next_token: AtomicU64::new(0),
+            waiting,
+        })
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        !self.outgoing.is_closed()
+    }
+
+    pub(super) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+        let pass = match asker {
+            Asker::Anyone => None,
+            Asker::Member(pass) => Some(Pass::clone(pass)),
+            Asker::Operator => Some(self.operator.clone()),
+        };
+        let request = |token| ClientMessage::Call(Request { token, call, pass }.into());
+        match self.ask(request, CALL_WAIT).await {
+            Some(ServerMessage::Reply(response)) => match response.reply {
+                Reply::Problem(problem) => Err(problem),
+                reply => Ok(reply),
+            },
+            _ => Err(lost()),
+        }
+    }
+
+    /// Probes a followed group. An upstream that does not answer within `wait` may be cut off from
+    /// the majority, so the group's subscription ends, and its pump tries another.
+    pub(crate) async fn probe(&self, group: GroupId, wait: Duration) -> Option<Confirmed> {
+        let probe = |token| ClientMessage::Probe(Probe { group, token });
+        let answer = self.ask(probe, wait).await;
+        let mut waiting = self.waiting.lock();
+        let Some(ServerMessage::Head(head)) = answer else {
+            waiting.groups.remove(&group);
+            return None;
+        };
+        let (epoch, seq) = (head.epoch, head.seq);
+        // The pump watches the epoch. If it is busy, the frames that it has tell it the same.
+        let pump = waiting.groups.get(&group)?;
+        pump.try_send(ServerMessage::Head(head)).ok();
+        Some(Confirmed { epoch, seq })
+    }
+
+    /// Follows all of `group`, with bodies.
+    pub(crate) fn follow(&self, group: GroupId, after: Seq) -> Result<Subscription<'_>, Problem> {
+        let (sender, messages) = mpsc::channel(SUBSCRIPTION_MESSAGES);
+        let mut waiting = self.waiting.lock();
+        self.send(ClientMessage::Follow(Follow {
+            group,
+            after,
+            channels: None,
+            bodies: true,
+            pass: Some(self.operator.clone().into()),
+        }))?;
+        waiting.groups.insert(group, sender);
+        Ok(Subscription {
+            link: self,
+            group,
+            messages,
+        })
+    }
+
+    /// Asks for frames of a followed group to be at least `interval` apart.
+    pub(crate) fn pace(&self, group: GroupId, interval: Duration) -> Result<(), Problem> {
+        let interval_us = interval.as_micros().try_into().unwrap_or(u32::MAX);
+        self.send(ClientMessage::Pace(Pace { group, interval_us }))
+    }
+
+    fn send(&self, message: ClientMessage) -> Result<(), Problem> {
+        self.outgoing.try_send(message).map_err(|_| lost())
+    }
+
+    async fn ask(
+        &self,
+        question: impl FnOnce(u64) -> ClientMessage,
+        wait: Duration,
+    ) -> Option<ServerMessage> {
+        let token = self.next_token.fetch_add(1, Relaxed);
+        let (sender, answer) = oneshot::channel();
+        self.waiting.lock().answers.insert(token, sender);
+        let _asked = Asked(self, token);
+        self.send(question(token)).ok()?;
+        timeout(wait, answer).await.ok()?.ok()
+    }
+}
+
+/// Forgets a question when its asker stops waiting.
+struct Asked<'a>(&'a Link, u64);
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().answers.remove(&self.1);
+    }
+}
+
+/// What an upstream sends of one group.
+pub(crate) struct Subscription<'a> {
+    link: &'a Link,
+    group: GroupId,
+    messages: mpsc::Receiver<ServerMessage>,
+}
+
+impl Subscription<'_> {
+    /// All that has come, once there is something.
+    pub(crate) async fn next(&mut self) -> Result<Vec<ServerMessage>, Problem> {
+        let mut messages = Vec::new();
+        let count = self.messages.recv_many(&mut messages, usize::MAX).await;
+        (count > 0).then_some(messages).ok_or_else(lost)
+    }
+}
+
+impl Drop for Subscription<'_> {
+    fn drop(&mut self) {
+        self.messages.close();
+        let (group, mut waiting) = (self.group, self.link.waiting.lock());
+        // The group's next feed may have subscribed already.
+        if waiting.groups.get(&group).is_none_or(|it| it.is_closed()) {
+            waiting.groups.remove(&group);
+            let unfollow = ClientMessage::Unfollow(Unfollow { group });
+            self.link.send(unfollow).ok();
+        }
+    }
+}
+
+/// Moves messages both ways until the connection fails or its [`Link`] is dropped.
+async fn run(
+    socket: WebSocket,
+    mut queue: mpsc::Receiver<ClientMessage>,
+    waiting: Arc<Mutex<Waiting>>,
+) {
+    let (mut sink, mut stream) = socket.split();
+    let write = async {
+        let mut pings = interval(PING_EVERY);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut batch = Vec::new();
+        loop {
+            tokio::select! {
+                count = queue.recv_many(&mut batch, 256) => anyhow::ensure!(count > 0, "not needed"),
+                _ = pings.tick() => batch.push(ClientMessage::Ping(Beat { token: 0 })),
+            }
+            for message in batch.drain(..) {
+                sink.feed(Message::binary(message.encode())).await?;
+            }
+            sink.flush().await?;
+        }
+    };
+    let read = async {
+        while let Some(message) = timeout(SILENCE, stream.next()).await? {
+            let message = message?;
+            if message.is_binary()
+                && let Some(message) = ServerMessage::decode(message.as_payload())?
+            {
+                deliver(message, &waiting).await?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let outcome = tokio::select! {
+        outcome = write => outcome,
+        outcome = read => outcome,
+    };
+    tracing::debug!(?outcome, "an upstream connection ended");
+    // In this order, whoever registers too late to be dropped here fails to send.
+    queue.close();
+    *waiting.lock() = Waiting::default();
+}
+
+async fn deliver(message: ServerMessage, waiting: &Mutex<Waiting>) -> anyhow::Result<()> {
+    let answer = |token, message| {
+        if let Some(asker) = waiting.lock().answers.remove(&token) {
+            asker.send(message).ok();
+        }
+        Ok(())
+    };
+    let group = match &message {
+        ServerMessage::Reply(response) => return answer(response.token, message),
+        ServerMessage::Head(head) => return answer(head.token, message),
+        ServerMessage::Frame(frame) => frame.header.unverified()?.group,
+        ServerMessage::Checkpoint(signed) => signed.unverified()?.group,
+        ServerMessage::Ended(ended) => ended.group,
+        ServerMessage::Error(problem) => {
+            tracing::warn!(%problem, "an upstream closed the connection");
+            return Err(problem.clone().into());
+        }
+        _ => return Ok(()),
+    };
+    let pump = waiting.lock().groups.get(&group).cloned();
+    if let Some(pump) = pump {
+        pump.send(message).await.ok();
+    }
+    Ok(())
+}
+
+fn lost() -> Problem {
+    ProblemCode::Unavailable
+        .because("the server that holds this group stopped answering; try again soon")
+}

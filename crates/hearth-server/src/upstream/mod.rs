@@ -1,0 +1,126 @@
+//! Another server that this one reads from: a node that holds a shard which this node does not,
+//! or what a relay was pointed at.
+//!
+//! It is spoken to in the clients' own protocol, on a connection that first shows the operator's
+//! pass. So a relay cannot tell a node from another relay, and relays chain.
+
+mod link;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures_util::StreamExt;
+use hearth_client::{Address, Network, WebSocket};
+use hearth_core::wire::{Call, Pass, Problem, ProblemCode, Reply, ServerMessage};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+pub(crate) use self::link::Link;
+use crate::read::{Asker, Passes};
+
+/// How long connecting and the greeting may take.
+const DIAL_WAIT: Duration = Duration::from_secs(2);
+/// How long a failure to connect is given as the answer, without trying again.
+const REDIAL: Duration = Duration::from_millis(200);
+/// A failure to connect is logged only after this long without any.
+const QUIET_LOG: Duration = Duration::from_secs(10);
+
+/// Frames and calls have a connection each, so that a long reply never delays a live frame.
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    Frames,
+    Calls,
+}
+
+/// One server to read from. It is connected to when first needed.
+pub(crate) struct Upstream {
+    address: Address,
+    network: Network,
+    passes: Passes,
+    lanes: [tokio::sync::Mutex<Slot>; 2],
+    /// When it last failed, or answered that it could not confirm its state.
+    faulted: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+enum Slot {
+    #[default]
+    Empty,
+    Linked(Arc<Link>),
+    Failed(Instant, Problem),
+}
+
+impl Upstream {
+    pub(crate) fn new(address: Address, network: Network, passes: Passes) -> Arc<Self> {
+        Arc::new(Self {
+            address,
+            network,
+            passes,
+            lanes: Default::default(),
+            faulted: Mutex::new(None),
+        })
+    }
+
+    /// Sorts `upstreams` into the order to try them in: those that never failed as they are, then
+    /// the others by how long ago they did.
+    pub(crate) fn rank(upstreams: &mut [Arc<Self>]) {
+        upstreams.sort_by_cached_key(|upstream| *upstream.faulted.lock());
+    }
+
+    /// Makes this the last to be tried.
+    pub(crate) fn fault(&self) {
+        *self.faulted.lock() = Some(Instant::now());
+    }
+
+    /// A connection of the caller's own, and the operator's pass for it.
+    pub(crate) async fn connect(&self) -> Result<(WebSocket, Pass), Problem> {
+        let cause = match timeout(DIAL_WAIT, self.dial()).await {
+            Ok(Ok(connection)) => return Ok(connection),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it did not answer in time".into(),
+        };
+        let before = self.faulted.lock().replace(Instant::now());
+        if before.is_none_or(|at| at.elapsed() > QUIET_LOG) {
+            tracing::warn!(upstream = %self.address, cause, "cannot read from a server");
+        }
+        Err(ProblemCode::Unavailable.because(format!(
+            "no server that holds this group can be reached ({cause}); try again soon"
+        )))
+    }
+
+    async fn dial(&self) -> anyhow::Result<(WebSocket, Pass)> {
+        let mut socket = self.network.open(&self.address).await?;
+        let first = socket.next().await.context("it hung up")??;
+        let Some(ServerMessage::Hello(hello)) = ServerMessage::decode(first.as_payload())? else {
+            anyhow::bail!("it did not say hello");
+        };
+        anyhow::ensure!(
+            hello.host == self.passes.host(),
+            "it belongs to another host than these credentials do"
+        );
+        Ok((socket, self.passes.answer(hello.challenge)))
+    }
+
+    /// The shared connection for `lane`.
+    pub(crate) async fn link(&self, lane: Lane) -> Result<Arc<Link>, Problem> {
+        let mut slot = self.lanes[lane as usize].lock().await;
+        match &*slot {
+            Slot::Linked(link) if link.is_open() => return Ok(link.clone()),
+            Slot::Failed(at, problem) if at.elapsed() < REDIAL => return Err(problem.clone()),
+            _ => {}
+        }
+        let link = self.connect().await;
+        let link = link.map(|(socket, operator)| Link::start(socket, operator));
+        *slot = match &link {
+            Ok(link) => Slot::Linked(link.clone()),
+            Err(problem) => Slot::Failed(Instant::now(), problem.clone()),
+        };
+        link
+    }
+
+    /// Makes a call for `asker`, whose access the server that answers will judge.
+    pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+        self.link(Lane::Calls).await?.call(call, asker).await
+    }
+}
