@@ -93,7 +93,12 @@ impl Running {
         admission
             .start(&mut threads)
             .inspect_err(|_| admission.stop())?;
-        let host = Arc::new(Host { node, admission, bodies, reads });
+        let host = Arc::new(Host {
+            node,
+            admission,
+            bodies,
+            reads,
+        });
         runtime.spawn(admin::serve(
             admin_listener,
             host.node.clone(),

@@ -114,7 +114,10 @@ impl Buffer {
         let mut posts = Vec::new();
         for Incoming { entry, body, .. } in entries {
             let is_new = entry.seq > self.head;
-            match (&entry.effect, body.and(entry.content()).zip(entry.section())) {
+            match (
+                &entry.effect,
+                body.and(entry.content()).zip(entry.section()),
+            ) {
                 (_, Some(((post, _), channel))) if is_new => {
                     let places = self.bodies.entry(post).or_default();
                     places.push((channel, entry.seq));
@@ -125,7 +128,10 @@ impl Buffer {
                 (_, Some((_, channel))) => frame.drop_body(channel, entry.seq),
                 _ if !is_new => {}
                 // A retraction without a place is not of any post in the log.
-                (Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. }, _) => {
+                (
+                    Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. },
+                    _,
+                ) => {
                     self.drop_bodies(post);
                 }
                 (effect, _) => self.track(entry.seq, entry.author, effect),

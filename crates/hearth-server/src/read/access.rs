@@ -28,7 +28,10 @@ pub(super) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
         Asker::Operator => Ok(()),
         Asker::Anyone => Err(ProblemCode::AuthRequired
             .because("this group is private; send a member's pass with the request")),
-        Asker::Member(pass) => match group.is_member(&pass.author, pass.key).map_err(unreadable)? {
+        Asker::Member(pass) => match group
+            .is_member(&pass.author, pass.key)
+            .map_err(unreadable)?
+        {
             (_, true) => Ok(()),
             _ if stale => Err(unconfirmed()),
             _ => Err(ProblemCode::Forbidden.because(

@@ -129,17 +129,29 @@ impl Answerer<'_> {
         let mut covered = 0..0;
         loop {
             let rows = pages_of(&covered).flat_map(|page| {
-                [PageKey::Timeline(channel, page), PageKey::Marks(channel, page)]
+                [
+                    PageKey::Timeline(channel, page),
+                    PageKey::Marks(channel, page),
+                ]
             });
-            let moment = self.moment([PageKey::Count(channel)].into_iter().chain(rows).collect())?;
+            let moment =
+                self.moment([PageKey::Count(channel)].into_iter().chain(rows).collect())?;
             let count = moment.pages[0].count().unwrap_or(0);
             let end = get.before.map_or(count, |before| before.min(count));
             let indexes = end.saturating_sub(get.limit.unwrap_or(DEFAULT_ROWS))..end;
             if indexes.is_empty() || end <= covered.end {
                 return Ok((moment, indexes));
             }
-            let arrived = if covered.is_empty() { 0 } else { end - covered.end };
-            let spare = if end == count { PAGE_ROWS + 2 * arrived } else { 0 };
+            let arrived = if covered.is_empty() {
+                0
+            } else {
+                end - covered.end
+            };
+            let spare = if end == count {
+                PAGE_ROWS + 2 * arrived
+            } else {
+                0
+            };
             covered = indexes.start..end.saturating_add(spare);
         }
     }

@@ -132,8 +132,14 @@ impl Caller {
         if self.admitted.lock().contains(&(group, key)) {
             return Ok(());
         }
-        let as_anyone = self.reads.source.call(nothing_of(group), &Asker::Anyone).await;
-        as_anyone.map(drop).map_err(|_| super::access::unconfirmed())
+        let as_anyone = self
+            .reads
+            .source
+            .call(nothing_of(group), &Asker::Anyone)
+            .await;
+        as_anyone
+            .map(drop)
+            .map_err(|_| super::access::unconfirmed())
     }
 }
 

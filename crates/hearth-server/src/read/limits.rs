@@ -21,7 +21,9 @@ pub(super) fn check(call: &Call) -> Result<(), Invalid> {
         Call::GetPages(get) => {
             let possible = |channel: &u16| usize::from(*channel) < limits::CHANNELS;
             if !get.keys.iter().all(|key| key.is_possible()) || !get.newest.iter().all(possible) {
-                return Err(Invalid::Shape("no group has a channel with so high a number"));
+                return Err(Invalid::Shape(
+                    "no group has a channel with so high a number",
+                ));
             }
             let count = get.keys.len() + get.newest.len();
             ("the number of pages and channels asked for", count)

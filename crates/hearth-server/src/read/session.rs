@@ -78,8 +78,9 @@ impl Session {
         self.unfollow(&group);
         let channels = order.channels.as_ref().map_or(0, Vec::len);
         let (followed, most) = (self.followed.len() + 1, self.allowed(FOLLOWS));
-        let within = Invalid::within("the number of channels", channels, limits::CHANNELS)
-            .and(Invalid::within("the number of groups followed", followed, most));
+        let within = Invalid::within("the number of channels", channels, limits::CHANNELS).and(
+            Invalid::within("the number of groups followed", followed, most),
+        );
         if let Err(invalid) = within {
             let problem = invalid.into();
             return self.say(ServerMessage::Ended(Ended { group, problem }));
@@ -130,7 +131,8 @@ impl Session {
 
     fn call(&mut self, Request { token, call, pass }: Request) {
         let (caller, room) = (self.caller.clone(), self.room.clone());
-        let encode = move |reply| Bytes::from(ServerMessage::Reply(Response { token, reply }).encode());
+        let encode =
+            move |reply| Bytes::from(ServerMessage::Reply(Response { token, reply }).encode());
         let answer = async move {
             let reply = caller.call(call, pass).await;
             let message = encode(reply.unwrap_or_else(Reply::Problem));

@@ -54,7 +54,11 @@ impl RelayCredentials {
     pub fn save(&self, path: &Path) -> Result<()> {
         let write = || {
             let mut options = OpenOptions::new();
-            let mut file = options.write(true).create_new(true).mode(0o600).open(path)?;
+            let mut file = options
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(path)?;
             file.write_all(toml::to_string(self)?.as_bytes())?;
             anyhow::Ok(file.sync_all()?)
         };
