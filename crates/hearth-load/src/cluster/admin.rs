@@ -30,6 +30,10 @@ pub(super) fn placement(admin: SocketAddr, group: GroupId) -> Result<Placement> 
     )?)?)
 }
 
+pub(super) fn status(admin: SocketAddr) -> Result<serde_json::Value> {
+    Ok(serde_json::from_str(&get(admin, "/status")?)?)
+}
+
 fn get(admin: SocketAddr, path: &str) -> Result<String> {
     let mut socket = TcpStream::connect_timeout(&admin, TIMEOUT)?;
     socket.set_read_timeout(Some(TIMEOUT))?;

@@ -90,6 +90,16 @@ impl Node {
         admin::is_ready(self.addresses.admin)
     }
 
+    /// What it tells an operator about itself.
+    pub fn status(&self) -> Result<serde_json::Value> {
+        admin::status(self.addresses.admin)
+    }
+
+    /// Makes all its syncs fail, or work again.
+    pub fn fail_syncs(&self, fail: bool) -> Result<()> {
+        available(&self.sync_dial)?.fail(fail)
+    }
+
     /// Whether no fault keeps it from its peers.
     pub fn is_reachable(&self) -> bool {
         self.faults.iter().all(|&kind| kind == FaultKind::SlowDisk)

@@ -1,7 +1,7 @@
-/* Preloaded into a node, to delay its syncs from outside its code.
+/* Preloaded into a node, to delay or fail its syncs from outside its code.
  *
- * HEARTH_LOAD_SYNC_DIAL names a file of two 64-bit numbers, which the load tool shares:
- * the delay in microseconds, and a count of the syncs that came through here. */
+ * HEARTH_LOAD_SYNC_DIAL names a file of three 64-bit numbers, which the load tool shares:
+ * the delay in microseconds, a count of the syncs that came through here, and whether they fail. */
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -19,25 +19,33 @@ __attribute__((constructor)) static void map_dial(void) {
     const char *path = getenv("HEARTH_LOAD_SYNC_DIAL");
     int fd = path ? open(path, O_RDWR | O_CLOEXEC) : -1;
     if (fd < 0) return;
-    void *mapped = mmap(NULL, 2 * sizeof *dial, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    void *mapped = mmap(NULL, 3 * sizeof *dial, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (mapped != MAP_FAILED) dial = mapped;
     close(fd);
 }
 
-static void delay(void) {
-    if (!dial) return;
+/* A long delay is slept in steps, so that it ends soon after the dial is turned down. */
+#define STEP_MICROS 100000
+
+static int sync_by_dial(long call, int fd) {
+    if (!dial) return syscall(call, fd);
     __atomic_fetch_add(&dial[1], 1, __ATOMIC_RELAXED);
-    uint64_t micros = __atomic_load_n(&dial[0], __ATOMIC_RELAXED);
-    struct timespec left = {micros / 1000000, micros % 1000000 * 1000};
-    while (micros && nanosleep(&left, &left) && errno == EINTR) {}
+    uint64_t slept = 0, micros;
+    while (slept < (micros = __atomic_load_n(&dial[0], __ATOMIC_RELAXED))) {
+        uint64_t step = micros - slept < STEP_MICROS ? micros - slept : STEP_MICROS;
+        struct timespec left = {0, step * 1000};
+        while (nanosleep(&left, &left) && errno == EINTR) {}
+        slept += step;
+    }
+    if (!__atomic_load_n(&dial[2], __ATOMIC_RELAXED)) return syscall(call, fd);
+    errno = EIO;
+    return -1;
 }
 
 int fsync(int fd) {
-    delay();
-    return syscall(SYS_fsync, fd);
+    return sync_by_dial(SYS_fsync, fd);
 }
 
 int fdatasync(int fd) {
-    delay();
-    return syscall(SYS_fdatasync, fd);
+    return sync_by_dial(SYS_fdatasync, fd);
 }
