@@ -16,7 +16,7 @@ use hearth_core::wire::{
 };
 use hearth_core::{ChannelNo, Device, GroupId, Invalid, PageKey, PublicKey, Seq, limits};
 
-pub(crate) use self::frames::Outline;
+pub(crate) use self::frames::{Outline, founds};
 use self::freshness::Freshness;
 use self::loading::Loading;
 use self::missing::Missing;

@@ -1,0 +1,105 @@
+//! A log as a file: one line that names the format, the [`Heading`], then the [`Part`]s in order.
+//! Each object is DAG-CBOR, after its length in four big-endian bytes. No body is ever in it.
+
+use std::io::{self, BufRead, Read, Write};
+
+use hearth_core::{cbor, limits};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{Failure, Heading, Part, Source};
+
+const FIRST_LINE: &[u8; 16] = b"hearth-export-1\n";
+
+/// A log that [`export`](super::export) wrote.
+pub struct ExportFile<R> {
+    heading: Heading,
+    input: R,
+}
+
+impl<R: BufRead> ExportFile<R> {
+    /// Reads as far as the heading.
+    pub fn open(mut input: R) -> io::Result<Self> {
+        let mut line = Vec::new();
+        (input.by_ref().take(FIRST_LINE.len() as u64)).read_to_end(&mut line)?;
+        if line != FIRST_LINE {
+            return Err(damaged("this is not a file that `hearth export` wrote"));
+        }
+        let heading = read_object(&mut input)?;
+        Ok(Self { heading, input })
+    }
+}
+
+impl<R: BufRead> Source for ExportFile<R> {
+    fn heading(&self) -> &Heading {
+        &self.heading
+    }
+
+    fn next_part(&mut self) -> Result<Option<Part>, Failure> {
+        let more = !self.input.fill_buf()?.is_empty();
+        Ok(more.then(|| read_object(&mut self.input)).transpose()?)
+    }
+}
+
+/// A source that writes down what passes through it.
+pub(super) struct Copying<'a, W> {
+    source: &'a mut dyn Source,
+    out: W,
+}
+
+impl<'a, W: Write> Copying<'a, W> {
+    pub(super) fn new(source: &'a mut dyn Source, mut out: W) -> io::Result<Self> {
+        out.write_all(FIRST_LINE)?;
+        write_object(&mut out, source.heading())?;
+        Ok(Self { source, out })
+    }
+
+    pub(super) fn finish(mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+impl<W: Write> Source for Copying<'_, W> {
+    fn heading(&self) -> &Heading {
+        self.source.heading()
+    }
+
+    fn next_part(&mut self) -> Result<Option<Part>, Failure> {
+        let mut part = self.source.next_part()?;
+        if let Some(part) = &mut part {
+            (part.frame.sections.iter_mut()).for_each(|section| section.bodies = None);
+            write_object(&mut self.out, part)?;
+        }
+        Ok(part)
+    }
+}
+
+fn write_object(out: &mut impl Write, object: &impl Serialize) -> io::Result<()> {
+    let bytes = cbor::encode(object);
+    let length = u32::try_from(bytes.len()).map_err(io::Error::other)?;
+    out.write_all(&length.to_be_bytes())?;
+    out.write_all(&bytes)
+}
+
+fn read_object<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
+    let mut read = |bytes: &mut [u8]| {
+        input.read_exact(bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => damaged("the file is cut short; export it again"),
+            _ => error,
+        })
+    };
+    let mut length = [0; 4];
+    read(&mut length)?;
+    let length = u32::from_be_bytes(length) as usize;
+    if length > limits::SERVER_MESSAGE_BYTES {
+        return Err(damaged(
+            "the file is damaged: an object's length is too great",
+        ));
+    }
+    let mut bytes = vec![0; length];
+    read(&mut bytes)?;
+    cbor::decode(&bytes).map_err(|invalid| damaged(format!("the file is damaged: {invalid}")))
+}
+
+fn damaged(why: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.into())
+}

@@ -1,0 +1,105 @@
+//! Deciding each saved edit again, at the time that it was admitted.
+//!
+//! The log has no trace of rejected edits. They can only ever count against a later edit, so an
+//! edit that the group saved is saved without them too, and with the same effect.
+
+use std::convert::Infallible;
+
+use hearth_core::rules::{
+    Author, Barred, Decided, Ledger, MemoryLedger, RULES_VERSION, Tombstone, admit,
+};
+use hearth_core::{Answer, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
+
+use super::Failure;
+
+/// A ledger that keeps only what the rules read: no log, and no timelines.
+pub(super) struct Rules {
+    tables: MemoryLedger,
+    last: Option<Entry>,
+    discarded: Page,
+}
+
+impl Rules {
+    pub(super) fn new(version: u16) -> Result<Self, Failure> {
+        if version != RULES_VERSION {
+            let why =
+                format!("it follows version {version} of the rules, which this program lacks");
+            return Err(Failure::at(1, why));
+        }
+        Ok(Self {
+            tables: MemoryLedger::default(),
+            last: None,
+            discarded: Page::Count(0),
+        })
+    }
+
+    pub(super) fn decide<'a>(
+        &mut self,
+        edits: impl Iterator<Item = (&'a Entry, &'a OpenRun)>,
+    ) -> Result<(), Failure> {
+        for (entry, edit) in edits {
+            if (self.last.as_ref()).is_some_and(|last| entry.time_ms < last.time_ms) {
+                return Err(Failure::at(entry.seq, "it is older than the one before it"));
+            }
+            let Ok(answers) = admit(self, edit, entry.time_ms);
+            let why = match answers[0] {
+                Answer::Saved(_) if self.last.as_ref() == Some(entry) => continue,
+                Answer::Saved(seq) if seq < entry.seq => format!("it repeats entry {seq}"),
+                Answer::Saved(_) => "it is not what its author signed".into(),
+                Answer::Rejected(it) => format!("the rules reject it ({})", it.reason.code()),
+                Answer::Retry(_) => "it names an edit that was not saved before it".into(),
+            };
+            return Err(Failure::at(entry.seq, why));
+        }
+        Ok(())
+    }
+}
+
+impl Ledger for Rules {
+    type Error = Infallible;
+
+    fn head(&self) -> Seq {
+        self.last.as_ref().map_or(0, |last| last.seq)
+    }
+
+    fn page(&mut self, key: PageKey) -> Result<&Page, Infallible> {
+        assert!(!matches!(key, PageKey::Timeline(..)), "no rule reads these");
+        self.tables.page(key)
+    }
+
+    fn decided(&mut self, id: &EditId) -> Result<Option<Decided>, Infallible> {
+        self.tables.decided(id)
+    }
+
+    fn author(&mut self, did: &Did) -> Result<Author, Infallible> {
+        self.tables.author(did)
+    }
+
+    fn tombstone(&mut self, did: &Did, barred: &Barred) -> Result<Option<Tombstone>, Infallible> {
+        self.tables.tombstone(did, barred)
+    }
+
+    fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Infallible> {
+        if let PageKey::Timeline(..) = key {
+            self.discarded = Page::empty(key);
+            return Ok(&mut self.discarded);
+        }
+        self.tables.page_mut(key)
+    }
+
+    fn append(&mut self, entry: Entry) {
+        self.last = Some(entry);
+    }
+
+    fn put_decided(&mut self, id: EditId, decided: Decided) {
+        self.tables.put_decided(id, decided);
+    }
+
+    fn put_author(&mut self, did: Did, author: Author) {
+        self.tables.put_author(did, author);
+    }
+
+    fn put_tombstone(&mut self, did: Did, barred: Barred, tombstone: Tombstone) {
+        self.tables.put_tombstone(did, barred, tombstone);
+    }
+}

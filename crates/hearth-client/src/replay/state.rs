@@ -1,0 +1,77 @@
+//! A group's whole state, rebuilt in parallel.
+//!
+//! Pages do not depend on each other, so each worker owns a share of them and applies only the
+//! entries that touch those. A full timeline page never changes again, so only its hash is kept.
+
+use std::hash::BuildHasher;
+
+use foldhash::{HashMap, quality::FixedState};
+use hearth_core::page::PAGE_ROWS;
+use hearth_core::proof::state::{Leaf, state_root};
+use hearth_core::{Entry, Hash, Page, PageKey};
+use rayon::prelude::*;
+
+use super::Opened;
+
+const SHARES: usize = 32;
+
+/// For each share, the places of the entries that touch its pages, with those pages.
+pub(super) struct Routes([Vec<(usize, PageKey)>; SHARES]);
+
+impl Routes {
+    pub(super) fn of(entries: &[Entry]) -> Self {
+        let mut routes = Self(Default::default());
+        for (place, entry) in entries.iter().enumerate() {
+            for key in entry.touches() {
+                let share = FixedState::default().hash_one(key.path()) as usize % SHARES;
+                routes.0[share].push((place, key));
+            }
+        }
+        routes
+    }
+}
+
+#[derive(Default)]
+struct Share {
+    open: HashMap<PageKey, Page>,
+    full: Vec<Leaf>,
+}
+
+#[derive(Default)]
+pub(super) struct State([Share; SHARES]);
+
+impl State {
+    pub(super) fn apply(&mut self, parts: &[Opened]) {
+        let shares = self.0.par_iter_mut().enumerate();
+        shares.for_each(|(number, share)| {
+            for part in parts {
+                for &(place, key) in &part.routes.0[number] {
+                    share.apply(key, &part.entries[place]);
+                }
+            }
+        });
+    }
+
+    pub(super) fn root(self) -> Hash {
+        let leaves = self.0.into_par_iter().flat_map_iter(|share| {
+            let open = share.open.into_iter();
+            let open = open.map(|(key, page)| Leaf::new(key, &page.encode()));
+            open.chain(share.full)
+        });
+        state_root(leaves.collect::<Vec<_>>())
+    }
+}
+
+impl Share {
+    fn apply(&mut self, key: PageKey, entry: &Entry) {
+        let page = self.open.entry(key).or_insert_with(|| match key {
+            PageKey::Timeline(..) => Page::Timeline(Vec::with_capacity(PAGE_ROWS as usize)),
+            _ => Page::empty(key),
+        });
+        page.apply(key, entry);
+        if matches!(page, Page::Timeline(rows) if rows.len() == PAGE_ROWS as usize) {
+            self.full.push(Leaf::new(key, &page.encode()));
+            self.open.remove(&key);
+        }
+    }
+}
