@@ -1,0 +1,385 @@
+//! Bodies: cached beside the log, fetched from owners, and erased.
+
+use std::path::Path;
+
+use futures_util::future::join_all;
+use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, Method};
+use hearth_core::wire::{AttachedBody, Beat, ClientMessage, Hold, Pass, Request};
+use hearth_core::wire::{ServerMessage, Submission, Supply, Want};
+use hearth_core::{Action, Blob, Cid, Content, PostUri};
+
+use crate::support::{Client, Cluster, Group, Member, eventually};
+
+const TEXT: &[u8] = b"the tide table is wrong for Thursday";
+const REVISED: &[u8] = b"the tide table is wrong for Friday";
+
+/// Three nodes, and a group with its owner connected to the first.
+async fn setting() -> (Cluster, Client, Member, Group) {
+    let cluster = Cluster::start(3).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    (cluster, client, owner, group)
+}
+
+fn attach(mut run: Submission, body: &[u8], uncached: bool) -> Submission {
+    run.bodies.push(AttachedBody {
+        edit: 0,
+        bytes: body.to_vec().into(),
+        uncached,
+    });
+    run
+}
+
+/// A post of [`TEXT`], without its body.
+fn post(member: &Member, group: Group) -> (BodyRef, Submission) {
+    let (post, run) = member.edit(group.id, group.post(TEXT));
+    let uri = PostUri {
+        owner: member.device.author,
+        post,
+    };
+    (
+        BodyRef {
+            uri,
+            cid: Cid::of(TEXT),
+        },
+        run,
+    )
+}
+
+fn retraction(member: &Member, group: Group, reference: BodyRef) -> Submission {
+    member
+        .edit(
+            group.id,
+            Action::Retract {
+                post: reference.uri.post,
+            },
+        )
+        .1
+}
+
+/// Makes a call until its node can answer it.
+async fn call<M: Method + Clone>(cluster: &Cluster, node: usize, input: M) -> M::Output {
+    eventually("the node answers", async || {
+        let mut client = cluster.connect(node).await;
+        let request = Request {
+            token: 0,
+            call: input.clone().into_call(),
+            pass: None,
+        };
+        client.send(ClientMessage::Call(request.into())).await;
+        match client.receive().await? {
+            ServerMessage::Reply(response) => M::output(response.reply).ok(),
+            other => panic!("not a reply: {other:?}"),
+        }
+    })
+    .await
+}
+
+/// What a node gives for a body, once it has reached entry `seq`.
+async fn body(
+    cluster: &Cluster,
+    node: usize,
+    group: Group,
+    seq: u64,
+    reference: BodyRef,
+) -> Option<Blob> {
+    let reached =
+        async || (call(cluster, node, GetGroup { group: group.id }).await.seq >= seq).then_some(());
+    eventually("the node has the entry", reached).await;
+    let input = GetBodies {
+        group: group.id,
+        refs: vec![reference],
+    };
+    call(cluster, node, input)
+        .await
+        .bodies
+        .pop()
+        .map(|body| body.bytes)
+}
+
+/// How often `text` stands in the files under `path`.
+fn copies(path: &Path, text: &[u8]) -> usize {
+    match std::fs::read_dir(path) {
+        Ok(files) => files.flatten().map(|file| copies(&file.path(), text)).sum(),
+        Err(_) => std::fs::read(path)
+            .unwrap_or_default()
+            .windows(text.len())
+            .filter(|window| *window == text)
+            .count(),
+    }
+}
+
+async fn until_copies(cluster: &Cluster, text: &[u8], count: usize) {
+    let found = async || (copies(cluster.folder.path(), text) == count).then_some(());
+    eventually(&format!("the files hold {count} copies"), found).await;
+}
+
+async fn hold(client: &mut Client, pass: Pass) {
+    client
+        .send(ClientMessage::Hold(Hold {
+            passes: vec![pass],
+            dropped: Vec::new(),
+        }))
+        .await;
+    no_want(client).await;
+}
+
+fn pass(client: &Client, member: &Member) -> Pass {
+    Pass::new(
+        &member.device,
+        client.hello.host,
+        client.hello.challenge.clone(),
+    )
+}
+
+async fn no_want(client: &mut Client) {
+    client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+    assert!(matches!(
+        client.receive().await,
+        Some(ServerMessage::Pong(_))
+    ));
+}
+
+async fn want(client: &mut Client) -> Want {
+    match client.receive().await {
+        Some(ServerMessage::Want(want)) => want,
+        other => panic!("not a want: {other:?}"),
+    }
+}
+
+async fn supply(client: &mut Client, want: Want, bytes: &[u8], uncached: bool) {
+    let body = Body {
+        uri: want.refs[0].uri,
+        bytes: bytes.to_vec().into(),
+        uncached,
+    };
+    client
+        .send(ClientMessage::Supply(Supply {
+            token: want.token,
+            bodies: vec![body],
+        }))
+        .await;
+}
+
+#[tokio::test]
+async fn a_retraction_erases_every_version_and_spares_an_equal_post() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let other = client.join(group).await;
+    let ((mine, run), (theirs, their_run)) = (post(&owner, group), post(&other, group));
+    client
+        .save(&[
+            attach(run.clone(), TEXT, false),
+            attach(their_run, TEXT, false),
+        ])
+        .await;
+    until_copies(&cluster, TEXT, 6).await;
+
+    let (post, content) = (mine.uri.post, Content::of(REVISED));
+    let revision = owner
+        .edit(
+            group.id,
+            Action::Revise {
+                post,
+                replaces: post,
+                content,
+            },
+        )
+        .1;
+    client.save(&[attach(revision, REVISED, false)]).await;
+    until_copies(&cluster, REVISED, 3).await;
+    // A carrier offers the first version again, after the retraction.
+    let seq = client.save(&[retraction(&owner, group, mine)]).await[0];
+    client.save(&[attach(run, TEXT, false)]).await;
+
+    for node in 1..=3 {
+        for cid in [mine.cid, content.cid] {
+            assert_eq!(
+                body(&cluster, node, group, seq, BodyRef { cid, ..mine }).await,
+                None
+            );
+        }
+        assert_eq!(
+            &*body(&cluster, node, group, seq, theirs).await.unwrap(),
+            TEXT
+        );
+    }
+    until_copies(&cluster, REVISED, 0).await;
+    until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_away_erases_when_it_returns_and_keeps_the_rest() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let ((gone, run), (kept, kept_run)) = (post(&owner, group), post(&owner, group));
+    client
+        .save(&[attach(run, TEXT, false), attach(kept_run, TEXT, false)])
+        .await;
+    until_copies(&cluster, TEXT, 6).await;
+    cluster.kill(3);
+    let seq = client.save(&[retraction(&owner, group, gone)]).await[0];
+    until_copies(&cluster, TEXT, 4).await;
+
+    cluster.start_node(3);
+    assert_eq!(body(&cluster, 3, group, seq, gone).await, None);
+    until_copies(&cluster, TEXT, 3).await;
+    assert!(body(&cluster, 3, group, seq, kept).await.is_some());
+}
+
+#[tokio::test]
+async fn a_replica_that_lost_its_cache_refills_it_from_the_others() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let seq = client.save(&[attach(run, TEXT, false)]).await[0];
+    until_copies(&cluster, TEXT, 3).await;
+    cluster.kill(3);
+    std::fs::remove_dir_all(cluster.configs[&3].data.join("bodies")).unwrap();
+    cluster.start_node(3);
+    eventually("the body is fetched", async || {
+        body(&cluster, 3, group, seq, reference).await
+    })
+    .await;
+    until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_body_that_comes_after_its_entry_is_cached() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let seq = client
+        .save(&[attach(run.clone(), b"damaged on the way", false)])
+        .await[0];
+    assert_eq!(body(&cluster, 2, group, seq, reference).await, None);
+    client.save(&[attach(run, TEXT, false)]).await;
+    until_copies(&cluster, TEXT, 3).await;
+    assert_eq!(copies(cluster.folder.path(), b"damaged on the way"), 0);
+}
+
+#[tokio::test]
+async fn uncached_and_rejected_bodies_never_reach_a_disk() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let seq = client.save(&[attach(run, TEXT, true)]).await[0];
+    client
+        .decide(&[attach(post(&Member::new(), group).1, TEXT, false)])
+        .await;
+    for node in 1..=3 {
+        let passed = async || {
+            body(&cluster, node, group, seq, reference)
+                .await
+                .is_none()
+                .then_some(())
+        };
+        eventually("the body has passed through", passed).await;
+    }
+
+    let own_pass = pass(&client, &owner);
+    hold(&mut client, own_pass).await;
+    let read = eventually("the owner supplies it", async || {
+        body(&cluster, 2, group, seq, reference).await
+    });
+    let (read, ()) = tokio::join!(read, async {
+        let want = want(&mut client).await;
+        supply(&mut client, want, TEXT, true).await;
+    });
+    assert_eq!(&*read, TEXT);
+    // A later body on the disks shows that they have had their turn.
+    client
+        .save(&[attach(
+            owner.edit(group.id, group.post(REVISED)).1,
+            REVISED,
+            false,
+        )])
+        .await;
+    until_copies(&cluster, REVISED, 3).await;
+    assert_eq!(copies(cluster.folder.path(), TEXT), 0);
+}
+
+#[tokio::test]
+async fn many_misses_make_one_fetch_from_an_owner_on_another_node() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let (seq, own_pass) = (client.save(&[run]).await[0], pass(&client, &owner));
+    hold(&mut client, own_pass).await;
+
+    let readers = join_all((0..20).map(|_| body(&cluster, 2, group, seq, reference)));
+    let (read, ()) = tokio::join!(readers, async {
+        let want = want(&mut client).await;
+        assert_eq!((want.group, &want.refs[..]), (group.id, &[reference][..]));
+        supply(&mut client, want, TEXT, false).await;
+    });
+    assert!(read.iter().all(|body| body.as_deref() == Some(TEXT)));
+    no_want(&mut client).await;
+}
+
+#[tokio::test]
+async fn wrong_bytes_are_refused_and_a_forged_offer_is_never_asked() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let (seq, own_pass) = (client.save(&[run]).await[0], pass(&client, &owner));
+    hold(&mut client, own_pass).await;
+    let mut forger = cluster.connect(1).await;
+    let forged = Pass {
+        author: owner.device.author,
+        ..pass(&forger, &Member::new())
+    };
+    hold(&mut forger, forged).await;
+
+    let (read, ()) = tokio::join!(body(&cluster, 1, group, seq, reference), async {
+        let want = want(&mut client).await;
+        supply(&mut client, want, REVISED, false).await;
+    });
+    assert_eq!(read, None);
+    no_want(&mut forger).await;
+}
+
+#[tokio::test]
+async fn a_body_in_flight_during_a_retraction_is_neither_served_nor_cached() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let (seq, own_pass) = (client.save(&[run]).await[0], pass(&client, &owner));
+    hold(&mut client, own_pass).await;
+
+    let (read, ()) = tokio::join!(body(&cluster, 2, group, seq, reference), async {
+        let want = want(&mut client).await;
+        let seq = client.save(&[retraction(&owner, group, reference)]).await[0];
+        assert_eq!(body(&cluster, 2, group, seq, reference).await, None);
+        supply(&mut client, want, TEXT, false).await;
+    });
+    assert_eq!(read, None);
+    client
+        .save(&[attach(
+            owner.edit(group.id, group.post(REVISED)).1,
+            REVISED,
+            false,
+        )])
+        .await;
+    until_copies(&cluster, REVISED, 3).await;
+    assert_eq!(copies(cluster.folder.path(), TEXT), 0);
+}
+
+#[tokio::test]
+async fn a_wrapper_cannot_borrow_another_members_text() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let thief = client.join(group).await;
+    let ((real, run), (borrowed, bare)) = (post(&owner, group), post(&thief, group));
+    let seq = *client
+        .save(&[attach(run, TEXT, false), bare])
+        .await
+        .iter()
+        .max()
+        .unwrap();
+    let own_pass = pass(&client, &owner);
+    hold(&mut client, own_pass).await;
+
+    let renamed = BodyRef {
+        uri: PostUri {
+            owner: owner.device.author,
+            ..borrowed.uri
+        },
+        ..real
+    };
+    assert!(body(&cluster, 2, group, seq, real).await.is_some());
+    assert_eq!(body(&cluster, 2, group, seq, borrowed).await, None);
+    assert_eq!(body(&cluster, 2, group, seq, renamed).await, None);
+    no_want(&mut client).await;
+}
