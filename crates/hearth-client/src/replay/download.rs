@@ -219,7 +219,9 @@ impl Fetcher {
                 Err(problem) if problem.error != ProblemCode::Unavailable => return Err(problem),
                 Err(_) if now_ms() < until_ms => std::thread::sleep(PAUSE),
                 Err(problem) => {
-                    return Err(trouble.map_or(problem, |why| ProblemCode::Unavailable.because(why)));
+                    return Err(
+                        trouble.map_or(problem, |why| ProblemCode::Unavailable.because(why))
+                    );
                 }
                 output => return output,
             }

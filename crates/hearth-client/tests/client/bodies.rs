@@ -1,0 +1,124 @@
+use hearth_client::*;
+use hearth_core::wire::*;
+use hearth_core::*;
+
+use crate::host::{Host, device};
+use crate::views::busy_host;
+use crate::world::World;
+
+fn holds(world: &World, text: &str) -> bool {
+    let saved = world.view().save();
+    saved.windows(text.len()).any(|it| it == text.as_bytes())
+}
+
+#[test]
+fn an_unavailable_post_keeps_its_place_and_fills_in_when_its_holder_returns() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.host.post("ann", 0, "at home");
+    let away = std::mem::take(&mut world.host.bodies);
+    world.run(90_000);
+    let status = |world: &World| world.view().posts(0, None, 1)[0].status;
+    assert_eq!(status(&world), PostStatus::Unavailable);
+    world.host.bodies = away;
+    assert!(world.until(|world| status(world) == PostStatus::Available) < 2500);
+}
+
+#[test]
+fn wrong_bytes_are_not_taken_for_a_body() {
+    let mut world = World::following(busy_host().0, Following::default());
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Reply(Response {
+            reply: Reply::GetBodies(reply),
+            ..
+        }) = message
+        {
+            reply.bodies[0].bytes = b"forged".to_vec().into();
+        }
+        true
+    });
+    assert_eq!(world.read(0, None, 1)[0].status, PostStatus::Unavailable);
+    assert!(!holds(&world, "forged"));
+}
+
+#[test]
+fn a_retraction_erases_the_body_even_from_its_own_frame() {
+    let mut world = World::following(Host::new(), Following::default());
+    let earlier = world.host.post("ann", 0, "earlier regret");
+    world.sync();
+    assert!(holds(&world, "regret"));
+    world.events.clear();
+    let instant = world.host.post("ann", 0, "instant regret");
+    for post in [earlier, instant] {
+        world.host.write("ann", Action::Retract { post });
+    }
+    world.run(10);
+    let [Event::Advanced { entries, .. }, Event::Erase { posts, .. }] = &world.events[..] else {
+        panic!("{:?}", world.events);
+    };
+    assert!(entries.iter().all(|applied| applied.body.is_none()));
+    assert!(posts.iter().map(|uri| uri.post).eq([earlier, instant]));
+    assert!(!holds(&world, "regret"));
+}
+
+#[test]
+fn a_body_that_arrives_after_its_retraction_is_dropped() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
+    world.until(|world| world.client.posts(world.host.group, 0, None, 1).is_some());
+    let (owner, post) = (device("ann").author, posts[299]);
+    world.host.write("ann", Action::Retract { post });
+    world.sync();
+    let (uri, body) = (PostUri { owner, post }, b"post 299".to_vec().into());
+    assert!(!world.client.offer_body(world.host.group, uri, body));
+    assert!(!holds(&world, "post 299"));
+}
+
+#[test]
+fn retracting_anothers_queued_post_takes_nothing_from_it() {
+    let mut world = World::following(Host::new(), Following::default());
+    let (ann, writing) = (device("ann"), world.writing("mine"));
+    let queued = world.client.draft(&ann, Some(world.host.group), writing);
+    let queued = queued.unwrap();
+    let post = queued.draft.id;
+    world.write("bob", Action::Retract { post });
+    world.client.push(&ann, queued).unwrap();
+    world.drain();
+    world.sync();
+    assert!(world.seq_of(post) == 7 && holds(&world, "mine"));
+}
+
+#[test]
+fn a_reader_who_loses_access_forgets_the_bodies() {
+    let mut world = World::following(busy_host().0, Following::default());
+    world.read(0, None, 1);
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Head(Head { group, .. }) = *message {
+            let problem = ProblemCode::Forbidden.because("you were banned");
+            *message = ServerMessage::Ended(Ended { group, problem });
+        }
+        true
+    });
+    world.run(60_000);
+    assert!(!holds(&world, "post 299") && !world.status().fresh);
+    assert!((1..25).contains(&world.count(|it| matches!(it, Event::Ended { .. }))));
+}
+
+#[test]
+fn a_window_with_more_bodies_than_fit_is_shortened() {
+    let mut host = Host::new();
+    for number in 0..30 {
+        host.post("ann", 0, &format!("{number:50000}"));
+    }
+    host.flush();
+    let max_body_bytes = 500_000;
+    let mut world = World::following(
+        host,
+        Following {
+            max_body_bytes,
+            ..Following::default()
+        },
+    );
+    let posts = world.read(0, None, 30);
+    assert!(posts.iter().all(|it| it.status == PostStatus::Available));
+    assert!(posts.iter().map(|it| it.index).eq(26..30));
+}

@@ -1,0 +1,284 @@
+//! One group on the real rules, with the frames, checkpoints and replies that a server would make.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
+
+use hearth_core::log::frame::{Outgoing, follows};
+use hearth_core::page::PAGE_ROWS;
+use hearth_core::proof::LogTree;
+use hearth_core::proof::state::{self, Leaf, Nodes, Place};
+use hearth_core::rules::{Decided, Ledger, Made, MemoryLedger, RULES_VERSION, admit};
+use hearth_core::wire::call::{Bodies, Body, EncodedPage, GetPages, Log, Pages};
+use hearth_core::wire::{Call, PostView, Reply, Submission};
+use hearth_core::*;
+
+pub(crate) fn key(name: &str) -> SecretKey {
+    SecretKey::from_seed(&Hash::of(&[name.as_bytes()]).0)
+}
+
+pub(crate) fn device(name: &str) -> Device {
+    Device::granted(&key(name), key(&format!("{name}'s laptop")))
+}
+
+pub(crate) const JOIN: Action = Action::Join { invitation: None };
+
+pub(crate) fn react(post: EditId, on: bool) -> Action {
+    let emoji = "🔥".into();
+    Action::React { post, emoji, on }
+}
+
+pub(crate) fn founding() -> Action {
+    let profile = Profile {
+        name: "Makers".into(),
+        about: String::new(),
+        public: true,
+        open: true,
+    };
+    let host = key("host").public();
+    Action::Found { host, profile }
+}
+
+#[derive(Clone)]
+pub(crate) struct Host {
+    pub(crate) key: SecretKey,
+    pub(crate) group: GroupId,
+    pub(crate) epoch: u32,
+    pub(crate) ledger: MemoryLedger,
+    pub(crate) channels: Vec<EditId>,
+    /// For each entry, the run that brought it.
+    pub(crate) evidence: Vec<Blob>,
+    pub(crate) bodies: HashMap<Cid, Blob>,
+    /// The ledger at the last checkpoint.
+    pub(crate) flushed: MemoryLedger,
+    written: u64,
+}
+
+#[derive(Default)]
+struct Tree(BTreeMap<Place, Vec<u8>>);
+
+impl Nodes for Tree {
+    type Error = Invalid;
+
+    fn node(&mut self, place: Place, _: &Hash) -> Result<Cow<'_, [u8]>, Invalid> {
+        Ok(Cow::Borrowed(&self.0[&place]))
+    }
+}
+
+impl Host {
+    /// A host with no group yet.
+    pub(crate) fn empty() -> Self {
+        Self {
+            key: key("host"),
+            group: GroupId([0; 20]),
+            epoch: 1,
+            ledger: MemoryLedger::default(),
+            channels: Vec::new(),
+            evidence: Vec::new(),
+            bodies: HashMap::new(),
+            flushed: MemoryLedger::default(),
+            written: 0,
+        }
+    }
+
+    /// "owner" has founded a group with two channels, and "ann" and "bob" have joined.
+    pub(crate) fn new() -> Self {
+        let mut host = Self::empty();
+        host.group = host.write("owner", founding()).founded_group();
+        for name in ["general", "random"] {
+            let channel = host.write("owner", Action::CreateChannel { name: name.into() });
+            host.channels.push(channel);
+        }
+        host.write("ann", JOIN);
+        host.write("bob", JOIN);
+        host
+    }
+
+    pub(crate) fn head(&self) -> Seq {
+        self.ledger.head()
+    }
+
+    pub(crate) fn submit(&mut self, submission: &Submission) -> Vec<Answer> {
+        let run = Run::open(&submission.run).unwrap();
+        for body in &submission.bodies {
+            self.bodies.insert(Cid::of(&body.bytes), body.bytes.clone());
+        }
+        let Ok(answers) = admit(&mut self.ledger, &run, 1000 + self.written);
+        (self.evidence).resize(self.head() as usize, submission.run.clone());
+        answers
+    }
+
+    /// Signs an edit that does not come from the client under test.
+    pub(crate) fn sign(&mut self, name: &str, action: Action) -> (EditId, Submission) {
+        self.written += 1;
+        let group = (!matches!(action, Action::Found { .. })).then_some(self.group);
+        let edit = Edit {
+            created_us: self.written,
+            nonce: Nonce([0; 8]),
+            after: None,
+            action,
+        };
+        let device = device(name);
+        let draft = device.draft(group, &edit).unwrap();
+        let submission = Submission {
+            token: 0,
+            run: device.seal(group, [&draft].into_iter()),
+            bodies: Vec::new(),
+            backlog: false,
+        };
+        (draft.id, submission)
+    }
+
+    pub(crate) fn write(&mut self, name: &str, action: Action) -> EditId {
+        let (id, submission) = self.sign(name, action);
+        self.submit(&submission);
+        id
+    }
+
+    /// Keeps a body, and gives what pins it.
+    pub(crate) fn content(&mut self, text: &str) -> Content {
+        let content = Content::of(text.as_bytes());
+        let body = text.as_bytes().to_vec().into();
+        self.bodies.insert(content.cid, body);
+        content
+    }
+
+    pub(crate) fn post(&mut self, name: &str, channel: usize, text: &str) -> EditId {
+        let action = Action::Post {
+            channel: self.channels[channel],
+            content: self.content(text),
+            parent: None,
+        };
+        self.write(name, action)
+    }
+
+    /// Makes `count` posts by "ann" in the first channel.
+    pub(crate) fn chatter(&mut self, count: usize) -> Vec<EditId> {
+        let posts = (0..count).map(|number| self.post("ann", 0, &format!("post {number}")));
+        posts.collect()
+    }
+
+    /// A post as the group has it now.
+    pub(crate) fn shown(&self, at: PostAt) -> PostView {
+        let wrapper = self.ledger.pages[&PageKey::timeline(at)].wrapper(at);
+        let marks = self.ledger.pages.get(&PageKey::marks(at));
+        let mut post = PostView::new(at, wrapper.unwrap(), marks.and_then(|it| it.mark(at)));
+        if let Some(body) = self.bodies.get(&post.cid) {
+            post.fill(body.clone());
+        }
+        post
+    }
+
+    pub(crate) fn frame(
+        &self,
+        after: Seq,
+        last: Seq,
+        channels: Option<&[ChannelNo]>,
+        bodies: bool,
+    ) -> Option<Frame> {
+        let entries = self.ledger.entries.get(after as usize..last as usize)?;
+        let encoded: Vec<_> = entries.iter().map(cbor::encode).collect();
+        let outgoing = entries.iter().zip(&encoded).map(|(entry, bytes)| {
+            let content = entry.content().filter(|_| bodies);
+            let body = content.and_then(|(_, content)| self.bodies.get(&content.cid));
+            Outgoing {
+                seq: entry.seq,
+                section: entry.section(),
+                bytes,
+                body: body.map(|body| &body[..]),
+            }
+        });
+        let mut frame = Frame::seal(self.group, self.epoch, outgoing, &self.key)?;
+        frame.sections.retain(|it| follows(channels, it.channel));
+        Some(frame)
+    }
+
+    pub(crate) fn flush(&mut self) {
+        self.flushed = self.ledger.clone();
+    }
+
+    /// Pages at the last checkpoint. The proof is the whole tree.
+    pub(crate) fn pages(&self, ask: &GetPages) -> Pages {
+        let (mut tree, mut log) = (Tree::default(), LogTree::default());
+        let pages = &self.flushed.pages;
+        let leaves = (pages.iter()).map(|(key, page)| Leaf::new(*key, &page.encode()));
+        let mut save = |place, node: &[u8]| drop(tree.0.insert(place, node.to_vec()));
+        let empty = state::empty_root();
+        let state_root = state::update(&mut Tree::default(), empty, leaves.collect(), &mut save);
+        for entry in &self.flushed.entries {
+            log.push(&cbor::encode(entry));
+        }
+        let checkpoint = Checkpoint {
+            v: FORMAT_VERSION,
+            group: self.group,
+            epoch: self.epoch,
+            seq: log.seq(),
+            log_root: log.root(),
+            state_root: state_root.unwrap(),
+            rules: RULES_VERSION,
+        };
+        let mut keys = ask.keys.clone();
+        for &channel in &ask.newest {
+            keys.push(PageKey::Count(channel));
+            let count = pages.get(&PageKey::Count(channel)).and_then(Page::count);
+            for page in (0..count.unwrap_or(0).div_ceil(PAGE_ROWS)).rev().take(2) {
+                keys.push(PageKey::Timeline(channel, page));
+                keys.push(PageKey::Marks(channel, page));
+            }
+        }
+        let encoded = |key| EncodedPage {
+            key,
+            bytes: pages.get(&key).map(|page| page.encode().into()),
+        };
+        Pages {
+            seq: self.head(),
+            stale: false,
+            checkpoint: (log.seq() > 0).then(|| Signed::new(&checkpoint, &self.key)),
+            peaks: log.peaks().to_vec(),
+            pages: keys.into_iter().map(encoded).collect(),
+            proof: tree.0.into_values().map(Into::into).collect(),
+        }
+    }
+
+    pub(crate) fn checkpoint(&self) -> Option<Signed<Checkpoint>> {
+        let ask = GetPages {
+            group: self.group,
+            keys: Vec::new(),
+            newest: Vec::new(),
+        };
+        self.pages(&ask).checkpoint
+    }
+
+    pub(crate) fn reply(&mut self, call: &Call) -> Reply {
+        let (seq, stale) = (self.head(), false);
+        match call {
+            Call::GetPages(ask) => Reply::GetPages(Box::new(self.pages(ask))),
+            Call::GetLog(ask) => {
+                let last = (ask.after + u64::from(ask.limit.unwrap().min(50))).min(seq);
+                Reply::GetLog(Box::new(Log {
+                    seq,
+                    stale,
+                    frame: self.frame(ask.after, last, None, false),
+                    evidence: Vec::new(),
+                }))
+            }
+            Call::GetBodies(ask) => {
+                let bodies = ask.refs.iter().filter_map(|wanted| {
+                    let Ok(Some(Decided::Saved { made, .. })) =
+                        self.ledger.decided(&wanted.uri.post)
+                    else {
+                        return None;
+                    };
+                    let Made::Post(at, _) = made else { return None };
+                    Some(Body {
+                        uri: wanted.uri,
+                        bytes: self.shown(at).body?,
+                        uncached: false,
+                    })
+                });
+                let bodies = bodies.collect();
+                Reply::GetBodies(Box::new(Bodies { seq, stale, bodies }))
+            }
+            other => panic!("the client has no need of {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! The real client against a simple host in memory, in virtual time.
+
+mod bodies;
+mod freshness;
+mod host;
+mod link;
+mod outbox;
+mod random;
+mod replay;
+mod views;
+mod world;

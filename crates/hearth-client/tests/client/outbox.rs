@@ -1,0 +1,285 @@
+use hearth_client::*;
+use hearth_core::wire::*;
+use hearth_core::*;
+
+use crate::host::{Host, JOIN, device, founding, react};
+use crate::world::{Health, World, config};
+
+fn lengths(world: &World) -> Vec<usize> {
+    let runs = world.submissions().into_iter();
+    runs.map(|it| Run::open(&it.run).unwrap().edits.len())
+        .collect()
+}
+
+/// "ann" queues posts, and stays offline long enough for them to become backlog.
+fn queue(world: &mut World, count: usize) -> Vec<EditId> {
+    let posts = (0..count).map(|number| world.post("ann", &format!("queued {number}")));
+    let posts = posts.collect();
+    world.run(60_000);
+    posts
+}
+
+/// The backlog is sent ten edits at a time, and has only just begun.
+fn begin_slow_drain(world: &mut World) {
+    (world.credit, world.delay_ms) = (10, 20);
+    world.client.connect();
+    world.until(|world| world.client.sent() > 0);
+}
+
+#[test]
+fn a_backlog_is_saved_in_order_under_few_signatures() {
+    let mut world = World::offline();
+    let posts = queue(&mut world, 600);
+    world.client.connect();
+    world.drain();
+    assert!(posts.iter().map(|id| world.seq_of(*id)).eq(6..606));
+    assert_eq!(lengths(&world), [256, 256, 88]);
+    for submission in world.submissions() {
+        let run = Run::open(&submission.run).unwrap();
+        assert_eq!(run.verify(), Ok(()));
+        assert!(submission.backlog && submission.bodies.len() == run.edits.len());
+    }
+}
+
+#[test]
+fn the_longest_run_is_a_setting() {
+    let run_edits = 1;
+    let mut world = World::with(
+        Host::new(),
+        Config {
+            run_edits,
+            ..config()
+        },
+    );
+    queue(&mut world, 3);
+    world.client.connect();
+    world.drain();
+    assert_eq!(lengths(&world), [1, 1, 1]);
+}
+
+#[test]
+fn the_backlog_keeps_within_its_credit() {
+    let mut world = World::offline();
+    queue(&mut world, 100);
+    begin_slow_drain(&mut world);
+    world.until(|world| {
+        let answered = 100 - world.client.pending() as u64;
+        assert!(world.client.sent() - answered <= 10);
+        answered == 100
+    });
+}
+
+#[test]
+fn large_bodies_are_spread_over_messages_that_a_server_takes() {
+    let mut world = World::online();
+    for number in 0..40 {
+        world.post("ann", &format!("{number:60000}"));
+    }
+    world.drain();
+    assert_eq!(world.host.bodies.len(), 40);
+}
+
+#[test]
+fn live_writes_moderation_and_retractions_overtake_the_backlog() {
+    let mut world = World::offline();
+    let old = world.host.post("owner", 0, "old");
+    let spam = world.host.post("bob", 0, "spam");
+    let backlog: Vec<_> = (0..100).map(|_| world.post("owner", "queued")).collect();
+    let retraction = world.write("owner", Action::Retract { post: old });
+    let hiding = world.write(
+        "owner",
+        Action::Hide {
+            post: spam,
+            on: true,
+        },
+    );
+    world.run(60_000);
+    begin_slow_drain(&mut world);
+    let live = world.post("owner", "live");
+    world.drain();
+    assert!(world.seq_of(retraction).max(world.seq_of(hiding)) < world.seq_of(backlog[0]));
+    assert!(world.seq_of(live) < world.seq_of(backlog[30]));
+}
+
+#[test]
+fn a_live_post_does_not_overtake_its_authors_queued_join() {
+    let mut world = World::offline();
+    queue(&mut world, 100);
+    world.write("cat", JOIN);
+    world.run(60_000);
+    begin_slow_drain(&mut world);
+    let post = world.post("cat", "hello");
+    world.drain();
+    assert!(matches!(world.verdict(post), Some(Verdict::Saved(_))));
+}
+
+#[test]
+fn undoing_a_queued_reaction_or_leaving_does_not_overtake_the_backlog() {
+    let mut world = World::offline();
+    let post = world.host.post("bob", 0, "nice");
+    queue(&mut world, 100);
+    let given = world.write("ann", react(post, true));
+    begin_slow_drain(&mut world);
+    let taken = world.write("ann", react(post, false));
+    let left = world.write("ann", Action::Leave {});
+    world.drain();
+    assert!([given, taken, left].map(|id| world.seq_of(id)).is_sorted());
+}
+
+#[test]
+fn the_body_of_a_post_retracted_in_the_outbox_is_never_sent() {
+    let mut world = World::offline();
+    let (ann, group) = (device("ann"), Some(world.host.group));
+    let post = world.post("ann", "regret");
+    let revision = Action::Revise {
+        post,
+        replaces: post,
+        content: Content::of(b"more regret"),
+    };
+    let revision = Writing {
+        body: Some(b"more regret".to_vec().into()),
+        ..Writing::new(revision, 1)
+    };
+    let revision = world.client.draft(&ann, group, revision).unwrap();
+    world.write("ann", Action::Retract { post });
+    world.client.push(&ann, revision).unwrap();
+    world.client.connect();
+    world.drain();
+    assert!(world.host.bodies.is_empty());
+    let verdict = world.verdict(post);
+    assert!(matches!(verdict, Some(Verdict::Rejected(it)) if it.reason == Reason::Retracted));
+}
+
+#[test]
+fn a_busy_server_is_left_alone_for_as_long_as_it_asks() {
+    let mut world = World::online();
+    world.health = [Health::Busy; 3];
+    let first = world.post("ann", "first");
+    world.run(50);
+    let second = world.post("ann", "second");
+    world.run(40);
+    assert_eq!(lengths(&world), [1]);
+    world.health = [Health::Up; 3];
+    world.drain();
+    assert_eq!(lengths(&world), [1, 2]);
+    assert!(world.seq_of(first) < world.seq_of(second));
+}
+
+#[test]
+fn an_edit_whose_answer_is_lost_is_sent_again_and_keeps_its_number() {
+    let mut world = World::online();
+    world.health[1..].fill(Health::Dead);
+    let mut lost = false;
+    world.meddler = Box::new(move |message| {
+        !matches!(message, ServerMessage::Answers(_)) || std::mem::replace(&mut lost, true)
+    });
+    let post = world.post("ann", "once");
+    world.drain();
+    assert_eq!((world.seq_of(post), world.host.head()), (6, 6));
+    assert_eq!(world.client.sent(), 2);
+}
+
+#[test]
+fn a_waiting_edit_is_sent_at_once_when_its_target_gets_a_verdict() {
+    let mut world = World::online();
+    let (bob, writing) = (device("bob"), world.writing("late"));
+    let late = world.client.draft(&bob, Some(world.host.group), writing);
+    let late = late.unwrap();
+    let reaction = world.write("ann", react(late.draft.id, true));
+    world.run(20_000);
+    assert!(world.client.sent() < 20, "it is sent ever more rarely");
+    world.client.push(&bob, late).unwrap();
+    assert!(world.drain() < 10);
+    assert_eq!(world.seq_of(reaction), 7);
+}
+
+#[test]
+fn an_edit_that_waits_for_a_lost_one_holds_up_no_later_write_and_can_be_abandoned() {
+    let mut world = World::online();
+    let edit = world.write("ann", react(EditId([1; 28]), true));
+    world.run(10_000);
+    let later = world.post("ann", "later");
+    world.run(10);
+    assert_eq!((world.verdict(edit), world.seq_of(later)), (None, 6));
+    world.write("ann", Action::Abandon { edit });
+    world.drain();
+    let verdict = world.verdict(edit);
+    assert!(matches!(verdict, Some(Verdict::Rejected(it)) if it.reason == Reason::Abandoned));
+}
+
+#[test]
+fn a_refused_run_is_reported() {
+    let mut world = World::online();
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Answers(answers) = message {
+            answers.runs[0].outcome = Outcome::Refused(ProblemCode::Forbidden.because("no"));
+        }
+        true
+    });
+    let post = world.post("ann", "refused");
+    world.drain();
+    assert!(matches!(world.events.last(), Some(Event::Refused { edits, .. }) if *edits == [post]));
+}
+
+#[test]
+fn a_cancelled_edit_is_not_sent_again() {
+    let mut world = World::online();
+    world.health = [Health::Busy; 3];
+    let post = world.post("ann", "dropped");
+    world.run(10);
+    assert!((world.client).cancel(world.host.group, &device("ann").author, post));
+    world.health = [Health::Up; 3];
+    world.run(1000);
+    assert_eq!((world.client.pending(), world.client.sent()), (0, 1));
+}
+
+#[test]
+fn a_carried_run_is_passed_on_unchanged_until_all_its_edits_have_verdicts() {
+    let mut author = World::online();
+    let (target, late) = author.host.sign("bob", author.writing("late").action);
+    let ids = [
+        author.post("ann", "a"),
+        author.write("ann", react(target, true)),
+    ];
+    author.run(1);
+    let submission = author.submissions()[0].clone();
+
+    let mut world = World::online();
+    assert_eq!(world.client.carry(submission.clone()).unwrap(), ids);
+    world.run(200);
+    world.host.submit(&late);
+    world.drain();
+    assert_eq!(ids.map(|id| world.seq_of(id)), [6, 8]);
+    assert!(
+        world
+            .submissions()
+            .iter()
+            .all(|it| it.run == submission.run)
+    );
+}
+
+#[test]
+fn a_stored_edit_is_checked_when_it_is_pushed_again() {
+    let mut world = World::online();
+    let (ann, writing) = (device("ann"), world.writing("stored"));
+    let stored = world.client.draft(&ann, Some(world.host.group), writing);
+    let stored = stored.unwrap();
+    assert!(world.client.push(&device("bob"), stored.clone()).is_err());
+    world.client.push(&ann, stored.clone()).unwrap();
+    world.drain();
+    assert_eq!(world.seq_of(stored.draft.id), 6);
+}
+
+#[test]
+fn a_group_can_be_founded_and_written_to_offline() {
+    let mut world = World::with(Host::empty(), config());
+    let writing = Writing::new(founding(), 1);
+    let found = world.client.write(&device("ann"), None, writing).unwrap();
+    world.host.group = found.founded_group();
+    let channel = world.write("ann", Action::CreateChannel { name: "a".into() });
+    world.host.channels.push(channel);
+    let post = world.post("ann", "first");
+    world.client.connect();
+    world.drain();
+    assert_eq!([found, channel, post].map(|id| world.seq_of(id)), [1, 2, 3]);
+}

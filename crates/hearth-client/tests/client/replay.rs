@@ -1,0 +1,153 @@
+use hearth_client::replay::*;
+use hearth_core::*;
+use rand::prelude::*;
+
+use crate::host::{Host, device, key};
+use crate::random::act;
+
+/// What a host would serve.
+struct Served(Heading, std::vec::IntoIter<Part>);
+
+impl Source for Served {
+    fn heading(&self) -> &Heading {
+        &self.0
+    }
+
+    fn next_part(&mut self) -> Result<Option<Part>, Failure> {
+        Ok(self.1.next())
+    }
+}
+
+/// The host signs whatever its log now holds, with the state that follows from it.
+fn serve(host: &mut Host, meddle: impl FnOnce(&mut Vec<Part>)) -> Served {
+    host.flush();
+    host.flushed.pages.clear();
+    for entry in &host.ledger.entries {
+        for key in entry.touches() {
+            let page = host.flushed.pages.entry(key);
+            page.or_insert(Page::empty(key)).apply(key, entry);
+        }
+    }
+    let parts = (0..host.head()).step_by(100).map(|after| {
+        let last = (after + 100).min(host.head());
+        Part {
+            frame: host.frame(after, last, None, true).unwrap(),
+            evidence: host.evidence[after as usize..last as usize].to_vec(),
+        }
+    });
+    let mut parts = parts.collect();
+    meddle(&mut parts);
+    let heading = Heading::new(host.group, host.key.public(), host.checkpoint().unwrap());
+    Served(heading, parts.into_iter())
+}
+
+fn lively_host() -> Host {
+    let (mut host, mut posts, mut rng) = (Host::new(), Vec::new(), SmallRng::seed_from_u64(1));
+    (0..700).for_each(|_| act(&mut host, &mut posts, &mut rng));
+    host
+}
+
+fn finding(source: &mut dyn Source, depth: Depth) -> String {
+    match check(source, depth, &mut |_, _| {}) {
+        Ok(checkpoint) => format!("sound to {}", checkpoint.seq),
+        Err(failure) => failure.to_string(),
+    }
+}
+
+#[test]
+fn an_export_passes_its_audit_and_holds_no_body() {
+    let (mut host, mut file) = (lively_host(), Vec::new());
+    host.post("ann", 0, "a secret");
+    export(&mut serve(&mut host, |_| {}), &mut file, &mut |_, _| {}).unwrap();
+    let mut source = ExportFile::open(&file[..]).unwrap();
+    let sound = format!("sound to {}", host.head());
+    assert_eq!(finding(&mut source, Depth::Audit), sound);
+    assert!(!file.windows(8).any(|it| it == b"a secret"));
+}
+
+#[test]
+fn no_damaged_or_shortened_export_passes() {
+    let (mut host, mut file) = (Host::new(), Vec::new());
+    host.chatter(2);
+    export(&mut serve(&mut host, |_| {}), &mut file, &mut |_, _| {}).unwrap();
+    let passes = |file: &[u8]| {
+        let source = ExportFile::open(file);
+        source.is_ok_and(|mut it| check(&mut it, Depth::Audit, &mut |_, _| {}).is_ok())
+    };
+    for place in (0..file.len()).step_by(7) {
+        assert!(!passes(&file[..place]), "cut at {place}");
+        file[place] ^= 4;
+        assert!(!passes(&file), "flipped at {place}");
+        file[place] ^= 4;
+    }
+}
+
+#[test]
+fn a_replay_finds_a_missing_range_and_a_wrong_root() {
+    let mut host = lively_host();
+    let mut gapped = serve(&mut host, |parts| drop(parts.remove(1)));
+    assert!(finding(&mut gapped, Depth::Replay).contains("entry 101: it is missing"));
+
+    let mut wrong_state = serve(&mut host, |_| {});
+    host.flushed.pages.remove(&PageKey::Marks(0, 0));
+    wrong_state.0.checkpoint = host.checkpoint().unwrap();
+    assert!(finding(&mut wrong_state, Depth::Replay).contains("the state's root"));
+
+    let mut wrong_log = serve(&mut host, |_| {});
+    host.flushed.entries[9].time_ms += 1;
+    wrong_log.0.checkpoint = host.checkpoint().unwrap();
+    assert!(finding(&mut wrong_log, Depth::Replay).contains("the log's root"));
+
+    host.key = key("impostor");
+    assert!(finding(&mut serve(&mut host, |_| {}), Depth::Replay).contains("founding entry"));
+}
+
+#[test]
+fn an_audit_finds_what_a_dishonest_host_put_in_its_log() {
+    /// Makes the last entry claim to be this edit of "bob".
+    fn substitute(host: &mut Host, action: Action) {
+        let (id, submission) = host.sign("bob", action);
+        let entry = host.ledger.entries.last_mut().unwrap();
+        (entry.id, entry.author) = (id, device("bob").author);
+        *host.evidence.last_mut().unwrap() = submission.run;
+    }
+    type Cheat = fn(&mut Host, EditId);
+    let cheats: [(&str, Cheat); 6] = [
+        ("no signed edit", |host, _| {
+            host.ledger.entries[6].id.0[20] ^= 1
+        }),
+        ("a signature does not match", |host, _| {
+            let mut run: Run = cbor::decode(&host.evidence[6]).unwrap();
+            run.sig.0[0] ^= 1;
+            host.evidence[6] = Blob::of(&run);
+        }),
+        ("not what its author signed", |host, _| {
+            host.ledger.entries[6].author = device("bob").author;
+        }),
+        ("the rules reject it (not_permitted)", |host, post| {
+            substitute(host, Action::Hide { post, on: true });
+        }),
+        ("it repeats entry 6", |host, _| {
+            let repeated = host.ledger.entries[5].clone();
+            host.ledger.entries[6] = Entry { seq: 7, ..repeated };
+        }),
+        ("older than the one before", |host, _| {
+            host.ledger.entries[6].time_ms = 0
+        }),
+    ];
+    for (expected, cheat) in cheats {
+        let mut host = Host::new();
+        let post = host.post("ann", 0, "hello");
+        host.write("owner", Action::Hide { post, on: true });
+        cheat(&mut host, post);
+        assert_eq!(
+            finding(&mut serve(&mut host, |_| {}), Depth::Replay),
+            "sound to 7"
+        );
+        let found = finding(&mut serve(&mut host, |_| {}), Depth::Audit);
+        assert!(
+            found.contains("entry 7") && found.contains(expected),
+            "{found}"
+        );
+    }
+}

@@ -1,0 +1,355 @@
+use hearth_client::*;
+use hearth_core::wire::*;
+use hearth_core::*;
+
+use crate::host::{Host, key};
+use crate::world::{World, config};
+
+/// A group with 300 posts, all under its checkpoint.
+pub(crate) fn busy_host() -> (Host, Vec<EditId>) {
+    let mut host = Host::new();
+    let posts = host.chatter(300);
+    host.flush();
+    (host, posts)
+}
+
+fn resets(world: &World) -> Vec<(Seq, Reload)> {
+    let resets = world.events.iter().filter_map(|event| match event {
+        Event::Reset { seq, why, .. } => Some((*seq, *why)),
+        _ => None,
+    });
+    resets.collect()
+}
+
+fn calls(world: &World) -> Vec<&Call> {
+    let calls = world.sent.iter().filter_map(|message| match message {
+        ClientMessage::Call(request) => Some(&request.call),
+        _ => None,
+    });
+    calls.collect()
+}
+
+fn faults(world: &World) -> usize {
+    world.count(|event| matches!(event, Event::Fault { .. }))
+}
+
+#[test]
+fn a_new_reader_shows_the_newest_posts_from_one_call_and_the_tail() {
+    let (mut host, _) = busy_host();
+    host.post("bob", 0, "after the checkpoint");
+    let newest = vec![0];
+    let world = World::following(
+        host,
+        Following {
+            newest,
+            ..Following::default()
+        },
+    );
+    assert_eq!(resets(&world), [(305, Reload::Start)]);
+    assert_eq!(calls(&world).len(), 1);
+    let posts = world.view().posts(0, None, 50);
+    assert!(posts.iter().map(|post| post.index).eq(251..301));
+}
+
+#[test]
+fn a_reader_scrolls_back_to_the_first_post() {
+    let mut world = World::following(busy_host().0, Following::default());
+    let (mut before, mut seen) = (None, 0);
+    while let posts @ [oldest, ..] = &world.read(0, before, 50)[..] {
+        assert!(posts.iter().all(|it| it.status == PostStatus::Available));
+        (before, seen) = (Some(oldest.index), seen + posts.len());
+    }
+    assert_eq!((before, seen), (Some(0), 300));
+}
+
+#[test]
+fn a_page_from_an_older_checkpoint_never_revives_a_retracted_post() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
+    world.host.write("ann", Action::Retract { post: posts[0] });
+    world.sync();
+    let saved = world.view().save();
+    assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+
+    // A restored view has not kept the retraction, so it reads the log between.
+    let start = Start::Saved(Box::new(View::restore(&saved).unwrap()));
+    let mut world = World::following(
+        world.host,
+        Following {
+            start,
+            ..Following::default()
+        },
+    );
+    assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+    assert!(calls(&world).iter().any(|it| matches!(it, Call::GetLog(_))));
+}
+
+#[test]
+fn a_page_from_a_newer_checkpoint_waits_for_the_view() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
+    world.meddler = Box::new(|message| !matches!(message, ServerMessage::Frame(_)));
+    world.host.write("ann", Action::Retract { post: posts[0] });
+    world.host.flush();
+    world.client.posts(world.host.group, 0, Some(1), 1);
+    world.run(100);
+    assert_eq!(world.client.posts(world.host.group, 0, Some(1), 1), None);
+    world.meddler = Box::new(|_| true);
+    assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+}
+
+#[test]
+fn a_frame_that_was_altered_forged_or_cut_is_refused_whole() {
+    let forgeries: [fn(&mut Frame); 4] = [
+        |frame| frame.header.sig.0[0] ^= 1,
+        |frame| frame.header = Signed::new(&frame.header.unverified().unwrap(), &key("relay")),
+        |frame| frame.sections.truncate(frame.sections.len() - 1),
+        |frame| {
+            let mut entries = frame.sections[0].entries.to_vec();
+            entries[20] ^= 1;
+            frame.sections[0].entries = entries.into();
+        },
+    ];
+    for forge in forgeries {
+        let mut world = World::following(Host::new(), Following::default());
+        world.meddler = Box::new(move |message| {
+            if let ServerMessage::Frame(frame) = message {
+                forge(frame);
+            }
+            true
+        });
+        world.host.chatter(3);
+        world.run(3000);
+        assert!(faults(&world) > 0 && world.servers().len() > 1);
+        assert_eq!(world.status().seq, 5);
+        world.meddler = Box::new(|_| true);
+        world.sync();
+        assert_eq!(world.status().seq, 8);
+    }
+}
+
+#[test]
+fn a_page_that_was_altered_or_withheld_is_refused() {
+    let forgeries: [fn(&mut call::Pages); 2] = [
+        |reply| reply.pages.iter_mut().for_each(|page| page.bytes = None),
+        |reply| reply.pages.truncate(1),
+    ];
+    for forge in forgeries {
+        let mut world = World::following(busy_host().0, Following::default());
+        world.meddler = Box::new(move |message| {
+            if let ServerMessage::Reply(Response {
+                reply: Reply::GetPages(reply),
+                ..
+            }) = message
+            {
+                forge(reply);
+            }
+            true
+        });
+        world.client.posts(world.host.group, 0, Some(1), 1);
+        world.run(1000);
+        assert!(faults(&world) > 0 && world.view().pages().count() == 1);
+    }
+}
+
+#[test]
+fn a_host_that_the_group_does_not_name_is_refused() {
+    for start in [Start::Beginning, Start::Checkpoint] {
+        let mut world = World::with(busy_host().0, config());
+        world.host.key = key("impostor");
+        world.client.connect();
+        (world.client).follow(
+            world.host.group,
+            Following {
+                start,
+                ..Following::default()
+            },
+        );
+        world.run(1000);
+        assert!(faults(&world) > 0 && world.status().seq == 0);
+    }
+}
+
+#[test]
+fn a_gap_is_reported_and_filled_and_no_entry_comes_twice() {
+    for light in [false, true] {
+        let start = Start::Beginning;
+        let mut world = World::following(
+            Host::new(),
+            Following {
+                start,
+                light,
+                ..Following::default()
+            },
+        );
+        let mut lost = false;
+        world.meddler = Box::new(move |message| {
+            !matches!(message, ServerMessage::Frame(_)) || std::mem::replace(&mut lost, true)
+        });
+        world.host.chatter(250);
+        world.sync();
+        let covered = world.events.iter().filter_map(|event| match event {
+            Event::Advanced { first, last, .. } => Some(*first..=*last),
+            _ => None,
+        });
+        assert!(covered.flatten().eq(1..=255));
+        assert_eq!(faults(&world), 1);
+    }
+}
+
+#[test]
+fn a_light_follower_does_not_read_the_sections() {
+    let (start, light) = (Start::After(5), true);
+    let mut world = World::following(
+        Host::new(),
+        Following {
+            start,
+            light,
+            ..Following::default()
+        },
+    );
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Frame(frame) = message {
+            frame.sections[0].entries = vec![0xff; 5000].into();
+        }
+        true
+    });
+    world.host.chatter(1);
+    world.sync();
+    assert_eq!(
+        world.count(|it| matches!(it, Event::Advanced { bytes: 5000.., .. })),
+        1
+    );
+}
+
+#[test]
+fn a_filtered_view_gets_the_common_section_and_can_open_a_channel_later() {
+    let (host, posts) = busy_host();
+    let channels = Some(Vec::new());
+    let mut world = World::following(
+        host,
+        Following {
+            channels,
+            ..Following::default()
+        },
+    );
+    world.host.post("bob", 0, "unseen");
+    world
+        .host
+        .write("ann", Action::Retract { post: posts[299] });
+    world.sync();
+    let erased = world.count(|event| matches!(event, Event::Erase { .. }));
+    assert_eq!((world.status().seq, erased), (307, 1));
+    let statuses: Vec<_> = (world.read(0, None, 2).iter())
+        .map(|it| it.status)
+        .collect();
+    assert_eq!(statuses, [PostStatus::Retracted, PostStatus::Available]);
+    assert_eq!(faults(&world), 0);
+}
+
+#[test]
+fn a_reader_too_far_behind_jumps_openly_to_a_checkpoint() {
+    let jump_entries = 200;
+    let mut world = World::following(
+        Host::new(),
+        Following {
+            jump_entries,
+            ..Following::default()
+        },
+    );
+    world.client.disconnect();
+    world.host.chatter(1000);
+    world.host.flush();
+    world.client.connect();
+    world.sync();
+    assert_eq!(resets(&world), [(0, Reload::Start), (1005, Reload::Behind)]);
+}
+
+/// A host whose entry 6 is `text`, with a checkpoint there.
+fn host_with(text: &str) -> Host {
+    let mut host = Host::new();
+    host.post("ann", 0, text);
+    host.flush();
+    host
+}
+
+#[test]
+fn a_view_whose_log_or_pages_differ_from_a_checkpoint_says_so_and_reloads() {
+    for channels in [None, Some(vec![0])] {
+        let mut world = World::following(
+            host_with("one"),
+            Following {
+                channels,
+                ..Following::default()
+            },
+        );
+        world.read(0, None, 1);
+        world.host = host_with("another");
+        world.until(|world| {
+            world.host.post("bob", 1, "elsewhere");
+            world.host.flush();
+            world.run(2000);
+            resets(world).len() == 2
+        });
+        assert_eq!(resets(&world)[1].1, Reload::Drift);
+        assert_eq!(world.read(0, None, 1)[0].cid, Cid::of(b"another"));
+    }
+}
+
+#[test]
+fn only_a_checkpoint_of_a_new_epoch_lets_the_number_fall() {
+    let mut world = World::following(busy_host().0, Following::default());
+    world.host = host_with("restored");
+    world.run(20_000);
+    assert_eq!(world.status().seq, 305);
+    world.host.epoch += 1;
+    world.sync();
+    assert_eq!(resets(&world)[1..], [(6, Reload::Epoch)]);
+    assert!(world.status().fresh);
+}
+
+#[test]
+fn a_saved_view_reads_offline_and_goes_on_where_it_stopped() {
+    let mut world = World::following(busy_host().0, Following::default());
+    let (posts, mut saved) = (world.read(0, None, 50), world.view().save());
+    let start = Start::Saved(Box::new(View::restore(&saved).unwrap()));
+    let mut world = World::with(world.host, config());
+    (world.client).follow(
+        world.host.group,
+        Following {
+            start,
+            ..Following::default()
+        },
+    );
+    assert_eq!(world.read(0, None, 50), posts);
+    assert!(!world.status().fresh);
+
+    world.host.chatter(1);
+    world.host.flush();
+    world.client.connect();
+    world.sync();
+    let checkpoint = world.host.checkpoint().unwrap().unverified().unwrap();
+    assert_eq!(world.view().log_root(), Some(checkpoint.log_root));
+    assert_eq!(resets(&world), []);
+
+    saved[100] ^= 1;
+    assert!(View::restore(&saved).is_err());
+}
+
+#[test]
+fn a_view_holds_a_bounded_number_of_pages() {
+    let max_pages = 64;
+    let mut world = World::following(
+        Host::new(),
+        Following {
+            max_pages,
+            ..Following::default()
+        },
+    );
+    let posts = world.host.chatter(2500);
+    world.host.write("ann", Action::Retract { post: posts[0] });
+    world.sync();
+    assert!(world.view().pages().count() <= 64);
+    assert_eq!(world.view().page(PageKey::Timeline(0, 0)), None);
+    assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+}

@@ -1,0 +1,345 @@
+//! One client and three servers that share a [`Host`].
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hearth_client::*;
+use hearth_core::wire::*;
+use hearth_core::*;
+
+use crate::host::{Host, device};
+
+/// How a server behaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    Up,
+    /// Closes its connections, and refuses new ones.
+    Dead,
+    /// Keeps its connections and takes new ones, but says nothing.
+    Frozen,
+    /// Talks, but has no majority.
+    CutOff,
+    /// Refuses edits as overload.
+    Busy,
+}
+
+struct Line {
+    server: usize,
+    greeted: bool,
+    inbox: VecDeque<ClientMessage>,
+    /// What is followed; `after` is the cursor.
+    follow: Option<Follow>,
+    /// The number of the last checkpoint sent.
+    checkpoint: Seq,
+}
+
+/// Changes a message on its way to the client, and says whether it arrives.
+type Meddler = Box<dyn FnMut(&mut ServerMessage) -> bool>;
+
+pub(crate) struct World {
+    pub(crate) host: Host,
+    pub(crate) client: Client,
+    pub(crate) now_ms: u64,
+    pub(crate) health: [Health; 3],
+    pub(crate) credit: u32,
+    /// How long a message takes to reach the client.
+    pub(crate) delay_ms: u64,
+    pub(crate) meddler: Meddler,
+    pub(crate) events: Vec<Event>,
+    /// All that the client has sent.
+    pub(crate) sent: Vec<ClientMessage>,
+    pub(crate) dials: usize,
+    lines: BTreeMap<Socket, Line>,
+    on_the_way: VecDeque<(u64, Socket, ServerMessage)>,
+}
+
+pub(crate) fn config() -> Config {
+    Config {
+        seed: 1,
+        first_server: Some(0),
+        ..Config::default()
+    }
+}
+
+impl World {
+    /// The client is offline.
+    pub(crate) fn with(host: Host, config: Config) -> Self {
+        let mut client = Client::new(3, config);
+        client.set_time(1_000_000);
+        Self {
+            host,
+            client,
+            now_ms: 1_000_000,
+            health: [Health::Up; 3],
+            credit: 1000,
+            delay_ms: 1,
+            meddler: Box::new(|_| true),
+            events: Vec::new(),
+            sent: Vec::new(),
+            dials: 0,
+            lines: BTreeMap::new(),
+            on_the_way: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn offline() -> Self {
+        Self::with(Host::new(), config())
+    }
+
+    /// The client is connected to server 0.
+    pub(crate) fn online() -> Self {
+        let mut world = Self::offline();
+        world.client.connect();
+        world.run(10);
+        world
+    }
+
+    /// The client follows `host`'s group, and is fresh.
+    pub(crate) fn following(host: Host, following: Following) -> Self {
+        let mut world = Self::with(host, config());
+        world.client.connect();
+        world.client.follow(world.host.group, following);
+        world.until(|world| world.status().fresh);
+        world
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.client.status(self.host.group).unwrap()
+    }
+
+    pub(crate) fn view(&self) -> &View {
+        self.client.view(self.host.group).unwrap()
+    }
+
+    pub(crate) fn write(&mut self, name: &str, action: Action) -> EditId {
+        self.send(name, Writing::new(action, self.now_ms * 1000))
+    }
+
+    pub(crate) fn send(&mut self, name: &str, writing: Writing) -> EditId {
+        let group = Some(self.host.group);
+        self.client.write(&device(name), group, writing).unwrap()
+    }
+
+    pub(crate) fn writing(&self, text: &str) -> Writing {
+        let action = Action::Post {
+            channel: self.host.channels[0],
+            content: Content::of(text.as_bytes()),
+            parent: None,
+        };
+        Writing {
+            body: Some(text.as_bytes().to_vec().into()),
+            ..Writing::new(action, self.now_ms * 1000)
+        }
+    }
+
+    pub(crate) fn post(&mut self, name: &str, text: &str) -> EditId {
+        self.send(name, self.writing(text))
+    }
+
+    /// The one verdict that the client has reported on an edit, if any.
+    pub(crate) fn verdict(&self, id: EditId) -> Option<Verdict> {
+        let answers = self.events.iter().flat_map(|event| match event {
+            Event::Answers { answers, .. } => &answers[..],
+            _ => &[],
+        });
+        let answers = answers.filter(|(answered, _)| *answered == id);
+        let mut verdicts = answers.filter_map(|(_, answer)| answer.verdict());
+        let verdict = verdicts.next();
+        assert_eq!(verdicts.next(), None, "a verdict is reported once");
+        verdict
+    }
+
+    pub(crate) fn seq_of(&self, id: EditId) -> Seq {
+        match self.verdict(id) {
+            Some(Verdict::Saved(seq)) => seq,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub(crate) fn submissions(&self) -> Vec<&Submission> {
+        let runs = self.sent.iter().flat_map(|message| match message {
+            ClientMessage::Submit(submit) => &submit.runs[..],
+            _ => &[],
+        });
+        runs.collect()
+    }
+
+    pub(crate) fn count(&self, wanted: impl Fn(&Event) -> bool) -> usize {
+        self.events.iter().filter(|event| wanted(event)).count()
+    }
+
+    /// The servers that the client has used, in order.
+    pub(crate) fn servers(&self) -> Vec<usize> {
+        let servers = self.events.iter().filter_map(|event| match event {
+            Event::Connected { server } => Some(*server),
+            _ => None,
+        });
+        servers.collect()
+    }
+
+    /// Runs until every edit has its verdict. Returns how long that took.
+    pub(crate) fn drain(&mut self) -> u64 {
+        self.until(|world| world.client.pending() == 0)
+    }
+
+    /// Runs until these posts are loaded, with every body that can be had.
+    pub(crate) fn read(&mut self, channel: u16, before: Option<u32>, limit: u32) -> Vec<PostView> {
+        let mut window = None;
+        self.until(|world| {
+            window = world.client.posts(world.host.group, channel, before, limit);
+            window.as_ref().is_some_and(|window| window.settled)
+        });
+        window.unwrap().posts
+    }
+
+    /// Runs until the view has all that is saved.
+    pub(crate) fn sync(&mut self) {
+        let (mine, seen) = (self.client.sync(self.host.group), self.events.len());
+        let done =
+            |event: &Event| matches!(event, Event::Current { ticket, .. } if *ticket >= mine);
+        self.until(|world| world.events[seen..].iter().any(done));
+    }
+
+    pub(crate) fn until(&mut self, mut done: impl FnMut(&mut Self) -> bool) -> u64 {
+        let began_ms = self.now_ms;
+        while !done(self) {
+            assert!(self.now_ms < began_ms + 120_000, "it never happened");
+            self.step(self.now_ms + 1000);
+        }
+        self.now_ms - began_ms
+    }
+
+    pub(crate) fn run(&mut self, ms: u64) {
+        let end_ms = self.now_ms + ms;
+        while self.now_ms < end_ms {
+            self.step(end_ms);
+        }
+    }
+
+    /// Moves to the next moment at which anything is due. So a deadline that the client fails to
+    /// state is missed.
+    fn step(&mut self, limit_ms: u64) {
+        self.exchange();
+        let arrival_ms = self.on_the_way.front().map(|(at_ms, ..)| *at_ms);
+        let due = [arrival_ms, self.client.deadline_ms(), Some(limit_ms)];
+        let due_ms = due.into_iter().flatten().min().unwrap();
+        self.now_ms = due_ms.max(self.now_ms + 1);
+        self.client.set_time(self.now_ms);
+        while let Some((_, socket, mut message)) =
+            (self.on_the_way).pop_front_if(|(at_ms, ..)| *at_ms <= self.now_ms)
+        {
+            if self.lines.contains_key(&socket) && (self.meddler)(&mut message) {
+                self.client.receive(socket, &message.encode());
+            }
+        }
+        self.exchange();
+    }
+
+    fn exchange(&mut self) {
+        while let Some(output) = self.client.poll_output(true) {
+            match output {
+                Output::Dial { socket, server } => {
+                    let line = Line {
+                        server,
+                        greeted: false,
+                        inbox: VecDeque::new(),
+                        follow: None,
+                        checkpoint: 0,
+                    };
+                    self.lines.insert(socket, line);
+                    self.dials += 1;
+                }
+                Output::Send { socket, message } => {
+                    assert!(message.encode().len() <= limits::CLIENT_MESSAGE_BYTES);
+                    self.sent.push(message.clone());
+                    let line = self.lines.get_mut(&socket).into_iter();
+                    line.for_each(|line| line.inbox.push_back(message.clone()));
+                }
+                Output::Close { socket } => drop(self.lines.remove(&socket)),
+            }
+        }
+        for (socket, mut line) in std::mem::take(&mut self.lines) {
+            match self.health[line.server] {
+                Health::Dead => {
+                    self.client.closed(socket, "the server is dead".into());
+                    continue;
+                }
+                Health::Frozen => {}
+                health => {
+                    let at_ms = self.now_ms + self.delay_ms;
+                    let said = self.serve(&mut line, health).into_iter();
+                    (self.on_the_way).extend(said.map(|message| (at_ms, socket, message)));
+                }
+            }
+            self.lines.insert(socket, line);
+        }
+        (self.events).extend(std::iter::from_fn(|| self.client.poll_event()));
+    }
+
+    fn serve(&mut self, line: &mut Line, health: Health) -> Vec<ServerMessage> {
+        let (host, credit, mut said) = (&mut self.host, self.credit, Vec::new());
+        if !std::mem::replace(&mut line.greeted, true) {
+            said.push(ServerMessage::Hello(Hello {
+                v: FORMAT_VERSION,
+                host: host.key.public(),
+                challenge: vec![line.server as u8].into(),
+                credit,
+            }));
+        }
+        let retry = |why| {
+            let (delay_ms, edit) = (100, None);
+            Outcome::Retry(Retry {
+                why,
+                delay_ms,
+                edit,
+            })
+        };
+        for message in line.inbox.drain(..) {
+            match message {
+                ClientMessage::Submit(submit) => {
+                    let runs = submit.runs.iter().map(|run| Answered {
+                        token: run.token,
+                        outcome: match health {
+                            Health::CutOff => retry(Wait::NoMajority),
+                            Health::Busy => retry(Wait::Busy),
+                            _ => Outcome::Answers(host.submit(run)),
+                        },
+                    });
+                    let runs = runs.collect();
+                    said.push(ServerMessage::Answers(Answers { runs, credit }));
+                }
+                ClientMessage::Follow(follow) => line.follow = Some(follow),
+                ClientMessage::Unfollow(_) => line.follow = None,
+                ClientMessage::Probe(Probe { group, token }) if health != Health::CutOff => {
+                    said.push(ServerMessage::Head(Head {
+                        group,
+                        token,
+                        epoch: host.epoch,
+                        seq: host.head(),
+                    }));
+                }
+                ClientMessage::Call(request) => said.push(ServerMessage::Reply(Response {
+                    token: request.token,
+                    reply: host.reply(&request.call),
+                })),
+                ClientMessage::Ping(beat) => said.push(ServerMessage::Pong(beat)),
+                _ => {}
+            }
+        }
+        if let Some(follow) = line.follow.as_mut().filter(|_| health != Health::CutOff) {
+            // Each frame overlaps the one before it.
+            if follow.after < host.head() {
+                let (after, last) = (follow.after.saturating_sub(2), follow.after + 100);
+                follow.after = last.min(host.head());
+                let channels = follow.channels.as_deref();
+                let frame = host.frame(after, follow.after, channels, follow.bodies);
+                said.extend(frame.map(ServerMessage::Frame));
+            }
+            let flushed = host.flushed.entries.len() as Seq;
+            if line.checkpoint < flushed && flushed <= follow.after {
+                line.checkpoint = flushed;
+                said.extend(host.checkpoint().map(ServerMessage::Checkpoint));
+            }
+        }
+        said
+    }
+}
