@@ -1,8 +1,13 @@
 //! Whole nodes on real sockets and folders, driven as a client would drive them.
 
+mod access;
 mod bad_input;
 mod bodies;
+mod calls;
 mod cluster;
+mod feeds;
 mod founding;
 mod overload;
+mod reader;
+mod relay;
 mod support;

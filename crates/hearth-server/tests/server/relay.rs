@@ -1,0 +1,297 @@
+//! Relays, alone and in chains.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use hearth_client::{Config, Connection, Event, Following, Network};
+use hearth_core::wire::call::Body;
+use hearth_core::wire::{ClientMessage, Hold, ProblemCode, ServerMessage, Submit, Supply};
+use hearth_core::{Action, PostUri};
+use hearth_server::relay::{Relay, RelayConfig, RelayCredentials};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::calls::newest;
+use crate::feeds::founded;
+use crate::reader::{Reader, after, connect};
+use crate::support::{Cluster, DEADLINE, eventually, http};
+
+fn network(addresses: &[SocketAddr]) -> Network {
+    let addresses = addresses.iter().map(|it| it.to_string().parse().unwrap());
+    Network::new(addresses.collect())
+}
+
+impl Cluster {
+    pub(crate) fn relay(&self, upstreams: &[SocketAddr]) -> Relay {
+        let config = RelayConfig {
+            credentials: RelayCredentials::issue(&self.configs[&1]).unwrap(),
+            upstreams: network(upstreams),
+            listen: "127.0.0.1:0".parse().unwrap(),
+            tls: None,
+            behind_proxy: false,
+        };
+        Relay::start(config).unwrap()
+    }
+}
+
+/// A way to a server that counts the bytes coming back, and can fall silent without closing.
+struct Wire {
+    address: SocketAddr,
+    carries: watch::Sender<bool>,
+    down_bytes: Arc<AtomicUsize>,
+}
+
+impl Wire {
+    async fn to(server: SocketAddr) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let wire = Self {
+            address: listener.local_addr().unwrap(),
+            carries: watch::Sender::new(true),
+            down_bytes: Arc::default(),
+        };
+        let (carries, down_bytes) = (wire.carries.subscribe(), wire.down_bytes.clone());
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                let far = TcpStream::connect(server).await.unwrap();
+                let ((from_near, to_near), (from_far, to_far)) =
+                    (near.into_split(), far.into_split());
+                tokio::spawn(carry(from_near, to_far, carries.clone(), Arc::default()));
+                tokio::spawn(carry(
+                    from_far,
+                    to_near,
+                    carries.clone(),
+                    down_bytes.clone(),
+                ));
+            }
+        });
+        wire
+    }
+}
+
+async fn carry(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    mut carries: watch::Receiver<bool>,
+    carried_bytes: Arc<AtomicUsize>,
+) -> Option<()> {
+    let mut buffer = vec![0; 64 << 10];
+    loop {
+        let count = from.read(&mut buffer).await.ok().filter(|it| *it > 0)?;
+        carries.wait_for(|carries| *carries).await.ok()?;
+        carried_bytes.fetch_add(count, Relaxed);
+        to.write_all(&buffer[..count]).await.ok()?;
+    }
+}
+
+#[tokio::test]
+async fn a_chain_carries_frames_bodies_checkpoints_probes_and_calls() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    let old = writer.fill(&owner, group, 8).await;
+    let mut reader = Reader::start(far.address(), after(group, 0)).await;
+    reader.reach(old).await;
+
+    let (_, seq) = writer.post(&owner, group, b"low tide at six").await;
+    assert_eq!(reader.head().await, seq);
+    while reader.checkpoint.as_ref().is_none_or(|it| it.seq < seq) {
+        reader.step().await;
+    }
+    assert!(reader.entries.keys().copied().eq(1..=seq));
+    assert_eq!(reader.bodies[&seq], b"low tide at six");
+    let page = reader.client.call(newest(group), None).await.unwrap();
+    assert_eq!((page.seq, page.stale), (seq, false));
+}
+
+#[tokio::test]
+async fn many_readers_cost_the_node_one_copy_and_few_probes() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let wire = Wire::to(cluster.address(1)).await;
+    let relay = cluster.relay(&[wire.address]);
+    let mut readers = Vec::new();
+    for _ in 0..20 {
+        readers.push(Reader::start(relay.address(), after(group, 2)).await);
+        readers.last_mut().unwrap().head().await;
+    }
+    let before_bytes = wire.down_bytes.load(Relaxed);
+    let (_, seq) = writer.post(&owner, group, &[7; 60_000]).await;
+    for reader in &mut readers {
+        for token in 0..500 {
+            let probe = hearth_core::wire::Probe {
+                group: group.id,
+                token,
+            };
+            let probe = tokio_websockets::Message::binary(ClientMessage::Probe(probe).encode());
+            futures_util::SinkExt::feed(&mut reader.client.socket, probe)
+                .await
+                .unwrap();
+        }
+        assert_eq!(reader.head().await, seq);
+        reader.reach(seq).await;
+        assert_eq!(reader.bodies[&seq].len(), 60_000);
+    }
+    // Unmerged, the bodies would take 1,200 KB, and the heads 700 KB.
+    assert!(wire.down_bytes.load(Relaxed) - before_bytes < 300_000);
+}
+
+#[tokio::test]
+async fn a_relay_drops_a_buffered_body_on_retraction() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut live = Reader::start(relay.address(), after(group, 2)).await;
+    live.head().await;
+    let (post, seq) = writer.post(&owner, group, b"regretted").await;
+    live.reach(seq).await;
+    assert_eq!(live.bodies.len(), 1);
+    let (_, seq) = writer.act(&owner, group, Action::Retract { post }).await;
+    live.reach(seq).await;
+
+    let mut late = Reader::start(relay.address(), after(group, 2)).await;
+    late.reach(seq).await;
+    assert!(late.bodies.is_empty());
+}
+
+#[tokio::test]
+async fn a_relay_moves_on_when_its_upstream_dies_and_again_when_one_falls_silent() {
+    let (mut cluster, _, owner, group) = founded(3).await;
+    let wire = Wire::to(cluster.address(2)).await;
+    let relay = cluster.relay(&[cluster.address(1), wire.address, cluster.address(3)]);
+    let mut writer = cluster.connect(3).await;
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    reader.reach(2).await;
+
+    cluster.kill(1);
+    let (_, seq) = writer.post(&owner, group, b"after a death").await;
+    reader.reach(seq).await;
+    assert!(wire.down_bytes.load(Relaxed) > 0);
+    wire.carries.send_replace(false);
+    let (_, seq) = writer.post(&owner, group, b"after a silence").await;
+    reader.reach(seq).await;
+    assert_eq!(reader.head().await, seq);
+    assert_eq!(
+        reader.client.call(newest(group), None).await.unwrap().seq,
+        seq
+    );
+}
+
+#[tokio::test]
+async fn a_cut_off_relay_confirms_nothing_and_lets_nobody_in() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    writer.close(&owner, group).await;
+    let banned = writer.join(group).await;
+    let wire = Wire::to(cluster.address(1)).await;
+    let relay = cluster.relay(&[wire.address]);
+    let mut reader = Reader::as_member(relay.address(), after(group, 0), &owner).await;
+    let (post, seq) = writer.post(&owner, group, b"regretted").await;
+    reader.reach(seq).await;
+
+    wire.carries.send_replace(false);
+    let (member, on) = (banned.device.author, true);
+    writer.act(&owner, group, Action::Ban { member, on }).await;
+    let (_, last) = writer.act(&owner, group, Action::Retract { post }).await;
+    assert_eq!(reader.probe().await, None);
+    let mut late = Reader::as_member(relay.address(), after(group, seq - 1), &banned).await;
+    assert_eq!(late.end().await.error, ProblemCode::Unavailable);
+    assert!(late.frames.is_empty());
+    let called = late.client.call(newest(group), Some(&owner)).await;
+    assert_eq!(called.unwrap_err().error, ProblemCode::Unavailable);
+
+    wire.carries.send_replace(true);
+    assert_eq!(reader.head().await, last);
+    reader.reach(last).await;
+}
+
+#[tokio::test]
+async fn a_reader_moves_when_its_relay_dies() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let [first, second] = [(); 2].map(|()| cluster.relay(&[cluster.address(1)]));
+    let config = Config {
+        first_server: Some(0),
+        ..Config::default()
+    };
+    let mut reader = Connection::new(network(&[first.address(), second.address()]), config);
+    reader.client().connect();
+    reader.client().follow(group.id, Following::default());
+    let story = async {
+        while !matches!(reader.next().await, Event::Fresh { .. }) {}
+        drop(first);
+        while !matches!(reader.next().await, Event::Disconnected { .. }) {}
+        let (_, seq) = writer.post(&owner, group, b"hello").await;
+        while !matches!(reader.next().await, Event::Advanced { last, .. } if last == seq) {}
+    };
+    timeout(DEADLINE, story).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_member_writes_and_supplies_bodies_through_a_chain() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    let mut home = connect(far.address()).await;
+    let (passes, dropped) = (vec![home.pass(&owner.device)], Vec::new());
+    home.send(ClientMessage::Hold(Hold { passes, dropped }))
+        .await;
+    let (post, _) = home.act(&owner, group, group.post(b"kept at home")).await;
+
+    let supply = async {
+        while let Some(ServerMessage::Want(want)) = home.receive().await {
+            let owner = owner.device.author;
+            let bodies = vec![Body {
+                uri: PostUri { owner, post },
+                bytes: b"kept at home".to_vec().into(),
+                uncached: true,
+            }];
+            let token = want.token;
+            home.send(ClientMessage::Supply(Supply { token, bodies }))
+                .await;
+        }
+    };
+    let mut reader = connect(far.address()).await;
+    let fetch = async || {
+        reader
+            .call(newest(group), None)
+            .await
+            .ok()?
+            .posts
+            .pop()?
+            .body
+    };
+    tokio::select! {
+        body = eventually("the body is fetched", fetch) => assert_eq!(&*body, b"kept at home"),
+        () = supply => panic!("the owner's connection ended"),
+    }
+
+    let runs = owner.posts(group, 2);
+    let input = serde_json::to_string(&Submit { runs }).unwrap();
+    let (status, reply) = http(far.address(), "POST", "/xrpc/example.hearth.submit", &input).await;
+    assert_eq!((status, reply["runs"].as_array().unwrap().len()), (200, 2));
+}
+
+#[tokio::test]
+async fn a_writer_is_told_to_reconnect_when_the_relays_upstream_dies() {
+    let (mut cluster, _, owner, group) = founded(3).await;
+    let relay = cluster.relay(&[cluster.address(1), cluster.address(2)]);
+    let mut writer = connect(relay.address()).await;
+    writer.post(&owner, group, b"before").await;
+    cluster.kill(1);
+    assert!(matches!(
+        writer.receive().await,
+        Some(ServerMessage::Error(_))
+    ));
+    let mut writer = connect(relay.address()).await;
+    assert_eq!(writer.post(&owner, group, b"after").await.1, 4);
+}
+
+#[tokio::test]
+async fn another_clusters_credentials_get_a_relay_nothing() {
+    let (cluster, _, _, group) = founded(1).await;
+    let relay = Cluster::write(1, |_| {}).relay(&[cluster.address(1)]);
+    let refused = connect(relay.address())
+        .await
+        .call(newest(group), None)
+        .await;
+    assert!(refused.unwrap_err().message.contains("another host"));
+}
