@@ -1,14 +1,14 @@
 //! A whole group server: the node, admission and the listeners, joined.
 
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::Router;
 use hearth_core::wire::Hello;
 use tokio::runtime::Runtime;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
@@ -22,16 +22,17 @@ use crate::{Config, admin};
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
 /// How long it then goes on, so that answers which are under way reach their clients.
 const LAST_ANSWERS_WAIT: Duration = Duration::from_millis(50);
-/// How long a failed node waits for its threads, which a broken disk may hold for ever.
-const FAILED_WAIT: Duration = Duration::from_secs(5);
+/// How long a node waits for its threads to end. A broken disk may hold them for ever.
+const THREADS_WAIT: Duration = Duration::from_secs(20);
 
 /// A running node, on threads of its own. Dropping it stops it at once, with no hand-over.
 pub struct Server {
     /// Says whether to hand over before stopping.
     stop: Option<oneshot::Sender<bool>>,
-    failed: tokio::sync::watch::Receiver<bool>,
-    ended: mpsc::Receiver<Result<()>>,
-    thread: Option<JoinHandle<()>>,
+    /// Closes when the node has stopped serving.
+    serving: watch::Receiver<()>,
+    /// Brings how the start went, and then how serving ended. It closes once the threads have ended.
+    reports: mpsc::Receiver<Result<()>>,
 }
 
 /// What clients are served by.
@@ -82,10 +83,10 @@ impl Running {
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         let admin_listener = api::bind(config.admin_listen)?;
         let bodies = Bodies::start(&node, config)?;
-        let admission = Admission::new(&node, bodies.clone(), config);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer);
         let reads = Reads::new(Passes::of_host(node.host_key()), Source::Node(replicas));
+        let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![bodies.clone(), reads.feeds.clone()];
 
@@ -143,23 +144,21 @@ impl Server {
     /// found its peers.
     pub fn start(config: Config) -> Result<Self> {
         let (stop, stop_asked) = oneshot::channel();
-        let (failure, failed) = tokio::sync::watch::channel(false);
+        let (is_serving, serving) = watch::channel(());
         let (report, reports) = mpsc::channel();
         let run = move || match Running::start(&config) {
             Err(error) => drop(report.send(Err(error))),
             Ok(running) => {
                 report.send(Ok(())).ok();
-                let end = running.serve(stop_asked);
-                failure.send_replace(end.is_err());
-                report.send(end).ok();
+                report.send(running.serve(stop_asked)).ok();
+                drop(is_serving);
             }
         };
-        let thread = thread::Builder::new().name("server".into()).spawn(run)?;
+        thread::Builder::new().name("server".into()).spawn(run)?;
         let server = Self {
             stop: Some(stop),
-            failed,
-            ended: reports,
-            thread: Some(thread),
+            serving,
+            reports,
         };
         server.next_report()?;
         Ok(server)
@@ -167,7 +166,7 @@ impl Server {
 
     /// Waits until the node stops by itself. [`Server::stop`] then says why.
     pub async fn failed(&self) {
-        self.failed.clone().wait_for(|failed| *failed).await.ok();
+        self.serving.clone().changed().await.ok();
     }
 
     /// Hands the node's shards over to others, and stops it.
@@ -179,7 +178,7 @@ impl Server {
     }
 
     fn next_report(&self) -> Result<()> {
-        let report = self.ended.recv();
+        let report = self.reports.recv();
         report.unwrap_or_else(|_| Err(anyhow!("the server's main thread panicked")))
     }
 }
@@ -187,15 +186,6 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.stop = None;
-        let failed = *self.failed.borrow();
-        if failed
-            && self
-                .ended
-                .recv_timeout(FAILED_WAIT)
-                .is_err_and(|error| error == mpsc::RecvTimeoutError::Timeout)
-        {
-            return;
-        }
-        self.thread.take().map(JoinHandle::join);
+        while self.reports.recv_timeout(THREADS_WAIT).is_ok() {}
     }
 }

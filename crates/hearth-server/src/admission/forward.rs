@@ -55,6 +55,8 @@ pub(super) struct Forwarder<'a> {
     leaderless: HashMap<ShardId, Instant>,
     window: Window,
     counted_edits: usize,
+    /// How many quick links had been opened by the last review.
+    openings: u64,
 }
 
 impl<'a> Forwarder<'a> {
@@ -71,6 +73,7 @@ impl<'a> Forwarder<'a> {
             leaderless: Default::default(),
             window: Window::new(Instant::now()),
             counted_edits: 0,
+            openings: 0,
         }
     }
 
@@ -117,6 +120,13 @@ impl<'a> Forwarder<'a> {
     pub(super) fn review(&mut self, courier: &mut Courier) {
         self.held.clear();
         let node = self.node;
+        let openings = node.peers().openings();
+        if std::mem::replace(&mut self.openings, openings) != openings {
+            // A link that broke and came back has lost what was on it.
+            self.batches
+                .values_mut()
+                .for_each(|batch| batch.sent_to = None);
+        }
         self.leaderless
             .retain(|shard, _| node.route(*shard).leader.is_none());
         self.send_from(0, Instant::now(), courier);
@@ -202,12 +212,11 @@ impl<'a> Forwarder<'a> {
         let mut is_reachable = true;
         while proposals.peek().is_some() {
             let mut size_bytes = 0;
-            let fits = |proposal: &Proposal| {
+            let mut fits = |proposal: &Proposal| {
                 let fits = size_bytes < PARCEL_BYTES;
                 size_bytes += proposal.runs.iter().map(|run| run.len()).sum::<usize>();
                 fits
             };
-            let mut fits = fits;
             let parcel = Proposals(std::iter::from_fn(|| proposals.next_if(&mut fits)).collect());
             is_reachable = is_reachable && self.node.peers().send(leader, &parcel).is_ok();
             for proposal in parcel.0.iter().filter(|_| !is_reachable) {

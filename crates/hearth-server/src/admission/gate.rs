@@ -13,7 +13,7 @@ use super::check::Checker;
 use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::queue::Queue;
-use super::ticket::{Courier, Size, Ticket, retry};
+use super::ticket::{Class, Courier, Size, Ticket, busy, retry};
 use crate::bodies::Shipment;
 use crate::node::proposal::Fate;
 
@@ -25,6 +25,11 @@ const ROUND: Size = Size {
 };
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
+/// A run that has waited this long for its turn goes back to its outbox, so that its sender never
+/// takes a busy node for a dead one.
+const QUEUE_WAIT: Duration = Duration::from_secs(6);
+/// How often the queue is searched for such runs.
+const EXPIRY_PERIOD: Duration = Duration::from_millis(500);
 
 /// What other threads have for one gate.
 #[derive(Default)]
@@ -101,12 +106,12 @@ impl<'a> Gate<'a> {
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
-            courier: Courier::default(),
+            courier: Courier::new(admission.pacer.clone()),
         }
     }
 
     pub(super) fn run(mut self) {
-        let mut review_at = Instant::now();
+        let (mut review_at, mut expire_at) = (Instant::now(), Instant::now());
         loop {
             let can_go_on = !self.queue.is_empty() && self.forwarder.room() > 0;
             let is_waiting = !self.forwarder.is_idle() || !self.foundings.is_empty();
@@ -127,9 +132,14 @@ impl<'a> Gate<'a> {
                 .into_iter()
                 .for_each(|ticket| self.queue.push(ticket));
 
-            if mail.rerouted || Instant::now() >= review_at {
-                review_at = Instant::now() + REVIEW_PERIOD;
+            let now = Instant::now();
+            if mail.rerouted || now >= review_at {
+                review_at = now + REVIEW_PERIOD;
                 self.review();
+            }
+            if now >= expire_at {
+                expire_at = now + EXPIRY_PERIOD;
+                self.expire(now);
             }
             if !self.queue.is_empty() {
                 let round = self.next_round();
@@ -153,14 +163,30 @@ impl<'a> Gate<'a> {
         }
     }
 
+    fn expire(&mut self, now: Instant) {
+        let limit = now.checked_sub(QUEUE_WAIT);
+        for ticket in limit.map_or(Vec::new(), |limit| self.queue.expire(limit)) {
+            self.courier.answer(ticket, busy());
+        }
+    }
+
     fn next_round(&mut self) -> Vec<(ShardId, Ticket)> {
-        let catalog = self.admission.node.catalog();
+        let (catalog, now) = (self.admission.node.catalog(), Instant::now());
         let waiting = std::iter::from_fn(|| self.queue.pop()).take(ROUND_RUNS);
-        let placed = waiting.filter_map(|ticket| {
+        let placed = waiting.filter_map(|mut ticket| {
             if ticket.submission.backlog && ticket.sender.is_gone() {
                 // It is still in its outbox, and will come again.
-                self.courier.answer(ticket, retry(Wait::Busy, 0));
+                self.courier.answer(ticket, busy());
                 return None;
+            }
+            if ticket.class == Class::Backlog && !ticket.short {
+                let pacer = &self.admission.pacer;
+                if let Err(wait) = pacer.take(ticket.group, ticket.size.edits, now) {
+                    let delay_ms = wait.as_millis() as u32;
+                    self.courier.answer(ticket, retry(Wait::Busy, delay_ms));
+                    return None;
+                }
+                ticket.paced = true;
             }
             self.foundings.place(ticket, &catalog, &mut self.courier)
         });

@@ -1,8 +1,8 @@
 //! Admission: from a client's socket to its shard's leader, and the answer back.
 //!
 //! ```text
-//! submitter ──► queue ──► check ──► forward ──► leader
-//! (allowances)  (fair)   (signatures) (window, resends)
+//! submitter ──► queue ──► pace ──► check ────► forward ──► leader
+//! allowances    fairness  crowds   signatures  window, resends
 //! ```
 //!
 //! Under overload the backlog stays in the clients' outboxes. A connection's [`Submitter`] gives it
@@ -18,6 +18,7 @@ mod check;
 mod forward;
 mod founding;
 mod gate;
+mod pace;
 mod queue;
 mod submitter;
 mod ticket;
@@ -35,11 +36,13 @@ pub use budget::Load;
 use founding::Founders;
 use gate::{Gate, Inbox};
 use hearth_core::wire::Submit;
+use pace::Pacer;
 pub use submitter::Submitter;
 
 use crate::Config;
 use crate::api::xrpc::{self, Failure};
 use crate::bodies::Bodies;
+use crate::feed::Feeds;
 use crate::node::proposal::Fates;
 use crate::node::{Node, Threads};
 
@@ -49,13 +52,19 @@ pub struct Admission {
     bodies: Arc<Bodies>,
     founders: Founders,
     budget: Arc<Budget>,
+    pacer: Arc<Pacer>,
     /// One for each gate.
     inboxes: Vec<Inbox>,
     next_sender: AtomicU64,
 }
 
 impl Admission {
-    pub(crate) fn new(node: &Arc<Node>, bodies: Arc<Bodies>, config: &Config) -> Arc<Self> {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        bodies: Arc<Bodies>,
+        feeds: Arc<Feeds>,
+        config: &Config,
+    ) -> Arc<Self> {
         // Checking signatures is at most half of a node's work.
         let gates = available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
         let admission = Arc::new(Self {
@@ -63,6 +72,7 @@ impl Admission {
             bodies,
             founders: Founders::new(config),
             budget: Default::default(),
+            pacer: Pacer::start(node, move || feeds.audiences()),
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),
             next_sender: 0.into(),
         });

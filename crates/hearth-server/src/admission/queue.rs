@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
@@ -27,6 +28,8 @@ fn cost(ticket: &Ticket) -> i64 {
 trait Line: Default {
     fn pop(&mut self) -> Option<Ticket>;
     fn is_empty(&self) -> bool;
+    /// Moves to `expired` all that a sender has waiting, if the first of it came before `limit`.
+    fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>);
 }
 
 impl Line for VecDeque<Ticket> {
@@ -36,6 +39,12 @@ impl Line for VecDeque<Ticket> {
 
     fn is_empty(&self) -> bool {
         self.is_empty()
+    }
+
+    fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>) {
+        if self.front().is_some_and(|first| first.arrived < limit) {
+            expired.extend(self.drain(..));
+        }
     }
 }
 
@@ -92,6 +101,16 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
     fn is_empty(&self) -> bool {
         self.order.is_empty()
     }
+
+    fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>) {
+        self.lines.retain(|_, (_, line)| {
+            line.expire(limit, expired);
+            !line.is_empty()
+        });
+        if self.order.len() > self.lines.len() {
+            self.order.retain(|key| self.lines.contains_key(key));
+        }
+    }
 }
 
 type Groups = Turns<GroupId, Turns<u64, VecDeque<Ticket>>>;
@@ -136,6 +155,15 @@ impl Queue {
         Some(ticket)
     }
 
+    /// Takes out the runs that came before `limit`, with those that must follow them.
+    pub(super) fn expire(&mut self, limit: Instant) -> Vec<Ticket> {
+        let mut expired = Vec::new();
+        for groups in self.classes.iter_mut().chain([&mut self.short]) {
+            groups.expire(limit, &mut expired);
+        }
+        expired
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         !(0..CLASSES).any(|class| self.has(class))
     }
@@ -175,6 +203,8 @@ mod tests {
                 class,
                 short: class == Class::Backlog && count as usize * edits <= 16,
                 size: Size { edits, bytes: 0 },
+                arrived: Instant::now(),
+                paced: false,
             });
         }
     }
@@ -247,6 +277,20 @@ mod tests {
         take(&mut queue, 1000);
         add(&mut queue, Class::Backlog, 1, 1, 5, 1);
         assert_eq!(edits_of(&take(&mut queue, 5), 1), 5);
+    }
+
+    #[test]
+    fn a_run_that_waited_too_long_leaves_with_those_behind_it() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::Live, 1, 1, 2, 1);
+        add(&mut queue, Class::Live, 2, 2, 1, 1);
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        let limit = Instant::now();
+        add(&mut queue, Class::Live, 1, 1, 1, 1);
+        add(&mut queue, Class::Live, 1, 3, 5, 1);
+        assert_eq!(queue.expire(limit).len(), 4);
+        assert_eq!(edits_of(&take(&mut queue, usize::MAX), 3), 5);
+        assert!(queue.is_empty());
     }
 
     #[test]

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hearth_core::wire::{Answered, Answers, AttachedBody, ClientMessage, Outcome};
 use hearth_core::wire::{ServerMessage, Submission, Submit};
-use hearth_core::{Edit, GroupId, Invalid, Run, Wait, cbor, limits};
+use hearth_core::{Edit, GroupId, Invalid, Run, cbor, limits};
 use serde::Deserialize;
 
 use super::Admission;
-use super::ticket::{Class, Sender, Size, Ticket, retry};
+use super::ticket::{Class, Sender, Size, Ticket, busy};
 use crate::api::Part;
 
 /// The connection is not read while this many answers wait for a client that does not take them.
@@ -27,8 +27,6 @@ const MESSAGE_ANSWERS: usize = 4096;
 const SHORT_EDITS: usize = 16;
 /// Backlog that comes after a pause this long is a new one.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(10);
-/// How long a sender who is refused as busy should wait, at most.
-const BUSY_DELAY_MS: u32 = 500;
 
 /// One connection's way in for edits.
 pub struct Submitter {
@@ -60,9 +58,10 @@ impl Submitter {
 
     fn submit(&mut self, Submit { runs }: Submit) {
         let (mut tickets, mut refusals) = (Vec::with_capacity(runs.len()), Vec::new());
+        let now = Instant::now();
         for submission in runs {
             let token = submission.token;
-            match self.ticket_for(submission) {
+            match self.ticket_for(submission, now) {
                 Ok(ticket) => tickets.push(ticket),
                 Err(invalid) => refusals.push((token, Outcome::Refused(invalid.into()))),
             }
@@ -73,7 +72,7 @@ impl Submitter {
             let own = &mut mailbox.unanswered[ticket.class as usize];
             let fits = self.sender.budget.take(ticket.class, ticket.size, own);
             if !fits {
-                refusals.push((ticket.submission.token, retry(Wait::Busy, BUSY_DELAY_MS)));
+                refusals.push((ticket.submission.token, busy()));
             }
             fits
         });
@@ -88,7 +87,7 @@ impl Submitter {
         inboxes[self.sender.id as usize % inboxes.len()].add_tickets(tickets);
     }
 
-    fn ticket_for(&self, submission: Submission) -> Result<Ticket, Invalid> {
+    fn ticket_for(&self, submission: Submission, arrived: Instant) -> Result<Ticket, Invalid> {
         let outline = Outline::of(&submission.run)?;
         let bodies = submission.bodies.iter();
         let body_bytes: usize = bodies
@@ -109,6 +108,8 @@ impl Submitter {
                 edits: outline.edits,
                 bytes: size_of::<Ticket>() + submission.run.len() + body_bytes,
             },
+            arrived,
+            paced: false,
             submission,
         })
     }

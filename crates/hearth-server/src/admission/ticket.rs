@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
+use std::time::Instant;
 
 use hearth_core::wire::{Answered, Outcome, Submission};
-use hearth_core::{GroupId, Retry, Wait};
+use hearth_core::{Answer, GroupId, Retry, Wait};
 use parking_lot::Mutex;
 
 use super::budget::Budget;
+use super::pace::Pacer;
 
 /// How a run is served under overload. Each class has its own budget, allowance and share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,24 +99,44 @@ pub(super) struct Ticket {
     /// Whether it is part of a backlog so short that it goes before the long ones.
     pub(super) short: bool,
     pub(super) size: Size,
+    pub(super) arrived: Instant,
+    /// Whether it has used up some of its group's pace.
+    pub(super) paced: bool,
 }
 
 /// Wakes each connection once, after all its answers of one batch are in its mailbox.
-#[derive(Default)]
-pub(super) struct Courier(Vec<Waker>);
+pub(super) struct Courier {
+    pacer: Arc<Pacer>,
+    wakers: Vec<Waker>,
+}
 
 impl Courier {
+    pub(super) fn new(pacer: Arc<Pacer>) -> Self {
+        let wakers = Vec::new();
+        Self { pacer, wakers }
+    }
+
     pub(super) fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+        if ticket.paced {
+            let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
+            let saved = match &outcome {
+                Outcome::Answers(answers) => answers.iter().filter(is_saved).count(),
+                _ => 0,
+            };
+            if saved < ticket.size.edits {
+                self.pacer.refund(ticket.group, ticket.size.edits - saved);
+            }
+        }
         let (class, token) = (ticket.class, ticket.submission.token);
         let mut mailbox = ticket.sender.mailbox.lock();
         let unanswered = &mut mailbox.unanswered[class as usize];
         ticket.sender.budget.release(class, ticket.size, unanswered);
         mailbox.answers.push(Answered { token, outcome });
-        self.0.extend(mailbox.waker.take());
+        self.wakers.extend(mailbox.waker.take());
     }
 
     pub(super) fn wake(&mut self) {
-        self.0.drain(..).for_each(Waker::wake);
+        self.wakers.drain(..).for_each(Waker::wake);
     }
 }
 
@@ -125,4 +147,9 @@ pub(super) fn retry(why: Wait, delay_ms: u32) -> Outcome {
         delay_ms: rand::random_range(delay_ms / 2..=delay_ms),
         edit: None,
     })
+}
+
+/// The answer to a run that there is no room for.
+pub(super) fn busy() -> Outcome {
+    retry(Wait::Busy, 500)
 }

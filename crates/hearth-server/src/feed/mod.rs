@@ -62,6 +62,12 @@ impl Observer for Feeds {
 }
 
 impl Feeds {
+    /// Each followed group, with the most readers that it has here or on any one relay downstream.
+    pub(crate) fn audiences(&self) -> Vec<(GroupId, usize)> {
+        let audience = |feed: &Arc<Feed>| (feed.group, pace::readers_for(feed.interval()));
+        self.open.read().values().map(audience).collect()
+    }
+
     /// Counts one more reader of `group`, and starts its feed if it has none.
     fn join(&self, group: GroupId, reads: &Arc<Reads>) -> Seat {
         let mut open = self.open.write();

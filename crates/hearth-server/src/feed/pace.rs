@@ -20,6 +20,11 @@ pub(super) fn interval_for(readers: usize) -> Duration {
     Duration::from_micros(interval_us as u64).min(MOST)
 }
 
+/// About how many readers a process has, if it sends frames this far apart.
+pub(super) fn readers_for(interval: Duration) -> usize {
+    (interval.as_micros() as f64 / 250.0).powf(1.5).round() as usize + 1
+}
+
 /// The longest interval that any relay downstream has lately asked for. Relays cannot sign, so
 /// they cannot join frames themselves.
 #[derive(Default)]
@@ -48,6 +53,7 @@ mod tests {
         assert_eq!(interval_for(1), Duration::ZERO);
         assert!(interval_for(100) < interval_for(1000));
         assert_eq!(interval_for(1_000_000), MOST);
+        assert_eq!(readers_for(interval_for(2500)), 2500);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Report;
@@ -16,8 +16,8 @@ use super::proposal::{Fate, Replies};
 use super::strangers::Strangers;
 use super::{Node, Observer};
 
-/// How long the background thread is idle before it sees to the machine's upkeep.
-const UPKEEP_WAIT: Duration = Duration::from_secs(1);
+/// How often the background thread sees to the machine's upkeep.
+const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
 /// Passes the machine's news on to consensus and to the observers.
 pub(super) struct Herald {
@@ -115,12 +115,20 @@ impl Applier {
 
 /// Flushes, moves snapshots and sweeps, until the apply thread stops.
 pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Result<()> {
+    let mut upkeep_at = Instant::now();
     loop {
-        while node.machine.work()? {}
-        match wakes.recv_timeout(UPKEEP_WAIT) {
-            Ok(()) => {}
-            Err(RecvTimeoutError::Timeout) => node.machine.upkeep()?,
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        if Instant::now() >= upkeep_at {
+            node.machine.upkeep()?;
+            upkeep_at = Instant::now() + UPKEEP_PERIOD;
+        }
+        let rest_until = if node.machine.work()? {
+            Instant::now()
+        } else {
+            upkeep_at
+        };
+        let woken = wakes.recv_timeout(rest_until.saturating_duration_since(Instant::now()));
+        if woken == Err(RecvTimeoutError::Disconnected) {
+            return Ok(());
         }
     }
 }

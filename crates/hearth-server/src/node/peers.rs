@@ -58,6 +58,7 @@ pub struct Peers {
     waiting: Mutex<HashMap<(NodeId, u64), oneshot::Sender<Bytes>>>,
     /// Starts at random, so that a reply to an earlier process matches nothing.
     next_request: AtomicU64,
+    openings: AtomicU64,
 }
 
 impl Peers {
@@ -68,6 +69,7 @@ impl Peers {
             outlets: Default::default(),
             handlers: Default::default(),
             waiting: Default::default(),
+            openings: 0.into(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -78,6 +80,12 @@ impl Peers {
         nodes.sort();
         let on_both_lanes = nodes.windows(2).filter(|pair| pair[0] == pair[1]);
         on_both_lanes.map(|pair| pair[0]).collect()
+    }
+
+    /// How many quick links have been opened. While this stays the same, a link that is up has lost
+    /// nothing that it took.
+    pub(crate) fn openings(&self) -> u64 {
+        self.openings.load(Ordering::Relaxed)
     }
 
     /// Queues a message, without blocking.
@@ -186,6 +194,9 @@ impl Peers {
         if let Some(old) = self.outlets.write().insert((node, lane), outlet) {
             old.close();
             self.fail_requests(node, lane);
+        }
+        if lane == Lane::Quick {
+            self.openings.fetch_add(1, Ordering::Relaxed);
         }
     }
 

@@ -55,7 +55,7 @@ impl Opened {
         });
 
         let recover = || {
-            let tables = Arc::new(DiskTables::open(&folder.path.join("tables"))?);
+            let tables = Arc::new(DiskTables::open(folder.path.join("tables"))?);
             let logs = folder.disk.folder("logs")?;
             let machine = Machine::open(tables, logs, Budget::default(), herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
