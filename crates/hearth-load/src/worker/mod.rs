@@ -15,12 +15,12 @@ mod shape;
 mod shared;
 mod witness;
 
-use std::io::{BufReader, Write};
+use std::io::{BufReader, ErrorKind, Write};
 use std::net::TcpStream;
 use std::rc::Rc;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hearth_core::Seq;
@@ -36,6 +36,11 @@ use self::shared::Shared;
 use crate::clock::{Clock, MILLISECOND, Micros};
 use crate::cluster::Usage;
 use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, TOKEN_VARIABLE, socket};
+
+/// How long a worker waits for its coordinator to start.
+const CALL_LIMIT: Duration = Duration::from_secs(60);
+
+const POLL: Duration = Duration::from_millis(20);
 
 /// How many of a worker's readers get their first view at once, before time 0.
 const PREPARING_READERS: usize = 64;
@@ -57,8 +62,7 @@ pub fn work(address: &str) -> Result<()> {
         },
     );
 
-    let mut writer = TcpStream::connect(address)
-        .with_context(|| format!("cannot reach the coordinator at {address}"))?;
+    let mut writer = call(address)?;
     writer.set_nodelay(true)?;
     let mut reader = BufReader::new(writer.try_clone()?);
     socket::send(&mut writer, &Notice::Hello(token))?;
@@ -94,6 +98,24 @@ pub fn work(address: &str) -> Result<()> {
     drop(shared);
     sender.join().expect("writing does not panic")?;
     served
+}
+
+/// Connects to a coordinator, which may not have started yet.
+fn call(address: &str) -> Result<TcpStream> {
+    let began = Instant::now();
+    loop {
+        match TcpStream::connect(address) {
+            Err(error)
+                if error.kind() == ErrorKind::ConnectionRefused && began.elapsed() < CALL_LIMIT =>
+            {
+                thread::sleep(POLL)
+            }
+            connected => {
+                return connected
+                    .with_context(|| format!("cannot reach the coordinator at {address}"));
+            }
+        }
+    }
 }
 
 fn find_clock(reader: &mut BufReader<TcpStream>, writer: &mut TcpStream) -> Result<Clock> {
@@ -136,7 +158,7 @@ async fn serve(shared: Rc<Shared>, mut commands: UnboundedReceiver<Command>) -> 
                 while !readers.are_ready() || homes.as_ref().is_some_and(|homes| !homes.are_ready())
                 {
                     anyhow::ensure!(!commands.is_closed(), "the coordinator has gone");
-                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    tokio::time::sleep(POLL).await;
                 }
                 shared.tell(&Notice::Ready);
             }

@@ -1,0 +1,278 @@
+//! Runs the small workloads against real processes. Their limits are only there to demand samples.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{LazyLock, Mutex, MutexGuard};
+
+use hearth_load::cluster::{Cluster, Spec, Volume};
+use hearth_load::workload::Workload;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const TOOL: &str = env!("CARGO_BIN_EXE_hearth-load");
+
+/// The `hearth` program. Testing the whole workspace builds it; testing this crate alone may not.
+static HEARTH: LazyLock<PathBuf> = LazyLock::new(|| {
+    let hearth = Path::new(TOOL).with_file_name("hearth");
+    if !hearth.exists() {
+        let mut build = Command::new(env!("CARGO"));
+        build.args(["build", "--package", "hearth"]);
+        build.args((!cfg!(debug_assertions)).then_some("--release"));
+        assert!(build.status().unwrap().success());
+    }
+    hearth
+});
+
+fn workloads() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")
+}
+
+fn small(name: &str) -> String {
+    std::fs::read_to_string(workloads().join(format!("small/{name}.toml"))).unwrap()
+}
+
+/// One test's folder. Runs pin their nodes to the same cores, so they take turns.
+struct Bench {
+    folder: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+struct Outcome {
+    code: Option<i32>,
+    printed: String,
+    report: Value,
+}
+
+impl Bench {
+    fn new() -> Self {
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap_or_else(|failed| failed.into_inner());
+        LazyLock::force(&HEARTH);
+        Self {
+            folder: tempfile::tempdir().unwrap(),
+            _turn,
+        }
+    }
+
+    fn command(&self, workload: &str, arguments: &[&str]) -> Command {
+        std::fs::write(self.folder.path().join("workload.toml"), workload).unwrap();
+        let mut command = Command::new(TOOL);
+        command
+            .current_dir(self.folder.path())
+            .env("HEARTH_LOAD_TOKEN", "ember");
+        command
+            .args(["run", "workload.toml", "--report", "report.json"])
+            .args(arguments);
+        command
+    }
+
+    fn run(&self, workload: &str, arguments: &[&str]) -> Outcome {
+        let output = self.command(workload, arguments).output().unwrap();
+        let report = std::fs::read(self.folder.path().join("report.json")).unwrap_or_default();
+        Outcome {
+            code: output.status.code(),
+            printed: String::from_utf8([output.stderr, output.stdout].concat()).unwrap(),
+            report: serde_json::from_slice(&report).unwrap_or_default(),
+        }
+    }
+
+    fn pass(&self, workload: &str, arguments: &[&str]) -> Value {
+        let outcome = self.run(workload, arguments);
+        assert_eq!(outcome.code, Some(0), "{}", outcome.printed);
+        assert!(outcome.printed.lines().last().unwrap().starts_with("PASS"));
+        outcome.report
+    }
+}
+
+fn number(value: &Value) -> f64 {
+    value
+        .as_f64()
+        .unwrap_or_else(|| panic!("{value} is not a number"))
+}
+
+fn metric<'a>(report: &'a Value, name: &str, of: &str) -> &'a Value {
+    let metrics = report["metrics"].as_array().unwrap();
+    metrics
+        .iter()
+        .find(|metric| metric["metric"] == name && metric["of"] == of)
+        .unwrap_or_else(|| panic!("no {name} of {of}"))
+}
+
+#[test]
+fn every_workload_and_the_schemas_example_parse() {
+    for folder in [workloads(), workloads().join("small")] {
+        let files = folder
+            .read_dir()
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        for file in files.filter(|file| file.extension().is_some_and(|end| end == "toml")) {
+            Workload::read(&file).unwrap();
+        }
+    }
+    let schema = std::fs::read_to_string(workloads().join("SCHEMA.md")).unwrap();
+    Workload::parse(
+        schema
+            .split("```")
+            .nth(1)
+            .unwrap()
+            .trim_start_matches("toml"),
+    )
+    .unwrap();
+}
+
+#[test]
+fn a_wrong_workload_is_refused_with_the_key_named() {
+    for (right, wrong, named) in [
+        ("age_s =", "ages =", "ages"),
+        ("react = 340", "like = 340", "like"),
+        ("conflict_share = 0.09", "", "conflict_share"),
+        ("cut_share = 0.1", "cut_share = 10", "cut_share"),
+        (r#"of = "outage""#, r#"of = "outrage""#, "outrage"),
+        ("servers = [11, 60]", "servers = [101, 200]", "servers"),
+    ] {
+        let error = Workload::parse(&small("storm").replace(right, wrong)).unwrap_err();
+        assert!(format!("{error:#}").contains(named), "{error:#}");
+    }
+}
+
+#[test]
+fn every_kind_of_operation_is_sent_through_the_added_round_trip() {
+    let report = Bench::new().pass(&small("operations"), &[]);
+    let steady = &report["sent"]["steady"];
+    assert_eq!(steady["mix"].as_object().unwrap().len(), 10, "{steady}");
+    assert!(number(&steady["duplicates"]) > 0.0);
+    assert!(number(&metric(&report, "verdict_ms", "steady")["p50"]) >= 20.0);
+}
+
+#[test]
+fn private_groups_over_tls_keep_every_promise() {
+    let workload = small("operations").replace("relays = 0", "relays = 1");
+    let report = Bench::new().pass(&workload, &["--private", "--tls", "--seed", "7"]);
+    assert_eq!((&report["tls"], &report["seed"]), (&true.into(), &7.into()));
+}
+
+#[test]
+fn every_kind_of_reader_ends_at_the_head() {
+    let report = Bench::new().pass(&small("readers"), &[]);
+    assert_eq!(report["promises"][0]["readers"], 247);
+    assert_eq!(metric(&report, "join_ms", "audience")["samples"], 200);
+    assert!(number(&metric(&report, "page_ms", "browsers")["samples"]) > 0.0);
+}
+
+#[test]
+fn a_storm_meets_all_three_conflicts_and_a_cut_server_waits_five_seconds() {
+    let report = Bench::new().pass(&small("storm"), &[]);
+    for reason in ["retracted", "channel_closed", "hidden"] {
+        assert!(number(&report["sent"]["outage"]["rejected"][reason]) > 0.0);
+    }
+    assert!(number(&metric(&report, "drain_ms", "outage")["max"]) >= 5000.0);
+}
+
+#[test]
+fn crashes_cost_time_but_no_promise() {
+    let report = Bench::new().pass(&small("crashes"), &[]);
+    assert_eq!(report["faults"][1]["nodes"].as_array().unwrap().len(), 2);
+    assert!(number(&metric(&report, "verdict_ms", "steady")["max"]) >= 500.0);
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "these faults need Linux")]
+fn cut_and_slow_links_cost_time_but_no_promise() {
+    let report = Bench::new().pass(&small("links"), &[]);
+    let verdicts = metric(&report, "verdict_ms", "steady");
+    assert!(number(&verdicts["p50"]) >= 4.0);
+    assert!(number(&verdicts["max"]) >= 500.0);
+}
+
+#[test]
+fn a_power_cut_loses_nothing_acknowledged_or_else_the_run_is_incomplete() {
+    let bench = Bench::new();
+    match Volume::open(&bench.folder.path().join("trial"), 64 << 20) {
+        Ok(_) => drop(bench.pass(&small("power"), &[])),
+        Err(why) => {
+            eprintln!("skipped the power cut: {why:#}");
+            let outcome = bench.run(&small("power"), &[]);
+            assert_eq!(outcome.code, Some(1));
+            assert!(
+                outcome
+                    .printed
+                    .lines()
+                    .last()
+                    .unwrap()
+                    .starts_with("INCOMPLETE")
+            );
+        }
+    }
+}
+
+#[test]
+fn a_missed_limit_fails_the_run_and_a_kept_history_serves_the_next() {
+    let bench = Bench::new();
+    let strict = bench.run(
+        &small("operations").replacen("max = 120000", "max = 1", 1),
+        &["--keep", "kept"],
+    );
+    assert_eq!(strict.code, Some(1), "{}", strict.printed);
+    assert!(
+        strict
+            .printed
+            .ends_with("3 of 4 checks passed, every promise held\n"),
+        "{}",
+        strict.printed
+    );
+
+    let again = bench.pass(&small("operations"), &["--keep", "kept"]);
+    assert_eq!(
+        (&again["earlier_runs"], &again["sent"]["history"]),
+        (&1.into(), &Value::Null)
+    );
+    assert!(
+        number(&again["promises"][0]["entries"]) > number(&strict.report["promises"][0]["entries"])
+    );
+
+    let other = bench.run(&small("operations"), &["--keep", "kept", "--seed", "2"]);
+    assert_eq!(other.code, Some(2));
+    assert!(other.printed.contains("another seed"));
+}
+
+#[test]
+fn workers_that_call_in_run_scaled_copies_on_a_running_cluster() {
+    let bench = Bench::new();
+    let cluster = Cluster::start(&Spec::plain(
+        &HEARTH,
+        &bench.folder.path().join("cluster"),
+        3,
+    ))
+    .unwrap();
+    let listen = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .to_string();
+    let arguments = [
+        "--node",
+        &cluster.node_urls().join(","),
+        "--scale",
+        "--listen",
+        &listen,
+        "--workers",
+        "4",
+    ];
+    let worker = || {
+        let mut worker = Command::new(TOOL);
+        worker
+            .args(["worker", "--coordinator", &listen])
+            .env("HEARTH_LOAD_TOKEN", "ember");
+        worker.stdin(Stdio::null()).spawn().unwrap()
+    };
+    let workers = [(); 4].map(|()| worker());
+    let report = bench.pass(&small("storm"), &arguments);
+    assert!(
+        workers
+            .into_iter()
+            .all(|mut worker| worker.wait().unwrap().success())
+    );
+    assert_eq!(report["promises"].as_array().unwrap().len(), 2);
+    assert_eq!(report["promises"][1]["readers"], 5);
+}
