@@ -155,7 +155,7 @@ impl Cluster {
             if spec.tls {
                 command
                     .args(layout::tls_arguments(&spec.folder))
-                    .arg("--upstream-roots")
+                    .arg("--upstream-ca")
                     .arg(spec.folder.join(layout::CERTIFICATE));
             }
             relay.start()?;
