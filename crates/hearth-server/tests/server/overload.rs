@@ -1,7 +1,7 @@
 //! Who goes first when there is too much. These tests judge by the order of the log and of the
 //! answers, never by time.
 
-use hearth_core::wire::{Outcome, ServerMessage, Submission};
+use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage, Submission};
 use hearth_core::{Action, Answer, Wait};
 
 use crate::support::*;
@@ -138,4 +138,35 @@ async fn strangers_cannot_fill_the_verdict_table() {
     // Members and newcomers go on as before.
     let member = client.join(group).await;
     assert_eq!(client.save(&member.posts(group, 1)).await, [4]);
+}
+
+#[tokio::test]
+async fn a_crowd_on_one_node_slows_its_groups_backlog_on_another() {
+    let cluster = Cluster::start(3).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (crowded, quiet) = (client.found(&owner).await, client.found(&owner).await);
+    let mut crowd = Vec::new();
+    for _ in 0..200 {
+        let mut reader = cluster.connect(2).await;
+        let follow = Follow {
+            group: crowded.id,
+            after: 0,
+            channels: Some(Vec::new()),
+            bodies: false,
+            pass: None,
+        };
+        reader.send(ClientMessage::Follow(follow)).await;
+        crowd.push(reader);
+    }
+
+    let mut is_slowed =
+        async |runs: Vec<Submission>| client.submit(&runs).await.iter().any(is_busy);
+    let is_paced = async || {
+        is_slowed(owner.backlog(crowded, 16, 100))
+            .await
+            .then_some(())
+    };
+    eventually("the backlog is paced", is_paced).await;
+    assert!(!is_slowed(owner.backlog(quiet, 16, 100)).await);
+    assert!(!is_slowed(owner.posts(crowded, 1600)).await);
 }
