@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod bodies;
 mod calls;
+mod client;
 mod cluster;
 mod feeds;
 mod founding;
