@@ -1,27 +1,79 @@
-//! The `hearth` binary. Each role runs as its own process, and the other commands talk to a
-//! personal server.
+//! The `hearth` binary. Each role runs as its own process, and every other command is a request to
+//! a personal server.
 
+mod dev;
+mod member;
+mod output;
+
+use std::io::{ErrorKind, IsTerminal};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+use crate::member::Options;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const EXIT_CODES: &str = "\
+Exit codes: 0 done or saved, 1 failed, 2 wrong usage, 3 rejected, 4 still pending.
+New here? Run `hearth dev`.";
+
 /// A replicated group server, and the personal server that talks to it.
 #[derive(Parser)]
-#[command(name = "hearth", version)]
+#[command(name = "hearth", version, after_help = EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Command,
+    #[command(flatten)]
+    options: Options,
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a cluster and two personal servers on this machine, to try Hearth
+    Dev(dev::DevArgs),
+    /// Run a personal server in the --home folder
+    Home(hearth_home::HomeArgs),
+    /// Run one node of a group server
+    Server(hearth_server::cli::ServerArgs),
+    /// Set up a cluster of nodes
+    Cluster(hearth_server::cli::ClusterArgs),
+    #[command(flatten)]
+    Member(member::Command),
+}
 
-fn main() -> anyhow::Result<ExitCode> {
-    match Cli::parse().command {
-        Some(command) => match command {},
-        None => Ok(ExitCode::SUCCESS),
-    }
+fn main() -> ExitCode {
+    let Cli { command, options } = Cli::parse();
+    log_to_stderr();
+    let done = |()| ExitCode::SUCCESS;
+    let result = match command {
+        Command::Dev(args) => args.run().map(done),
+        Command::Home(args) => options.home().and_then(|home| args.run(&home)).map(done),
+        Command::Server(args) => args.run().map(done),
+        Command::Cluster(args) => args.run().map(done),
+        Command::Member(command) => command.run(&options),
+    };
+    result.unwrap_or_else(|error| {
+        let cause = error.downcast_ref::<std::io::Error>();
+        if cause.is_none_or(|cause| cause.kind() != ErrorKind::BrokenPipe) {
+            output::failure(&error, options.json);
+        }
+        ExitCode::FAILURE
+    })
+}
+
+fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("HEARTH_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| "warn,hearth=info".into()))
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        .init();
+}
+
+#[test]
+fn the_commands_are_well_formed() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
 }

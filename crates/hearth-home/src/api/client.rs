@@ -1,0 +1,111 @@
+//! A blocking client of the local API.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use super::{Follow, MEMBER_HEADER, Method, Update};
+use crate::Error;
+use crate::folder::{Contact, Folder};
+
+/// How long to wait for a server that may be starting.
+const START_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a server may take to begin its reply.
+const REPLY_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Talks to the personal server that runs in one folder.
+#[derive(Clone)]
+pub struct Client {
+    agent: ureq::Agent,
+    contact: Contact,
+    member: Option<String>,
+}
+
+impl Client {
+    /// Finds the server that runs in `path`.
+    pub fn find(path: &Path) -> Result<Self, Error> {
+        let (folder, started, shown) = (Folder::at(path), Instant::now(), path.display());
+        if !folder.exists() {
+            return Err(Error::NotFound(format!(
+                "there is no personal server in {shown}; name its folder with --home, or start \
+                 one with `hearth dev` or `hearth home`"
+            )));
+        }
+        loop {
+            let contact = folder.contact().map_err(|error| {
+                Error::Unauthorized(format!("cannot read {shown}: {error}; run as its owner"))
+            })?;
+            if let Some(contact) = contact {
+                return Ok(Self::new(contact));
+            }
+            if started.elapsed() > START_PATIENCE {
+                return Err(Error::Unavailable(format!(
+                    "the personal server in {shown} is not running; start it with \
+                     `hearth --home {shown} home`"
+                )));
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn new(contact: Contact) -> Self {
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .http_status_as_error(false)
+            .timeout_recv_response(Some(REPLY_PATIENCE));
+        Self {
+            agent: config.build().into(),
+            contact,
+            member: None,
+        }
+    }
+
+    /// Acts as the member with this name or DID, and not as the server's first.
+    pub fn acting_as(self, member: Option<String>) -> Self {
+        Self { member, ..self }
+    }
+
+    /// Makes one request.
+    pub fn call<M: Method>(&self, request: &M) -> Result<M::Output, Error> {
+        serde_json::from_reader(self.send(request)?).map_err(lost)
+    }
+
+    /// Follows a group until the stream ends.
+    pub fn follow(
+        &self,
+        request: &Follow,
+    ) -> Result<impl Iterator<Item = Result<Update, Error>> + use<>, Error> {
+        let lines = self.send(request)?.lines();
+        Ok(lines.map(|line| serde_json::from_str(&line.map_err(lost)?).map_err(lost)))
+    }
+
+    fn send<M: Method>(&self, request: &M) -> Result<Box<dyn BufRead + Send>, Error> {
+        let body = serde_json::to_vec(request).expect("plain data");
+        let limit = super::REQUEST_BYTES;
+        hearth_core::Invalid::within("the request's size in bytes", body.len(), limit)?;
+        let mut call = (self.agent)
+            .post(format!("http://{}/api/{}", self.contact.address, M::NAME))
+            .header("authorization", format!("Bearer {}", self.contact.token))
+            .content_type("application/json");
+        if let Some(member) = &self.member {
+            if !member.bytes().all(|byte| byte.is_ascii_graphic()) {
+                return Err(crate::members::unknown(member));
+            }
+            call = call.header(MEMBER_HEADER, member);
+        }
+        let response = call.send(body).map_err(lost)?;
+        let accepted = response.status().is_success();
+        let reader = BufReader::new(response.into_body().into_reader());
+        if !accepted {
+            return Err(serde_json::from_reader(reader).unwrap_or_else(lost));
+        }
+        Ok(Box::new(reader))
+    }
+}
+
+fn lost(cause: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!(
+        "the personal server did not answer ({cause}); check that it is running, and look at \
+         `hearth outbox` before you repeat a write"
+    ))
+}

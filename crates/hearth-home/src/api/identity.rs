@@ -1,0 +1,140 @@
+//! Members, their keys and their devices.
+
+use hearth_core::{Did, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Asks who is acting. A server with no member makes its first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WhoAmI {}
+
+/// A member who lives on this server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    /// Their name everywhere.
+    pub did: Did,
+    /// Their name on this server.
+    pub name: String,
+    /// The key that this server signs with.
+    pub device: PublicKey,
+    /// Whether their root key is on this server too.
+    pub root_key_here: bool,
+}
+
+/// Brings a member to this server.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddMember {
+    /// Their name on this server.
+    pub name: String,
+    /// Who they are.
+    pub origin: Origin,
+}
+
+/// Where a member's identity comes from.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// A new root key.
+    New,
+    /// Their recovery phrase, which grants a new device key and is not kept.
+    Phrase(String),
+    /// The answer to a [`RequestDevice`].
+    Grant(String),
+}
+
+/// Asks for the members who live on this server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListResidents {}
+
+/// The members who live on this server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Residents {
+    /// Oldest first.
+    pub members: Vec<Identity>,
+}
+
+/// Asks for the root key, as a recovery phrase.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowPhrase {}
+
+/// A root key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Phrase {
+    /// 24 words.
+    pub phrase: String,
+}
+
+/// Erases the root key from this server.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RemoveRootKey {
+    /// The recovery phrase, to show that the member has it.
+    pub phrase: String,
+}
+
+/// Makes a device key on this server, for a member's root key to grant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestDevice {}
+
+/// A device key that waits for its grant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeviceRequest {
+    /// The public key.
+    pub key: PublicKey,
+}
+
+/// Lets another server's key sign for the member.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GrantDevice {
+    /// The key.
+    pub key: PublicKey,
+    /// What to call the device.
+    pub name: String,
+    /// Needed if the root key is not on this server.
+    pub phrase: Option<String>,
+}
+
+/// What the other server needs. It is no secret: only the holder of the device key can use it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeviceGrant {
+    /// The member, the key and the root key's signature, as one word.
+    pub grant: String,
+}
+
+/// Asks for the member's devices that this server knows of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDevices {}
+
+/// A member's devices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Devices {
+    /// This server's key.
+    pub this: PublicKey,
+    /// Oldest first.
+    pub devices: Vec<KnownDevice>,
+}
+
+/// One device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownDevice {
+    /// Its key.
+    pub key: PublicKey,
+    /// What the member calls it; it may be empty.
+    pub name: String,
+    /// Whether the member has revoked it.
+    pub revoked: bool,
+}
+
+impl KnownDevice {
+    pub(crate) fn revoked(key: PublicKey) -> Self {
+        let (name, revoked) = (String::new(), true);
+        Self { key, name, revoked }
+    }
+}
+
+/// Revokes a device key in every group that the member has had to do with.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RevokeDevice {
+    /// The key.
+    pub key: PublicKey,
+    /// Needed if the root key is not on this server.
+    pub phrase: Option<String>,
+}

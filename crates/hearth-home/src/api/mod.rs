@@ -1,0 +1,71 @@
+//! The local API, which the command line uses.
+//!
+//! Each method is `POST /api/NAME`, with JSON in and out. A request carries the credential from
+//! `api.json` in the server's folder as its bearer token, and may name one of the server's members
+//! in the `Hearth-Member` header. A refusal is an [`Error`](crate::Error) with a 4xx or 5xx status.
+
+mod client;
+mod identity;
+mod reading;
+pub(crate) mod routes;
+mod writing;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::client::Client;
+pub use self::identity::*;
+pub use self::reading::*;
+pub use self::writing::*;
+
+/// The header that names the member to act as, by name or DID. Without it, the first member acts.
+pub const MEMBER_HEADER: &str = "hearth-member";
+/// Bytes in one request.
+pub const REQUEST_BYTES: usize = 8 << 20;
+/// Edits, posts or members in one request or page.
+pub const PAGE_ITEMS: usize = 10_000;
+
+/// Ties a request to its name and its reply.
+pub trait Method: Serialize + DeserializeOwned + Send + 'static {
+    /// The last part of the path.
+    const NAME: &str;
+    /// The reply, or each line of it if the reply is a stream.
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+}
+
+macro_rules! methods {
+    ($($name:literal $input:ident -> $output:ty,)*) => {
+        $(impl Method for $input {
+            const NAME: &str = $name;
+            type Output = $output;
+        })*
+    };
+}
+
+methods! {
+    "whoami" WhoAmI -> Identity,
+    "add-member" AddMember -> Identity,
+    "list-residents" ListResidents -> Residents,
+    "show-phrase" ShowPhrase -> Phrase,
+    "remove-root-key" RemoveRootKey -> Identity,
+    "request-device" RequestDevice -> DeviceRequest,
+    "grant-device" GrantDevice -> DeviceGrant,
+    "list-devices" ListDevices -> Devices,
+    "revoke-device" RevokeDevice -> Outbox,
+    "write" Write -> Written,
+    "resend" Resend -> Written,
+    "retract-all" RetractAll -> Retracting,
+    "settle" Settle -> Outbox,
+    "list-outbox" ListOutbox -> Outbox,
+    "list-records" ListRecords -> Records,
+    "export" Export -> Archive,
+    "import" Import -> Imported,
+    "status" GetStatus -> ServerStatus,
+    "list-groups" ListGroups -> Groups,
+    "show-group" ShowGroup -> GroupInfo,
+    "forget-group" ForgetGroup -> Groups,
+    "list-members" ListMembers -> Members,
+    "list-pins" ListPins -> Pins,
+    "read" Read -> Timeline,
+    "follow" Follow -> Update,
+}

@@ -1,0 +1,340 @@
+//! Reading the members' views. Every reply about a group states its number, and is stale unless a
+//! majority of the group's replicas confirmed it after the request arrived.
+
+use hearth_core::wire::{PostStatus, ReactionCount};
+use hearth_core::{
+    Cid, Did, EditId, Entry, GroupId, MemberNo, PostUri, Profile, PublicKey, RoleSpec, Seq,
+    Standing,
+};
+use serde::{Deserialize, Serialize};
+
+use super::EditState;
+
+/// How current a reply is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AsOf {
+    /// The last entry that the view holds.
+    pub seq: Seq,
+    /// Whether there may be later entries.
+    pub stale: bool,
+}
+
+/// Asks how the server is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus {}
+
+/// How the server is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// The acting member.
+    pub did: Did,
+    /// How many members live here.
+    pub members: usize,
+    /// The host's key, once it is known.
+    pub host: Option<PublicKey>,
+    /// The host's addresses.
+    pub servers: Vec<String>,
+    /// Whether one of them is connected.
+    pub connected: bool,
+    /// Why none is.
+    pub trouble: Option<String>,
+    /// How many of the member's edits are pending.
+    pub pending: u64,
+    /// The member's groups.
+    pub groups: Vec<GroupSummary>,
+}
+
+/// Asks for the groups that the member has joined, written to or read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGroups {}
+
+/// Groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Groups {
+    /// By name.
+    pub groups: Vec<GroupSummary>,
+}
+
+/// One of the member's groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupSummary {
+    /// Its id.
+    pub group: GroupId,
+    /// Its name, if the member may see that.
+    pub name: Option<String>,
+    /// Where the member stands, if they ever joined.
+    pub standing: Option<Standing>,
+    /// How current the view is.
+    #[serde(flatten)]
+    pub as_of: AsOf,
+}
+
+/// Stops following a group that the member never joined, and drops their pending edits to it if
+/// the host knows of no such group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForgetGroup {
+    /// The group.
+    pub group: String,
+}
+
+/// Asks for a group's profile, channels, roles and invites.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowGroup {
+    /// The group.
+    pub group: String,
+}
+
+/// A group's profile, channels, roles and invites.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupInfo {
+    /// Its id.
+    pub group: GroupId,
+    /// How current this is.
+    #[serde(flatten)]
+    pub as_of: AsOf,
+    /// Its profile.
+    #[serde(flatten)]
+    pub profile: Profile,
+    /// How many members it has.
+    pub members: u32,
+    /// Its channels, oldest first.
+    pub channels: Vec<ChannelInfo>,
+    /// Its roles, oldest first.
+    pub roles: Vec<RoleInfo>,
+    /// Its invites that are in force, oldest first.
+    pub invites: Vec<InviteInfo>,
+}
+
+/// A channel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChannelInfo {
+    /// The edit that created it.
+    pub id: EditId,
+    /// Its name.
+    pub name: String,
+    /// Whether it is closed to new posts.
+    pub closed: bool,
+}
+
+/// A role.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoleInfo {
+    /// The edit that created it.
+    pub id: EditId,
+    /// Its name, rank and permissions.
+    #[serde(flatten)]
+    pub spec: RoleSpec,
+}
+
+/// An invite, without its secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InviteInfo {
+    /// The edit that created it.
+    pub id: EditId,
+    /// How many more may join with it.
+    pub uses: u32,
+    /// When it ends, in milliseconds since 1970.
+    pub expires: u64,
+}
+
+/// Asks for those who ever joined or were banned from a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMembers {
+    /// The group.
+    pub group: String,
+    /// The first member's number.
+    pub from: MemberNo,
+    /// How many at most.
+    pub limit: u32,
+}
+
+/// Members, by number.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Members {
+    /// How current this is.
+    #[serde(flatten)]
+    pub as_of: AsOf,
+    /// The members.
+    pub members: Vec<MemberInfo>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<MemberNo>,
+}
+
+/// One member of a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberInfo {
+    /// Who they are.
+    pub did: Did,
+    /// Where they stand.
+    pub standing: Standing,
+    /// Whether they own the group.
+    pub owner: bool,
+    /// The names of their roles.
+    pub roles: Vec<String>,
+    /// When their timeout ends, in milliseconds since 1970.
+    pub timeout_until: Option<u64>,
+}
+
+/// Asks for a group's pinned lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPins {
+    /// The group.
+    pub group: String,
+    /// Only this list.
+    pub list: Option<String>,
+}
+
+/// Pinned lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pins {
+    /// How current this is.
+    #[serde(flatten)]
+    pub as_of: AsOf,
+    /// The lists, oldest first.
+    pub lists: Vec<PinnedList>,
+}
+
+/// One pinned list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinnedList {
+    /// Its name.
+    pub name: String,
+    /// Its posts, from the top.
+    pub posts: Vec<Post>,
+    /// How many more it has, which are not on this server and could not be fetched.
+    pub missing: usize,
+}
+
+/// Asks for the newest posts of a channel, or the newest before an index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// The group.
+    pub group: String,
+    /// The channel.
+    pub channel: String,
+    /// Only posts with a lower index.
+    pub before: Option<u32>,
+    /// How many at most.
+    pub limit: u32,
+}
+
+/// Consecutive posts of a channel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timeline {
+    /// How current this is.
+    #[serde(flatten)]
+    pub as_of: AsOf,
+    /// The posts, oldest first.
+    pub posts: Vec<Post>,
+    /// The `before` of the next older page, if there is one.
+    pub before: Option<u32>,
+    /// The member's own posts to this channel that have no verdict. They are no part of the view.
+    pub pending: Vec<PendingPost>,
+}
+
+/// A post as it is shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Post {
+    /// Its address.
+    pub uri: PostUri,
+    /// The number of its entry.
+    pub seq: Seq,
+    /// Whether its text can be shown.
+    pub status: PostStatus,
+    /// Its text, if it is available and has any.
+    pub text: Option<String>,
+    /// Its owner.
+    pub author: Did,
+    /// The hash of its current version.
+    pub cid: Cid,
+    /// Its place in its channel.
+    pub index: u32,
+    /// When it was admitted, in milliseconds since 1970.
+    pub time: u64,
+    /// Whether it was revised.
+    pub revised: bool,
+    /// The index of the post that it answers.
+    pub parent: Option<u32>,
+    /// How many posts answer it.
+    pub replies: u32,
+    /// Its reactions.
+    pub reactions: Vec<ReactionCount>,
+}
+
+/// A post that is still in its author's outbox.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PendingPost {
+    /// Its edit.
+    #[serde(flatten)]
+    pub edit: EditState,
+    /// Its newest text.
+    pub text: String,
+}
+
+/// Asks for a group's entries as they come. The reply is one [`Update`] on each line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    /// The group.
+    pub group: String,
+    /// Only this channel, and what every reader gets.
+    pub channel: Option<String>,
+}
+
+/// News of a followed group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Update {
+    /// The stream begins, or the view turns stale or fresh.
+    View(AsOf),
+    /// The next entry.
+    Entry(Box<NewEntry>),
+    /// Entries up to this number were skipped. Read again to see what they did.
+    Skipped {
+        /// The number.
+        seq: Seq,
+    },
+    /// The stream ends.
+    Ended {
+        /// Why.
+        message: String,
+    },
+}
+
+/// An entry, with what it takes to show it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewEntry {
+    /// Its number.
+    pub seq: Seq,
+    /// When it was admitted, in milliseconds since 1970.
+    pub time: u64,
+    /// Who made it.
+    pub author: Did,
+    /// The name of its channel, if it has one.
+    pub channel: Option<String>,
+    /// The post that it makes, revises or retracts.
+    pub uri: Option<PostUri>,
+    /// The text that it brings.
+    pub text: Option<String>,
+    /// What it changes.
+    pub effect: hearth_core::Effect,
+}
+
+impl NewEntry {
+    /// The entry, without its channel's name or its text.
+    pub(crate) fn of(entry: &Entry) -> Self {
+        let post = match entry.effect {
+            hearth_core::Effect::Retract { post, .. } => Some(post),
+            _ => entry.content().map(|(post, _)| post),
+        };
+        let owner = entry.author;
+        Self {
+            seq: entry.seq,
+            time: entry.time_ms,
+            author: owner,
+            channel: None,
+            uri: post.map(|post| PostUri { owner, post }),
+            text: None,
+            effect: entry.effect.clone(),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The server's side of the local API.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use futures_util::StreamExt;
+use hearth_core::Hash;
+use serde::Serialize;
+
+use super::*;
+use crate::Error;
+use crate::home::Home;
+use crate::members::Member;
+
+/// Every method, behind the credential `token`.
+pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
+    let routes =
+        Routes(Router::new())
+            .server(|home, request: AddMember| async move { home.add_member(request).await })
+            .server(|home, _: ListResidents| async move { Ok(home.residents()) })
+            .server(|home, _: RequestDevice| async move { home.request_device().await })
+            .member(|home, me, _: WhoAmI| async move { Ok(home.identity(&me)) })
+            .member(|home, me, _: ShowPhrase| async move { home.phrase(&me) })
+            .member(|home, me, it: RemoveRootKey| async move {
+                home.remove_root_key(&me, &it.phrase).await
+            })
+            .member(|home, me, it: GrantDevice| async move { home.grant_device(&me, it).await })
+            .member(|home, me, _: ListDevices| async move { home.devices(&me).await })
+            .member(|home, me, it: RevokeDevice| async move { home.revoke_device(&me, it).await })
+            .member(|home, me, it: Write| async move { home.write(&me, it).await })
+            .member(|home, me, it: Resend| async move { home.resend(&me, it).await })
+            .member(|home, me, it: RetractAll| async move { home.retract_all(&me, it).await })
+            .member(|home, me, it: Settle| async move { home.settle(&me, it).await })
+            .member(|home, me, it: ListOutbox| async move { home.outbox(&me, it).await })
+            .member(|home, me, it: ListRecords| async move { home.records(&me, it).await })
+            .member(|home, me, _: Export| async move { home.export(&me).await })
+            .member(|home, me, it: Import| async move { home.import(&me, it).await })
+            .member(|home, me, _: GetStatus| async move { home.status(&me).await })
+            .member(|home, me, _: ListGroups| async move { home.groups(&me).await })
+            .member(|home, me, it: ShowGroup| async move { home.show_group(&me, &it.group).await })
+            .member(
+                |home, me, it: ForgetGroup| async move { home.forget_group(&me, &it.group).await },
+            )
+            .member(|home, me, it: ListMembers| async move { home.list_members(&me, it).await })
+            .member(|home, me, it: ListPins| async move { home.pins(&me, it).await })
+            .member(|home, me, it: Read| async move { home.read(&me, it).await });
+    let unknown = async || Error::NotFound("there is no such method; use a matching hearth".into());
+    (routes.0.route(&path::<Follow>(), post(follow)))
+        .fallback(unknown)
+        .layer(middleware::from_fn_with_state(
+            digest(token.as_bytes()),
+            authorize,
+        ))
+        .with_state(home)
+}
+
+struct Routes(Router<Arc<Home>>);
+
+impl Routes {
+    /// Adds a method that concerns the whole server.
+    fn server<M: Method, F>(self, handle: fn(Arc<Home>, M) -> F) -> Self
+    where
+        F: Future<Output = Result<M::Output, Error>> + Send + 'static,
+    {
+        self.add(move |home, _, input| handle(home, input))
+    }
+
+    /// Adds a method that a member calls.
+    fn member<M: Method, F>(self, handle: fn(Arc<Home>, Arc<Member>, M) -> F) -> Self
+    where
+        F: Future<Output = Result<M::Output, Error>> + Send + 'static,
+    {
+        self.add(
+            move |home: Arc<Home>, named: Option<String>, input| async move {
+                let member = home.member(named.as_deref()).await?;
+                handle(home, member, input).await
+            },
+        )
+    }
+
+    /// A method runs as a task of its own, so a caller who hangs up cannot stop it half way, with
+    /// an edit stored and not sent.
+    fn add<M: Method, F>(
+        self,
+        handle: impl FnOnce(Arc<Home>, Option<String>, M) -> F + Copy + Send + Sync + 'static,
+    ) -> Self
+    where
+        F: Future<Output = Result<M::Output, Error>> + Send + 'static,
+    {
+        let handler = move |State(home), request| async move {
+            let (named, input) = parse::<M>(request).await?;
+            let output = tokio::spawn(handle(home, named, input)).await;
+            let output = output.map_err(|error| Error::Unavailable(error.to_string()))??;
+            Ok::<_, Error>(json(StatusCode::OK, &output))
+        };
+        Self(self.0.route(&path::<M>(), post(handler)))
+    }
+}
+
+async fn follow(State(home): State<Arc<Home>>, request: Request) -> Result<Response, Error> {
+    let (named, input) = parse::<Follow>(request).await?;
+    let member = home.member(named.as_deref()).await?;
+    let lines = home.follow(member, input).await?.map(|updates| {
+        let lines = updates
+            .iter()
+            .map(|it| serde_json::to_string(it).expect("plain data") + "\n");
+        Ok::<String, Infallible>(lines.collect())
+    });
+    Ok((
+        [(header::CONTENT_TYPE, "application/jsonl")],
+        Body::from_stream(lines),
+    )
+        .into_response())
+}
+
+fn path<M: Method>() -> String {
+    format!("/api/{}", M::NAME)
+}
+
+/// Tokens are compared by their hashes, so the time taken tells nothing about them.
+fn digest(token: &[u8]) -> Hash {
+    Hash::of(&[token])
+}
+
+async fn authorize(State(expected): State<Hash>, request: Request, next: Next) -> Response {
+    let given = request.headers().get(header::AUTHORIZATION);
+    let given = given.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    if given.map(digest) != Some(expected) {
+        let fix = "send the token in api.json, in the personal server's folder, as a bearer token";
+        return Error::Unauthorized(format!("the credential is missing or wrong; {fix}"))
+            .into_response();
+    }
+    next.run(request).await
+}
+
+/// The member that a request names, and its input.
+async fn parse<M: Method>(request: Request) -> Result<(Option<String>, M), Error> {
+    let named = request.headers().get(MEMBER_HEADER);
+    let named = named.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
+    let body = axum::body::to_bytes(request.into_body(), REQUEST_BYTES).await;
+    let body = body.map_err(|_| {
+        Error::Invalid(format!(
+            "the request is cut short, or past the limit of {REQUEST_BYTES} bytes"
+        ))
+    })?;
+    let input = serde_json::from_slice(&body).map_err(|error| {
+        Error::Invalid(format!(
+            "this is not the JSON that {} takes: {error}",
+            M::NAME
+        ))
+    })?;
+    Ok((named, input))
+}
+
+fn json(status: StatusCode, value: &impl Serialize) -> Response {
+    let body = serde_json::to_vec(value).expect("plain data");
+    (status, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::Unauthorized(_) => StatusCode::UNAUTHORIZED,
+            Self::Forbidden(_) => StatusCode::FORBIDDEN,
+            Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Storage(_) => StatusCode::INSUFFICIENT_STORAGE,
+        };
+        json(status, &self)
+    }
+}

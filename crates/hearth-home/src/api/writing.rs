@@ -1,0 +1,281 @@
+//! Making edits, and learning what became of them.
+//!
+//! A group is named by its id or its name, and a channel or role by its name or its id.
+
+use hearth_core::{
+    Blob, Cid, Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq, Standing, Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use super::KnownDevice;
+
+/// Makes an edit. The reply comes once it is synced to the server's disk, with or without a network.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// The group. A change that names a post or an edit can do without, and a founding has none.
+    pub group: Option<String>,
+    /// What to do.
+    pub change: Change,
+}
+
+/// What a member wants, in their own terms. The server finds the ids that the edit must name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Change {
+    /// Founds a group with a channel called `general`.
+    Found { profile: Profile },
+    /// Changes the given parts of the profile.
+    SetProfile {
+        name: Option<String>,
+        about: Option<String>,
+        public: Option<bool>,
+        open: Option<bool>,
+    },
+    /// Makes another member the owner.
+    HandOver { member: Did },
+    /// Joins. The group may be given as an invite code.
+    Join {},
+    /// Leaves.
+    Leave {},
+    /// Makes an invite code.
+    CreateInvite { uses: u32, lasts_ms: u64 },
+    /// Ends an invite, given as its id or its code.
+    RevokeInvite { invite: String },
+    /// Opens a channel.
+    CreateChannel { name: String },
+    /// Renames a channel.
+    RenameChannel { channel: String, name: String },
+    /// Closes a channel for good.
+    CloseChannel { channel: String },
+    /// Defines a role.
+    CreateRole { spec: RoleSpec },
+    /// Changes the given parts of a role.
+    ChangeRole {
+        role: String,
+        name: Option<String>,
+        rank: Option<u16>,
+        permissions: Option<Vec<Permission>>,
+    },
+    /// Gives a role, or takes it away.
+    AssignRole { role: String, member: Did, on: bool },
+    /// Pins a post below another, or at the top.
+    Pin {
+        list: String,
+        post: PostUri,
+        below: Option<PostUri>,
+    },
+    /// Moves a pinned post below another, or to the top.
+    MovePin {
+        list: String,
+        post: PostUri,
+        below: Option<PostUri>,
+    },
+    /// Unpins a post.
+    Unpin { list: String, post: PostUri },
+    /// Hides a post, or shows it again.
+    Hide { post: PostUri, on: bool },
+    /// Ends a membership.
+    Remove { member: Did },
+    /// Bans someone, or lifts the ban.
+    Ban { member: Did, on: bool },
+    /// Silences a member. Zero lifts a timeout.
+    Timeout { member: Did, lasts_ms: u64 },
+    /// Posts. `uncached` forbids other servers to keep the text.
+    Post {
+        channel: String,
+        text: String,
+        parent: Option<PostUri>,
+        #[serde(default)]
+        uncached: bool,
+    },
+    /// Gives one's own post a new text.
+    Revise { post: PostUri, text: String },
+    /// Adds a reaction, or takes it away.
+    React {
+        post: PostUri,
+        emoji: String,
+        on: bool,
+    },
+    /// Retracts one's own post, and erases its text from this server at once.
+    Retract { post: PostUri },
+    /// Gives up on a pending edit that waits for one that is lost.
+    Abandon { edit: EditId },
+}
+
+/// The edits that one request made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Written {
+    /// The edit that was asked for, and then any that go with it.
+    pub edits: Vec<EditState>,
+    /// The code of a new invite. The server does not keep it.
+    pub code: Option<String>,
+}
+
+/// Where an edit stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// It is in the group's log, for good.
+    Saved,
+    /// It is in the outbox, and will be sent until it has a verdict.
+    Pending,
+    /// It will never be in the log.
+    Rejected,
+}
+
+/// One edit in the outbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditState {
+    /// Its id.
+    pub id: EditId,
+    /// Its group.
+    pub group: GroupId,
+    /// The name of its action.
+    pub action: String,
+    /// The member's post that it makes, revises or retracts.
+    pub uri: Option<PostUri>,
+    /// Where it stands.
+    pub status: Status,
+    /// Its number, once it is saved.
+    pub seq: Option<Seq>,
+    /// The code of its rejection.
+    pub reason: Option<String>,
+    /// The entry that caused its rejection.
+    pub cause: Option<Seq>,
+    /// The code of what keeps it pending.
+    pub why: Option<String>,
+    /// `reason` or `why`, as a sentence.
+    pub message: Option<String>,
+}
+
+/// Sends a rejected edit again, as a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resend {
+    /// The rejected edit.
+    pub edit: EditId,
+    /// Another channel for a post.
+    pub channel: Option<String>,
+}
+
+/// Retracts all the member's posts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetractAll {
+    /// Only those in this group.
+    pub group: Option<String>,
+}
+
+/// The retractions that are under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retracting {
+    /// One for each post.
+    pub edits: Vec<EditState>,
+    /// Groups that could not be searched for posts that were made on other devices.
+    pub unsearched: Vec<GroupId>,
+}
+
+/// Waits until edits are no longer pending.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settle {
+    /// The edits.
+    pub edits: Vec<EditId>,
+    /// How long to wait at most.
+    pub wait_ms: u32,
+}
+
+/// Asks for the member's edits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ListOutbox {
+    /// Only those that stand so.
+    pub status: Option<Status>,
+    /// Only the newest.
+    pub limit: Option<u32>,
+}
+
+/// Edits, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outbox {
+    /// The edits.
+    pub edits: Vec<EditState>,
+}
+
+/// Asks for everything that the member wrote and has not retracted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRecords {
+    /// Only in this group.
+    pub group: Option<String>,
+}
+
+/// Records, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Records {
+    /// The records.
+    pub records: Vec<OwnRecord>,
+}
+
+/// One version of one of the member's posts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwnRecord {
+    /// The edit that carries it.
+    #[serde(flatten)]
+    pub edit: EditState,
+    /// Its hash.
+    pub cid: Cid,
+    /// What the member wrote.
+    pub text: String,
+}
+
+/// Asks for all that is the member's, but for secret keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Export {}
+
+/// An export, in the order that it is to be imported.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archive {
+    /// The items. A file holds one on each line.
+    pub items: Vec<Item>,
+}
+
+/// One line of an export.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Item {
+    /// The first line: the format's version, and whose export this is.
+    Member { v: u8, did: Did },
+    /// One of their devices.
+    Device(KnownDevice),
+    /// A post that they retracted.
+    Tombstone { group: GroupId, post: EditId },
+    /// A group, and where they stand in it as of the entry `since`.
+    Group {
+        group: GroupId,
+        standing: Option<Standing>,
+        since: Seq,
+    },
+    /// A signed edit with what became of it, and its record. `text` is only for people to read.
+    Edit {
+        run: Blob,
+        verdict: Option<Verdict>,
+        refusal: Option<String>,
+        body: Option<Blob>,
+        uncached: bool,
+        text: Option<String>,
+    },
+}
+
+/// Adds part of an export to what this server holds. Doing so twice changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Import {
+    /// The export's first line, and then some of its others.
+    pub items: Vec<Item>,
+}
+
+/// What an import added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Imported {
+    /// Edits that were not here.
+    pub edits: u64,
+    /// Those of them that are pending, and will now be sent from here.
+    pub pending: u64,
+}

@@ -1,0 +1,109 @@
+//! A personal server's folder, which only its owner can enter.
+//!
+//! ```text
+//! home.db    members, records, the outbox and views
+//! keys/      one file for each secret key
+//! api.json   where the running server listens, and its credential
+//! lock       held while a server runs
+//! ```
+
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+/// A killed server's lock takes a moment to go, and the command line borrows it to look.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How to reach the running server.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Contact {
+    pub(crate) address: std::net::SocketAddr,
+    /// The bearer token, new at every start.
+    pub(crate) token: String,
+}
+
+/// The folder.
+#[derive(Clone, Debug)]
+pub(crate) struct Folder(PathBuf);
+
+impl Folder {
+    pub(crate) fn at(path: &Path) -> Self {
+        Self(path.into())
+    }
+
+    pub(crate) fn database(&self) -> PathBuf {
+        self.0.join("home.db")
+    }
+
+    pub(crate) fn keys(&self) -> PathBuf {
+        self.0.join("keys")
+    }
+
+    /// Makes the folder if need be, and holds it for as long as the returned file is open.
+    pub(crate) fn claim(&self) -> io::Result<File> {
+        let mut folders = DirBuilder::new();
+        folders.recursive(true).mode(0o700).create(self.keys())?;
+        fs::set_permissions(self.keys(), Permissions::from_mode(0o700))?;
+        let lock = private().open(self.0.join("lock"))?;
+        let started = Instant::now();
+        while let Err(error) = lock.try_lock() {
+            match error {
+                TryLockError::Error(error) => return Err(error),
+                TryLockError::WouldBlock if started.elapsed() > LOCK_PATIENCE => {
+                    return Err(io::Error::other(
+                        "another personal server is using it; stop that one, or choose another \
+                         folder with --home",
+                    ));
+                }
+                TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(10)),
+            }
+        }
+        // SQLite gives its journal the permissions of the database. The file is opened only while
+        // SQLite has not, since closing it would drop SQLite's locks.
+        private().open(self.database())?;
+        sync_folder(&self.0)?;
+        Ok(lock)
+    }
+
+    /// Tells the command line where the server listens. A full disk must not keep the server from
+    /// starting, so the old file is written over in place.
+    pub(crate) fn announce(&self, contact: &Contact) -> io::Result<()> {
+        let text = serde_json::to_vec(contact)?;
+        let mut file = private().open(self.0.join("api.json"))?;
+        file.write_all(&text)?;
+        file.set_len(text.len() as u64)
+    }
+
+    /// Whether a server has ever run here.
+    pub(crate) fn exists(&self) -> bool {
+        self.0.join("lock").exists()
+    }
+
+    /// How to reach the server, if one is running. After a server is gone its port may be anyone's.
+    pub(crate) fn contact(&self) -> io::Result<Option<Contact>> {
+        match File::open(self.0.join("lock"))?.try_lock_shared() {
+            Ok(()) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => {
+                let text = fs::read(self.0.join("api.json")).unwrap_or_default();
+                Ok(serde_json::from_slice(&text).ok())
+            }
+        }
+    }
+}
+
+/// Opens a file for writing, and makes it readable only by its owner if it is new.
+pub(crate) fn private() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.write(true).create(true).mode(0o600);
+    options
+}
+
+/// Makes the creation or removal of a file in `folder` durable.
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}

@@ -1,0 +1,87 @@
+//! The running server: what every request shares.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use hearth_client::{Network, View};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::Error;
+use crate::keys::KeyFiles;
+use crate::link::Link;
+use crate::members::Members;
+use crate::store::settings::Host;
+use crate::store::{Database, edits, groups};
+
+/// A personal server.
+pub(crate) struct Home {
+    pub(crate) db: Database,
+    pub(crate) keys: KeyFiles,
+    pub(crate) members: RwLock<Members>,
+    /// Held while a member is added.
+    pub(crate) admitting: tokio::sync::Mutex<()>,
+    /// Never held across a wait, nor together with `members`.
+    pub(crate) link: Mutex<Link>,
+    /// Told whenever the link has handled events.
+    pub(crate) changed: Notify,
+    /// Held while what the link learnt is written, so that writes keep their order.
+    pub(crate) saving: tokio::sync::Mutex<()>,
+    /// Told when there is something to write at once.
+    pub(crate) unsaved: Notify,
+    /// Told whenever verdicts have reached the disk.
+    pub(crate) settled: Notify,
+}
+
+impl Home {
+    /// Takes up where the server left off: its members, its views and its pending edits.
+    pub(crate) async fn open(
+        db: Database,
+        keys: KeyFiles,
+        host: Host,
+        network: Network,
+    ) -> Result<Arc<Self>, Error> {
+        let members = Members::load(&db, &keys).await?;
+        let mut link = Link::new(host, network);
+        for member in members.iter() {
+            link.add_device(member.device.clone());
+        }
+        for membership in db.read(groups::memberships).await? {
+            link.restore(membership);
+        }
+        for group in link.group_ids() {
+            let saved = db.read(move |db| groups::view(db, group)).await?;
+            let view = saved.and_then(|saved| {
+                let damaged =
+                    |error: &_| tracing::warn!("the view of {group} is loaded anew: {error}");
+                View::restore(&saved).inspect_err(damaged).ok()
+            });
+            link.follow(group, view);
+        }
+        let pending = db.read(|db| {
+            let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));
+            let pending = edits::pending(db)?.into_iter();
+            pending.map(with_record).collect::<Result<Vec<_>, _>>()
+        });
+        for (record, stored) in pending.await? {
+            link.send(&stored, record, true)?;
+        }
+        Ok(Arc::new(Self {
+            db,
+            keys,
+            members: RwLock::new(members),
+            admitting: Default::default(),
+            link: Mutex::new(link),
+            changed: Notify::new(),
+            saving: Default::default(),
+            unsaved: Notify::new(),
+            settled: Notify::new(),
+        }))
+    }
+}
+
+/// This machine's clock, in microseconds since 1970. It decides no order and no verdict.
+pub(crate) fn now_us() -> u64 {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH);
+    since.map_or(0, |since| since.as_micros() as u64)
+}

@@ -1,0 +1,125 @@
+//! Secret keys: one private file each, named by the public key.
+//!
+//! A member's root key is their identity, and only grants and revokes device keys. It can be
+//! written down as 24 words and taken off the server, which goes on signing with its device key.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use bip39::Mnemonic;
+use hearth_core::{Hash, PublicKey, SecretKey};
+
+use crate::Error;
+use crate::folder::{private, sync_folder};
+
+/// The 32 random bytes that a key is made from.
+#[derive(Clone)]
+pub(crate) struct Seed(pub(crate) [u8; 32]);
+
+impl Seed {
+    pub(crate) fn random() -> Self {
+        Self(rand::random())
+    }
+
+    /// The seed that a recovery phrase spells.
+    pub(crate) fn from_phrase(phrase: &str) -> Result<Self, Error> {
+        let refused = |why: &dyn std::fmt::Display| {
+            Error::Invalid(format!(
+                "this is not a recovery phrase ({why}); give all 24 words, in order"
+            ))
+        };
+        let words = Mnemonic::parse(phrase.to_lowercase()).map_err(|why| refused(&why))?;
+        let seed = words.to_entropy().try_into();
+        seed.map(Self).map_err(|_| refused(&"it is too short"))
+    }
+
+    /// The seed as 24 words with a checksum (BIP 39).
+    pub(crate) fn phrase(&self) -> String {
+        let words = Mnemonic::from_entropy(&self.0);
+        words.expect("32 bytes make 24 words").to_string()
+    }
+
+    pub(crate) fn key(&self) -> SecretKey {
+        SecretKey::from_seed(&self.0)
+    }
+
+    /// The seed in the text form of a hash.
+    pub(crate) fn text(&self) -> String {
+        Hash(self.0).to_string()
+    }
+
+    /// Reads [`Seed::text`].
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        text.parse().ok().map(|Hash(bytes)| Self(bytes))
+    }
+}
+
+/// The folder of key files.
+#[derive(Clone)]
+pub(crate) struct KeyFiles(pub(crate) PathBuf);
+
+impl KeyFiles {
+    /// Stores keys, durably.
+    pub(crate) async fn save(&self, seeds: Vec<Seed>) -> Result<(), Error> {
+        let files = self.clone();
+        blocking(move || {
+            for seed in seeds {
+                let path = files.path(seed.key().public());
+                let mut file = private().open(path)?;
+                file.write_all(format!("{}\n", seed.text()).as_bytes())?;
+                file.sync_all()?;
+            }
+            sync_folder(&files.0)
+        })
+        .await
+    }
+
+    /// The secret of `key`, if it is here.
+    pub(crate) fn load(&self, key: PublicKey) -> Result<Option<Seed>, Error> {
+        let path = self.path(key);
+        let faulty = |what: &str| Error::Invalid(format!("the key file {} {what}", path.display()));
+        match fs::metadata(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(error.into()),
+            Ok(file) if file.permissions().mode() & 0o077 != 0 => {
+                return Err(faulty("is open to other users; run chmod 600 on it"));
+            }
+            Ok(_) => {}
+        }
+        let seed = Seed::from_text(String::from_utf8_lossy(&fs::read(&path)?).trim());
+        let seed = seed.filter(|seed| seed.key().public() == key);
+        seed.map(Some)
+            .ok_or_else(|| faulty("is damaged; restore it from a backup"))
+    }
+
+    /// Whether the secret of `key` is here.
+    pub(crate) fn has(&self, key: PublicKey) -> bool {
+        self.path(key).exists()
+    }
+
+    /// Overwrites and removes the secret of `key`.
+    pub(crate) async fn erase(&self, key: PublicKey) -> Result<(), Error> {
+        let files = self.clone();
+        blocking(move || {
+            let mut file = private().open(files.path(key))?;
+            file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+            file.sync_all()?;
+            fs::remove_file(files.path(key))?;
+            sync_folder(&files.0)
+        })
+        .await
+    }
+
+    fn path(&self, key: PublicKey) -> PathBuf {
+        self.0.join(format!("{key}.key"))
+    }
+}
+
+async fn blocking(
+    work: impl FnOnce() -> std::io::Result<()> + Send + 'static,
+) -> Result<(), Error> {
+    let done = tokio::task::spawn_blocking(work).await;
+    Ok(done.map_err(std::io::Error::other)??)
+}

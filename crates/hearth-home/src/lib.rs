@@ -1,0 +1,23 @@
+//! The personal server: it keeps its members' keys and records, signs their edits, holds those in a
+//! durable outbox until each has a verdict, and keeps views of their groups. It works with no
+//! network, and catches up by itself.
+//!
+//! A request comes in through the local [`api`]. A write is turned into an edit (`writes`), synced
+//! to disk (`store`), and only then handed to the connection (`link`), which brings back verdicts
+//! and entries. A read (`views`) asks the host to confirm the view before it answers.
+
+pub mod api;
+mod error;
+mod folder;
+mod home;
+mod keys;
+mod link;
+mod members;
+mod owning;
+mod serve;
+mod store;
+mod views;
+mod writes;
+
+pub use error::Error;
+pub use serve::HomeArgs;

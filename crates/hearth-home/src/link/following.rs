@@ -1,0 +1,287 @@
+//! One subscription for each group, whatever the number of members here who read it.
+//!
+//! A private group is followed with the pass of one member here. When the host refuses that pass
+//! another's is tried, and when none is left the view is erased, with every body in it. Since the
+//! view is shared, each member's own standing decides whether they are shown it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hearth_client::{Applied, Following, Start, View};
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{ChannelNo, Did, GroupId, Seq, Standing};
+use tokio::sync::broadcast;
+
+use super::{Link, Note};
+use crate::store::groups::Membership;
+
+/// Bytes of bodies that a view holds.
+pub(crate) const VIEW_BODY_BYTES: usize = 8 << 20;
+/// How many channels' newest posts are fetched unasked, so that they can be read offline.
+const WARM_CHANNELS: usize = 16;
+/// How many posts of each.
+const WARM_POSTS: u32 = 50;
+/// Frames that a listener may fall behind by before it skips some.
+const NEWS_FRAMES: usize = 256;
+
+/// What listeners to a group hear.
+#[derive(Clone)]
+pub(crate) enum News {
+    /// The entries of one frame, and its last number.
+    Entries(Arc<[Applied]>, Seq),
+    /// The view turned fresh or stale, began anew or was erased.
+    Changed,
+}
+
+/// One member's tie to a group.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Seat {
+    pub(crate) standing: Option<Standing>,
+    /// The entry that set the standing.
+    pub(crate) since: Seq,
+    /// Whether no change of standing can have been missed.
+    pub(crate) checked: bool,
+    /// Whether the host refused this member's pass.
+    pub(crate) refused: bool,
+    /// Whether it is on disk. One that is not lasts only for a read that may yet fail.
+    pub(crate) kept: bool,
+}
+
+/// A group that members here have to do with.
+#[derive(Default)]
+pub(crate) struct Followed {
+    pub(crate) seats: BTreeMap<Did, Seat>,
+    /// Whose pass the subscription uses. There is a subscription exactly if this is set.
+    reader: Option<Did>,
+    /// Why the host does not send the group.
+    pub(crate) problem: Option<Problem>,
+    /// The highest ticket that the view is known to be current for.
+    pub(crate) current: u64,
+    /// Whether the view differs from the one on disk.
+    pub(super) unsaved: bool,
+    /// Whether the newest posts are still being fetched.
+    pub(super) warming: bool,
+    news: Option<broadcast::Sender<News>>,
+}
+
+impl Followed {
+    /// Starts listening.
+    pub(crate) fn listen(&mut self) -> broadcast::Receiver<News> {
+        let news = self
+            .news
+            .get_or_insert_with(|| broadcast::Sender::new(NEWS_FRAMES));
+        news.subscribe()
+    }
+
+    pub(super) fn tell(&mut self, news: News) {
+        self.news.take_if(|listeners| listeners.send(news).is_err());
+    }
+
+    /// The member whose pass is most likely to be taken: the present reader, if none is likelier.
+    fn best_reader(&self) -> Option<Did> {
+        let willing = self.seats.iter().filter(|(_, seat)| !seat.refused);
+        let best = willing.max_by_key(|(did, seat)| {
+            let active = seat.standing == Some(Standing::Active);
+            (active, self.reader == Some(**did))
+        });
+        best.map(|(did, _)| *did)
+    }
+}
+
+impl Link {
+    pub(crate) fn group_ids(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().collect()
+    }
+
+    pub(crate) fn followed(&mut self, group: GroupId) -> Option<&mut Followed> {
+        self.groups.get_mut(&group)
+    }
+
+    pub(crate) fn seat(&mut self, group: GroupId, member: &Did) -> Option<&mut Seat> {
+        self.groups.get_mut(&group)?.seats.get_mut(member)
+    }
+
+    /// The groups that a member has joined, written to or read.
+    pub(crate) fn memberships(&self, member: &Did) -> Vec<Membership> {
+        let membership = |(&group, followed): (_, &Followed)| {
+            let seat = followed.seats.get(member).filter(|seat| seat.kept)?;
+            let (member, standing, since) = (*member, seat.standing, seat.since);
+            Some(Membership {
+                group,
+                member,
+                standing,
+                since,
+            })
+        };
+        self.groups.iter().filter_map(membership).collect()
+    }
+
+    /// The group's view, if there is one and `member` may see it.
+    pub(crate) fn view_for(&mut self, group: GroupId, member: &Did) -> Option<&View> {
+        let seat = *self.seat(group, member)?;
+        let view = self.client().view(group)?;
+        let inside = seat.standing == Some(Standing::Active) && !seat.refused;
+        (view.core()?.profile.public || inside).then_some(view)
+    }
+
+    /// Takes up a membership from the disk.
+    pub(crate) fn restore(&mut self, membership: Membership) {
+        let seat = Seat {
+            standing: membership.standing,
+            since: membership.since,
+            kept: true,
+            ..Seat::default()
+        };
+        let followed = self.groups.entry(membership.group).or_default();
+        followed.seats.insert(membership.member, seat);
+    }
+
+    /// Ties a member to a group for good.
+    pub(crate) fn keep_seat(&mut self, group: GroupId, member: Did) -> &mut Seat {
+        let seat = self
+            .groups
+            .entry(group)
+            .or_default()
+            .seats
+            .entry(member)
+            .or_default();
+        if !std::mem::replace(&mut seat.kept, true) {
+            let (standing, since) = (seat.standing, seat.since);
+            self.notes.push(Note::Membership(Membership {
+                group,
+                member,
+                standing,
+                since,
+            }));
+        }
+        seat
+    }
+
+    /// Unties a member from a group. The view goes with the last of them.
+    pub(crate) fn drop_seat(&mut self, group: GroupId, member: Did) {
+        let Some(followed) = self.groups.get_mut(&group) else {
+            return;
+        };
+        if followed.seats.remove(&member).is_some_and(|seat| seat.kept) {
+            self.notes.push(Note::Forgotten(group, member));
+        }
+        if followed.reader == Some(member) {
+            self.follow(group, None);
+        }
+        if self.groups[&group].seats.is_empty() {
+            self.groups.remove(&group);
+        }
+    }
+
+    /// Learns where a member here stands as of the entry `since`, unless later news came first.
+    pub(crate) fn learn_standing(&mut self, group: GroupId, member: Did, to: Standing, since: Seq) {
+        let seat = self.keep_seat(group, member);
+        if seat.since >= since {
+            return;
+        }
+        (seat.standing, seat.since, seat.refused) = (Some(to), since, false);
+        let standing = Some(to);
+        self.notes.push(Note::Membership(Membership {
+            group,
+            member,
+            standing,
+            since,
+        }));
+        let followed = self.groups.get_mut(&group).expect("the seat is in it");
+        followed.tell(News::Changed);
+        let reading = followed
+            .reader
+            .and_then(|reader| followed.seats.get(&reader));
+        let sound = reading.is_some_and(|seat| seat.standing == Some(Standing::Active));
+        if followed.problem.is_some() || !sound && followed.best_reader() != followed.reader {
+            self.follow(group, None);
+        }
+    }
+
+    /// Asks the host to confirm the view as of now, for a member who wants to read it. It is
+    /// confirmed once [`Followed::current`] reaches the ticket returned.
+    pub(crate) fn ask(&mut self, group: GroupId, member: Did) -> u64 {
+        let followed = self.groups.entry(group).or_default();
+        let seat = followed.seats.entry(member).or_default();
+        if followed.reader.is_none() || followed.problem.is_some() {
+            seat.refused = false;
+            self.follow(group, None);
+        }
+        self.client().sync(group)
+    }
+
+    /// Subscribes with the best pass there is, starting from `saved` if there is no view yet.
+    /// Without a pass that might be taken, it ends the subscription and erases the view.
+    pub(crate) fn follow(&mut self, group: GroupId, saved: Option<View>) {
+        let followed = self
+            .groups
+            .get_mut(&group)
+            .expect("only a known group is followed");
+        let client = self.connection.client();
+        let best = followed.best_reader();
+        let subscribed = std::mem::replace(&mut followed.reader, best).is_some();
+        let Some(reader) = best else {
+            if client.unfollow(group).is_some_and(|view| view.seq() > 0) {
+                self.notes.push(Note::ViewLost(group));
+            }
+            return followed.tell(News::Changed);
+        };
+        followed.problem = None;
+        let member = self.devices.get(&reader).cloned();
+        if subscribed {
+            return client.set_member(group, member);
+        }
+        let following = Following {
+            start: saved.map_or(Start::Checkpoint, |view| Start::Saved(Box::new(view))),
+            member,
+            max_body_bytes: VIEW_BODY_BYTES,
+            ..Following::default()
+        };
+        client.follow(group, following);
+    }
+
+    /// A member has a new device, whose pass may be taken where the old one's was not.
+    pub(super) fn renew_passes(&mut self, member: &Did) {
+        for Membership { group, .. } in self.memberships(member) {
+            let seat = self.keep_seat(group, *member);
+            (seat.refused, seat.checked) = (false, false);
+            self.follow(group, None);
+        }
+    }
+
+    /// The host does not send a group.
+    pub(super) fn ended(&mut self, group: GroupId, problem: Problem) {
+        let Some(followed) = self.groups.get_mut(&group) else {
+            return;
+        };
+        let forbidden = problem.error == ProblemCode::Forbidden;
+        followed.problem = Some(problem);
+        let reader = followed.reader.and_then(|did| followed.seats.get_mut(&did));
+        if let Some(seat) = reader.filter(|_| forbidden) {
+            (seat.refused, seat.checked) = (true, false);
+            self.follow(group, None);
+        }
+    }
+
+    /// Goes on fetching the newest posts of a view that has just begun.
+    pub(super) fn warm(&mut self, group: GroupId) {
+        let Some(followed) = self
+            .groups
+            .get_mut(&group)
+            .filter(|followed| followed.warming)
+        else {
+            return;
+        };
+        let client = self.connection.client();
+        let channels = client
+            .view(group)
+            .and_then(View::core)
+            .map(|core| core.channels.len());
+        let Some(channels) = channels else { return };
+        followed.warming = false;
+        for channel in 0..channels.min(WARM_CHANNELS) {
+            let window = client.posts(group, channel as ChannelNo, None, WARM_POSTS);
+            followed.warming |= window.is_none();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The one connection to the host, which all members share.
+//!
+//! [`Link`] wraps `hearth-client`, which holds the pending edits and the views in memory. One task
+//! takes its events (`events`), and another writes what must last to disk (`saving`). Requests lock
+//! the link for a moment, and wait on [`Home::until`] for what they asked of it.
+
+mod events;
+mod following;
+mod saving;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use hearth_client::{Client, Config, Connection, Network, Queued};
+use hearth_core::wire::call::{Body, Method};
+use hearth_core::wire::{AttachedBody, Problem, ProblemCode, Reply, Submission};
+use hearth_core::{Action, Device, Did, EditId, GroupId, PublicKey, Retry, Standing};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
+
+pub(crate) use self::following::{Followed, News, VIEW_BODY_BYTES};
+pub(crate) use self::saving::Note;
+use crate::Error;
+use crate::home::Home;
+use crate::store::edits::Stored;
+use crate::store::settings::Host;
+
+/// How long a call may take.
+const CALL_PATIENCE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Link {
+    connection: Connection,
+    host: Host,
+    /// Since when there has been no connection, and the last reason why.
+    offline: Option<(Instant, String)>,
+    /// What signs for each member here.
+    devices: HashMap<Did, Device>,
+    groups: HashMap<GroupId, Followed>,
+    /// The latest retry of each pending edit that has had one.
+    retries: HashMap<EditId, Retry>,
+    /// The pending edits that change their author's standing, and to what.
+    moves: HashMap<EditId, Standing>,
+    /// Those who wait for replies, by token.
+    calls: HashMap<u64, oneshot::Sender<Reply>>,
+    /// What is yet to be written to disk, in order.
+    notes: Vec<Note>,
+}
+
+impl Link {
+    pub(crate) fn new(host: Host, network: Network) -> Self {
+        let config = Config {
+            host: host.key,
+            ..Config::default()
+        };
+        let mut connection = Connection::new(network, config);
+        let mut why = "no server is known; start this one with --server ADDRESS";
+        if !host.servers.is_empty() {
+            connection.client().connect();
+            why = "connecting";
+        }
+        Self {
+            connection,
+            host,
+            offline: Some((Instant::now(), why.into())),
+            devices: HashMap::new(),
+            groups: HashMap::new(),
+            retries: HashMap::new(),
+            moves: HashMap::new(),
+            calls: HashMap::new(),
+            notes: Vec::new(),
+        }
+    }
+
+    pub(crate) fn client(&mut self) -> &mut Client {
+        self.connection.client()
+    }
+
+    pub(crate) fn servers(&self) -> &[String] {
+        &self.host.servers
+    }
+
+    pub(crate) fn host_key(&self) -> Option<PublicKey> {
+        self.host.key
+    }
+
+    /// For how long there has been no connection, and why.
+    pub(crate) fn trouble(&self) -> Option<(Duration, &str)> {
+        let (since, why) = self.offline.as_ref()?;
+        Some((since.elapsed(), why))
+    }
+
+    /// What the host last said of a pending edit.
+    pub(crate) fn retry(&self, id: &EditId) -> Option<Retry> {
+        self.retries.get(id).copied()
+    }
+
+    /// Whether a member lives here.
+    pub(crate) fn is_home_of(&self, did: &Did) -> bool {
+        self.devices.contains_key(did)
+    }
+
+    /// Signs for a member with `device` from now on, and offers their records to the host.
+    pub(crate) fn add_device(&mut self, device: Device) {
+        let did = device.author;
+        self.client().hold(device.clone());
+        if self.devices.insert(did, device).is_some() {
+            self.renew_passes(&did);
+        }
+    }
+
+    /// Sends an edit that is on disk, until it has a verdict. One that another key signed is
+    /// carried as it is.
+    pub(crate) fn send(
+        &mut self,
+        stored: &Stored,
+        record: Option<Body>,
+        backlog: bool,
+    ) -> Result<(), Error> {
+        let client = self.connection.client();
+        let uncached = record.as_ref().is_some_and(|record| record.uncached);
+        let body = record.map(|record| record.bytes);
+        let device = self.devices.get(&stored.author);
+        if let Some(device) = device.filter(|device| device.key.public() == stored.key) {
+            let (group, draft) = (stored.group, stored.draft.clone());
+            client.push(
+                device,
+                Queued {
+                    group,
+                    draft,
+                    body,
+                    uncached,
+                    backlog,
+                },
+            )?;
+        } else {
+            let attached = body.map(|bytes| AttachedBody {
+                edit: 0,
+                bytes,
+                uncached,
+            });
+            client.carry(Submission {
+                token: 0,
+                run: stored.run.clone(),
+                bodies: attached.into_iter().collect(),
+                backlog,
+            })?;
+        }
+        match stored.edit.action {
+            Action::Found { .. } | Action::Join { .. } => {
+                self.moves.insert(stored.id(), Standing::Active)
+            }
+            Action::Leave {} => self.moves.insert(stored.id(), Standing::Left),
+            _ => None,
+        };
+        self.keep_seat(stored.group, stored.author);
+        Ok(())
+    }
+
+    /// Stops sending an edit.
+    pub(crate) fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) {
+        self.client().cancel(group, author, id);
+        self.retries.remove(&id);
+        self.moves.remove(&id);
+    }
+}
+
+impl Home {
+    /// Looks at the link after each change, until `look` gives something or `deadline` passes.
+    pub(crate) async fn until<T>(
+        &self,
+        deadline: Instant,
+        mut look: impl FnMut(&mut Link) -> Option<T>,
+    ) -> Option<T> {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = look(&mut self.link.lock()) {
+                return Some(found);
+            }
+            timeout_at(deadline, changed).await.ok()?;
+        }
+    }
+
+    /// Makes a call to the host, with a member's pass.
+    pub(crate) async fn call<M: Method>(
+        &self,
+        device: &Device,
+        input: M,
+    ) -> Result<M::Output, Problem> {
+        let (sender, reply) = oneshot::channel();
+        let token = {
+            let mut link = self.link.lock();
+            if let Some((_, why)) = link.trouble() {
+                return Err(ProblemCode::Unavailable.because(why));
+            }
+            let token = link.client().call(input.into_call(), Some(device));
+            link.calls.insert(token, sender);
+            token
+        };
+        let reply = timeout(CALL_PATIENCE, reply).await;
+        self.link.lock().calls.remove(&token);
+        match reply {
+            Ok(Ok(reply)) => M::output(reply),
+            _ => Err(ProblemCode::Unavailable.because("the host did not answer")),
+        }
+    }
+}

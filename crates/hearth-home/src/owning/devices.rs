@@ -1,0 +1,186 @@
+//! A member's root key and devices.
+//!
+//! Each personal server signs with a device key that it made itself, so no secret ever travels: a
+//! new server shows its public key, and gets back the root key's signature over it.
+
+use std::collections::HashSet;
+
+use hearth_core::format::run::grant_claim;
+use hearth_core::{Action, Device, Did, GroupId, Invalid, PublicKey, Signature, limits};
+
+use crate::Error;
+use crate::api::{
+    DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Outbox, Phrase,
+    RevokeDevice,
+};
+use crate::home::Home;
+use crate::keys::Seed;
+use crate::members::Member;
+use crate::store::{edits, members};
+use crate::writes::{Prepared, writing};
+
+impl Home {
+    pub(crate) fn phrase(&self, member: &Member) -> Result<Phrase, Error> {
+        let phrase = self.root(member, None)?.phrase();
+        Ok(Phrase { phrase })
+    }
+
+    pub(crate) async fn remove_root_key(
+        &self,
+        member: &Member,
+        phrase: &str,
+    ) -> Result<Identity, Error> {
+        let root = self.root(member, Some(phrase))?.key().public();
+        if self.keys.has(root) {
+            self.keys.erase(root).await?;
+        }
+        Ok(self.identity(member))
+    }
+
+    pub(crate) async fn request_device(&self) -> Result<DeviceRequest, Error> {
+        let seed = Seed::random();
+        let key = seed.key().public();
+        self.keys.save(vec![seed]).await?;
+        Ok(DeviceRequest { key })
+    }
+
+    pub(crate) async fn grant_device(
+        &self,
+        member: &Member,
+        request: GrantDevice,
+    ) -> Result<DeviceGrant, Error> {
+        let (did, GrantDevice { key, name, phrase }) = (member.did, request);
+        Invalid::within("a device's name in bytes", name.len(), limits::NAME_BYTES)?;
+        let root = self.root(member, phrase.as_deref())?.key();
+        let known = self.devices(member).await?.devices;
+        if key.is_weak()
+            || key == root.public()
+            || known.iter().any(|it| it.key == key && it.revoked)
+        {
+            return Err(Error::Invalid(
+                "this key is revoked, or is no device key; make one with `hearth device request`"
+                    .into(),
+            ));
+        }
+        let device = KnownDevice {
+            key,
+            name,
+            revoked: false,
+        };
+        self.db
+            .write(move |db| members::note_device(db, &did, &device))
+            .await?;
+        let grant = format!("{did}-{key}-{}", Device::grant(&root, key));
+        Ok(DeviceGrant { grant })
+    }
+
+    /// The device that a grant is for, which must be a key of this server's.
+    pub(crate) fn granted_device(&self, grant: &str) -> Result<Device, Error> {
+        let parsed = || -> Option<(Did, PublicKey, Signature)> {
+            let mut parts = grant.splitn(3, '-');
+            let (did, key) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+            let sig = parts.next()?.parse().ok()?;
+            grant_claim(&did, key, Some(sig))
+                .ok()??
+                .holds()
+                .then_some((did, key, sig))
+        };
+        let (author, key, sig) = parsed().ok_or_else(|| {
+            Error::Invalid(
+                "this is not a grant; copy all that `hearth device grant` printed".into(),
+            )
+        })?;
+        let seed = self.keys.load(key)?.ok_or_else(|| {
+            Error::NotFound(
+                "this grant is for another server's key; run `hearth device request` here first"
+                    .into(),
+            )
+        })?;
+        Ok(Device {
+            author,
+            key: seed.key(),
+            grant: Some(sig),
+        })
+    }
+
+    pub(crate) async fn devices(&self, member: &Member) -> Result<Devices, Error> {
+        let (did, this) = (member.did, member.device.key.public());
+        let devices = self.db.read(move |db| members::devices(db, &did)).await?;
+        Ok(Devices { this, devices })
+    }
+
+    pub(crate) async fn revoke_device(
+        &self,
+        member: &Member,
+        request: RevokeDevice,
+    ) -> Result<Outbox, Error> {
+        let (did, key) = (member.did, request.key);
+        let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
+        let _turn = member.turn.lock().await;
+        let memberships = self.link.lock().memberships(&did);
+        let mut done = self.revoked_in(member, key).await?;
+        let groups = memberships.iter().map(|membership| membership.group);
+        let prepared = groups
+            .filter(|group| done.insert(*group))
+            .map(|group| self.revocation(&root, group, key));
+        let prepared = prepared.collect::<Result<_, _>>()?;
+        let edits = self.accept(prepared).await?;
+        self.db
+            .write(move |db| members::note_device(db, &did, &KnownDevice::revoked(key)))
+            .await?;
+        Ok(Outbox { edits })
+    }
+
+    /// What keeps the member's revoked devices out of a group that they now join or found. It
+    /// takes the root key; without it the member revokes them again, with their phrase.
+    pub(crate) async fn revocations_for(
+        &self,
+        member: &Member,
+        group: GroupId,
+    ) -> Result<Vec<Prepared>, Error> {
+        let mut prepared = Vec::new();
+        for device in self.devices(member).await?.devices {
+            if device.revoked
+                && let Ok(root) = self.root(member, None)
+                && !self.revoked_in(member, device.key).await?.contains(&group)
+            {
+                prepared.push(self.revocation(&Device::root(root.key()), group, device.key)?);
+            }
+        }
+        Ok(prepared)
+    }
+
+    fn revocation(&self, root: &Device, group: GroupId, key: PublicKey) -> Result<Prepared, Error> {
+        self.prepare(root, Some(group), writing(Action::RevokeKey { key }))
+    }
+
+    /// The groups where a revocation of `key` is saved or on its way.
+    async fn revoked_in(&self, member: &Member, key: PublicKey) -> Result<HashSet<GroupId>, Error> {
+        let did = member.did;
+        let all = self.db.read(move |db| edits::revocations(db, &did)).await?;
+        let own = all
+            .iter()
+            .filter(|it| it.stands() && it.edit.action == Action::RevokeKey { key });
+        Ok(own.map(|stored| stored.group).collect())
+    }
+
+    /// The member's root key: from their phrase, or else from this server.
+    fn root(&self, member: &Member, phrase: Option<&str>) -> Result<Seed, Error> {
+        let public = member.did.root_key()?;
+        let Some(phrase) = phrase else {
+            return self.keys.load(public)?.ok_or_else(|| {
+                Error::NotFound(
+                    "your root key is not on this server; it is your recovery phrase".into(),
+                )
+            });
+        };
+        let seed = Seed::from_phrase(phrase)?;
+        if seed.key().public() != public {
+            return Err(Error::Invalid(format!(
+                "this phrase is not that of {}; check it, and --as",
+                member.did
+            )));
+        }
+        Ok(seed)
+    }
+}

@@ -1,0 +1,6 @@
+//! What makes the server the member's own: they hold the keys, can take everything elsewhere, and
+//! can take everything back.
+
+mod archive;
+mod devices;
+mod retract_all;

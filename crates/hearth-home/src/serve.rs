@@ -1,0 +1,107 @@
+//! `hearth home`: starting and stopping the server.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use axum::serve::ListenerExt;
+use hearth_client::{Address, Network};
+use hearth_core::{Hash, PublicKey};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::api::routes;
+use crate::folder::{Contact, Folder};
+use crate::home::Home;
+use crate::keys::KeyFiles;
+use crate::store::Database;
+use crate::store::settings::{self, Host};
+
+/// What `hearth home` takes.
+#[derive(Debug, clap::Args)]
+pub struct HomeArgs {
+    /// A node or relay of your groups' host, such as wss://example.org. Give several to fail over.
+    /// They are remembered
+    #[arg(long = "server", value_name = "ADDRESS")]
+    servers: Vec<Address>,
+    /// The key that the host must present [default: the first one seen]
+    #[arg(long, value_name = "KEY")]
+    host_key: Option<PublicKey>,
+    /// Trust only these certificates (PEM), and not the system's
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// Where the local API listens; it must be a loopback address
+    #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
+    listen: SocketAddr,
+}
+
+impl HomeArgs {
+    /// Runs the personal server in `path`, until it is told to stop.
+    pub fn run(self, path: &Path) -> Result<()> {
+        ensure!(
+            self.listen.ip().is_loopback(),
+            "the local API has no TLS, so it cannot listen on {}; use a loopback address",
+            self.listen
+        );
+        let folder = Folder::at(path);
+        let cannot = || format!("cannot use the folder {}", path.display());
+        let _lock = folder.claim().with_context(cannot)?;
+        let db = Database::open(&folder.database()).with_context(cannot)?;
+        tokio::runtime::Runtime::new()?.block_on(self.serve(&folder, db))
+    }
+
+    async fn serve(self, folder: &Folder, db: Database) -> Result<()> {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let listener = TcpListener::bind(self.listen).await;
+        let listener = listener.with_context(|| {
+            format!("cannot listen on {}; choose another --listen", self.listen)
+        })?;
+        let address = listener.local_addr()?;
+        let token = Hash(rand::random()).to_string();
+        folder.announce(&Contact {
+            address,
+            token: token.clone(),
+        })?;
+
+        let host = self.host(&db).await?;
+        let network = self.network(&host)?;
+        let home = Home::open(db, KeyFiles(folder.keys()), host, network).await?;
+        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        let api = axum::serve(listener, routes::router(home.clone(), token));
+        println!("ready: the personal server's API is at http://{address}");
+        tokio::select! {
+            served = api => served?,
+            ended = tokio::spawn(home.clone().run_link()) => ended?,
+            ended = tokio::spawn(home.clone().keep_saving()) => ended?,
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        Ok(home.save(true).await?)
+    }
+
+    /// What was remembered of the host, changed by what was given.
+    async fn host(&self, db: &Database) -> Result<Host> {
+        let remembered = db.read(settings::host).await?;
+        let mut host = remembered.clone();
+        host.key = self.host_key.or(host.key);
+        if !self.servers.is_empty() {
+            host.servers = self.servers.iter().map(Address::to_string).collect();
+        }
+        if host != remembered {
+            let host = host.clone();
+            db.write(move |db| settings::set_host(db, &host)).await?;
+        }
+        Ok(host)
+    }
+
+    fn network(&self, host: &Host) -> Result<Network> {
+        let servers = host.servers.iter().map(|address| address.parse());
+        let network = Network::new(servers.collect::<Result<_, _>>()?);
+        let Some(path) = &self.ca else {
+            return Ok(network);
+        };
+        let trusting = std::fs::read(path).and_then(|pem| network.with_roots(&pem));
+        trusting.with_context(|| format!("cannot read certificates from {}", path.display()))
+    }
+}

@@ -1,0 +1,224 @@
+//! The durable outbox: every edit that a member made, signed, and what became of it.
+
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::{
+    Action, Blob, Did, Draft, Edit, EditId, GroupId, Invalid, PostUri, PublicKey, Reason,
+    Rejection, Run, Seq, Verdict,
+};
+use rusqlite::{Connection, Params, Row};
+
+use super::{damaged, execute, records, rows};
+use crate::Error;
+use crate::api::Status;
+
+/// What became of an edit. Only a verdict is final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Pending,
+    Decided(Verdict),
+    /// The host would not take it, for this reason, and stored no verdict.
+    Refused(String),
+}
+
+/// One of a member's edits.
+#[derive(Clone, Debug)]
+pub(crate) struct Stored {
+    pub(crate) group: GroupId,
+    pub(crate) author: Did,
+    /// The key that signed it.
+    pub(crate) key: PublicKey,
+    pub(crate) draft: Draft,
+    pub(crate) edit: Edit,
+    /// The edit in a signed run of its own, which anyone can carry.
+    pub(crate) run: Blob,
+    pub(crate) fate: Fate,
+}
+
+impl Stored {
+    /// Reads a run of one edit. Its signature is not checked.
+    pub(crate) fn open(run: Blob, fate: Fate) -> Result<Self, Invalid> {
+        let mut open = Run::open(&run)?;
+        let Ok([(id, edit)]) = <[_; 1]>::try_from(open.edits) else {
+            return Err(Invalid::Shape("a stored run holds exactly one edit"));
+        };
+        let bytes = open.run.edits.remove(0);
+        Ok(Self {
+            group: open.group,
+            author: open.run.author,
+            key: open.run.key,
+            draft: Draft { id, bytes },
+            edit,
+            run,
+            fate,
+        })
+    }
+
+    pub(crate) fn id(&self) -> EditId {
+        self.draft.id
+    }
+
+    /// The author's post that this makes, revises or retracts.
+    pub(crate) fn uri(&self) -> Option<PostUri> {
+        let post = match self.edit.action {
+            Action::Post { .. } => self.id(),
+            Action::Revise { post, .. } | Action::Retract { post } => post,
+            _ => return None,
+        };
+        let owner = self.author;
+        Some(PostUri { owner, post })
+    }
+
+    /// The record that this pins, unless that was erased.
+    pub(crate) fn record(&self, db: &Connection) -> Result<Option<Body>, Error> {
+        let Some((uri, content)) = self.uri().zip(self.edit.action.content()) else {
+            return Ok(None);
+        };
+        let cid = content.cid;
+        records::get(db, self.group, &BodyRef { uri, cid })
+    }
+
+    /// Whether it is saved, or still may be.
+    pub(crate) fn stands(&self) -> bool {
+        self.fate == Fate::Pending || self.seq().is_some()
+    }
+
+    /// Its number, if it is saved.
+    pub(crate) fn seq(&self) -> Option<Seq> {
+        match self.fate {
+            Fate::Decided(Verdict::Saved(seq)) => Some(seq),
+            _ => None,
+        }
+    }
+
+    fn shapes(&self) -> bool {
+        matches!(
+            self.edit.action,
+            Action::Found { .. }
+                | Action::SetProfile { .. }
+                | Action::CreateChannel { .. }
+                | Action::RenameChannel { .. }
+                | Action::CloseChannel { .. }
+                | Action::CreateRole { .. }
+                | Action::ChangeRole { .. }
+        )
+    }
+}
+
+/// Adds an edit, and returns whether it is new. One that is here already only learns its fate.
+pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
+    let sql = "INSERT OR IGNORE INTO edits (id, author, grp, run, post, shapes)
+               VALUES (?, ?, ?, ?, ?, ?)";
+    let post = stored.uri().map(|uri| uri.post.0);
+    let (id, author, run) = (stored.id(), stored.author.as_str(), &stored.run[..]);
+    let params = (id.0, author, stored.group.0, run, post, stored.shapes());
+    let added = execute(db, sql, params)? > 0;
+    settle(db, id, &stored.fate)?;
+    Ok(added)
+}
+
+/// Records what became of an edit that has no verdict yet.
+pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
+    let (seq, rejection, refusal) = match fate {
+        Fate::Pending => return Ok(()),
+        Fate::Decided(Verdict::Saved(seq)) => (Some(seq), None, None),
+        Fate::Decided(Verdict::Rejected(rejection)) => (None, Some(rejection), None),
+        Fate::Refused(message) => (None, None, Some(message)),
+    };
+    let reason = rejection.map(|rejection| rejection.reason as u8);
+    let cause = rejection.and_then(|rejection| rejection.cause);
+    let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?
+               WHERE id = ? AND seq IS NULL AND reason IS NULL";
+    execute(db, sql, (seq, reason, cause, refusal, id.0)).map(drop)
+}
+
+/// The edit with this id.
+pub(crate) fn get(db: &Connection, id: EditId) -> Result<Option<Stored>, Error> {
+    Ok(select(db, "WHERE id = ?", [id.0])?.pop())
+}
+
+/// Every member's pending edits, oldest first.
+pub(crate) fn pending(db: &Connection) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY pending_edits WHERE pending ORDER BY place";
+    select(db, sql, [])
+}
+
+/// One member's pending edits to a group, oldest first.
+pub(crate) fn pending_in(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "WHERE pending AND author = ? AND grp = ? ORDER BY place";
+    select(db, sql, (author.as_str(), group.0))
+}
+
+/// How many of a member's edits are pending.
+pub(crate) fn count_pending(db: &Connection, author: &Did) -> Result<u64, Error> {
+    let sql = "SELECT count(*) FROM edits INDEXED BY pending_edits WHERE pending AND author = ?";
+    Ok(db.query_row(sql, [author.as_str()], |row| row.get(0))?)
+}
+
+/// A member's newest `limit` edits, or those of them with one status, oldest first.
+pub(crate) fn newest(
+    db: &Connection,
+    author: &Did,
+    status: Option<Status>,
+    limit: Option<u32>,
+) -> Result<Vec<Stored>, Error> {
+    let only = match status {
+        None => "",
+        Some(Status::Pending) => "AND pending",
+        Some(Status::Saved) => "AND seq IS NOT NULL",
+        Some(Status::Rejected) => "AND seq IS NULL AND NOT pending",
+    };
+    let sql = format!("WHERE author = ? {only} ORDER BY place DESC LIMIT ?");
+    let mut edits = select(db, &sql, (author.as_str(), limit.map_or(-1, i64::from)))?;
+    edits.reverse();
+    Ok(edits)
+}
+
+/// The owner's edits to one post, oldest first.
+pub(crate) fn of_post(db: &Connection, uri: &PostUri) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY edits_by_post WHERE post = ? AND author = ? ORDER BY place";
+    select(db, sql, (uri.post.0, uri.owner.as_str()))
+}
+
+/// A member's changes to a group's profile, channels and roles that a view at `seq` does not show
+/// but may come to: those saved later, in their order, and then those pending.
+pub(crate) fn shaping(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    seq: Seq,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ?
+               AND (pending OR seq > ?) ORDER BY pending, seq, place";
+    select(db, sql, (author.as_str(), group.0, seq))
+}
+
+/// A member's revocations of devices.
+pub(crate) fn revocations(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
+    let mut all = newest(db, author, None, None)?;
+    all.retain(|stored| matches!(stored.edit.action, Action::RevokeKey { .. }));
+    Ok(all)
+}
+
+fn select(db: &Connection, rest: &str, params: impl Params) -> Result<Vec<Stored>, Error> {
+    let sql = format!("SELECT run, seq, reason, cause, refusal FROM edits {rest}");
+    rows(db, &sql, params, |row| {
+        Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)
+    })
+}
+
+fn fate(row: &Row) -> Result<Fate, Error> {
+    Ok(match (row.get(1)?, row.get::<_, Option<usize>>(2)?) {
+        (Some(seq), _) => Fate::Decided(Verdict::Saved(seq)),
+        (_, Some(reason)) => Fate::Decided(Verdict::Rejected(Rejection {
+            reason: *Reason::ALL.get(reason).ok_or_else(|| damaged("a reason"))?,
+            cause: row.get(3)?,
+        })),
+        _ => row
+            .get::<_, Option<String>>(4)?
+            .map_or(Fate::Pending, Fate::Refused),
+    })
+}

@@ -1,0 +1,72 @@
+//! The groups that the members here have to do with, and the saved views of them.
+
+use hearth_core::{Did, GroupId, Seq, Standing};
+use rusqlite::{Connection, Row};
+
+use super::{damaged, did, execute, rows, slots};
+use crate::Error;
+
+/// Where a member here stands with a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Membership {
+    pub(crate) group: GroupId,
+    pub(crate) member: Did,
+    /// Absent for someone who only reads, or whose join has no verdict yet.
+    pub(crate) standing: Option<Standing>,
+    /// The entry that set the standing.
+    pub(crate) since: Seq,
+}
+
+/// Every membership of every member.
+pub(crate) fn memberships(db: &Connection) -> Result<Vec<Membership>, Error> {
+    rows(db, "SELECT * FROM memberships", [], membership)
+}
+
+/// Stores a membership, unless a later standing is known.
+pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result<(), Error> {
+    let sql = "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4)
+               ON CONFLICT DO UPDATE SET standing = ?3, since = ?4 WHERE since < ?4";
+    let standing = (membership.standing)
+        .map(|standing| serde_json::to_string(&standing).expect("a plain name"));
+    let (group, member) = (membership.group.0, membership.member.as_str());
+    execute(db, sql, (group, member, standing, membership.since)).map(drop)
+}
+
+/// Forgets that a member has to do with a group.
+pub(crate) fn drop_membership(db: &Connection, group: GroupId, member: &Did) -> Result<(), Error> {
+    let sql = "DELETE FROM memberships WHERE grp = ? AND member = ?";
+    execute(db, sql, (group.0, member.as_str())).map(drop)
+}
+
+/// A group's saved view.
+pub(crate) fn view(db: &Connection, group: GroupId) -> Result<Option<Vec<u8>>, Error> {
+    let sql = "SELECT substr(bytes, 1, size) FROM views JOIN slots USING (slot) WHERE grp = ?";
+    Ok(rows(db, sql, [group.0], |row| Ok(row.get(0)?))?.pop())
+}
+
+/// Saves a group's view, and erases the one before.
+pub(crate) fn put_view(db: &Connection, group: GroupId, state: &[u8]) -> Result<(), Error> {
+    erase_view(db, group)?;
+    let row = (group.0, slots::fill(db, state)?, state.len());
+    execute(db, "INSERT INTO views VALUES (?, ?, ?)", row).map(drop)
+}
+
+/// Erases a group's view, and the bodies in it.
+pub(crate) fn erase_view(db: &Connection, group: GroupId) -> Result<(), Error> {
+    slots::erase(
+        db,
+        "DELETE FROM views WHERE grp = ? RETURNING slot, size",
+        [group.0],
+    )
+}
+
+fn membership(row: &Row) -> Result<Membership, Error> {
+    let standing = row.get::<_, Option<String>>("standing")?;
+    let standing = standing.map(|text| serde_json::from_str(&text));
+    Ok(Membership {
+        group: GroupId(row.get("grp")?),
+        member: did(row, "member")?,
+        standing: standing.transpose().map_err(damaged)?,
+        since: row.get("since")?,
+    })
+}

@@ -1,0 +1,74 @@
+//! The members who live here, and their devices.
+
+use hearth_core::{Did, PublicKey, Signature};
+use rusqlite::Connection;
+
+use super::{did, execute, rows};
+use crate::Error;
+use crate::api::KnownDevice;
+
+/// A member, without their secrets.
+#[derive(Clone, Debug)]
+pub(crate) struct Row {
+    pub(crate) did: Did,
+    /// What this server calls them.
+    pub(crate) name: String,
+    /// The key that this server signs with.
+    pub(crate) device: PublicKey,
+    /// The root key's signature over that key.
+    pub(crate) grant: Signature,
+}
+
+/// Every member, oldest first.
+pub(crate) fn all(db: &Connection) -> Result<Vec<Row>, Error> {
+    rows(db, "SELECT * FROM members ORDER BY rowid", [], |row| {
+        Ok(Row {
+            did: did(row, "did")?,
+            name: row.get("name")?,
+            device: PublicKey(row.get("device")?),
+            grant: Signature(row.get("device_grant")?),
+        })
+    })
+}
+
+/// Adds a member, or gives one who is here already a new device key.
+pub(crate) fn put(db: &Connection, member: &Row) -> Result<(), Error> {
+    let sql = "INSERT INTO members VALUES (?1, ?2, ?3, ?4)
+               ON CONFLICT (did) DO UPDATE SET device = ?3, device_grant = ?4";
+    let did = member.did.as_str();
+    execute(
+        db,
+        sql,
+        (did, &member.name, member.device.0, member.grant.0),
+    )?;
+    let device = KnownDevice {
+        key: member.device,
+        name: String::new(),
+        revoked: false,
+    };
+    note_device(db, &member.did, &device)
+}
+
+/// Remembers a device. A revocation is never undone, and a name is never blanked.
+pub(crate) fn note_device(
+    db: &Connection,
+    member: &Did,
+    device: &KnownDevice,
+) -> Result<(), Error> {
+    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+               SET name = iif(?3 = '', name, ?3), revoked = revoked OR ?4";
+    let params = (member.as_str(), device.key.0, &device.name, device.revoked);
+    execute(db, sql, params).map(drop)
+}
+
+/// A member's known devices, oldest first.
+pub(crate) fn devices(db: &Connection, member: &Did) -> Result<Vec<KnownDevice>, Error> {
+    let sql = "SELECT * FROM devices WHERE member = ? ORDER BY rowid";
+    rows(db, sql, [member.as_str()], |row| {
+        Ok(KnownDevice {
+            key: PublicKey(row.get("key")?),
+            name: row.get("name")?,
+            revoked: row.get("revoked")?,
+        })
+    })
+}

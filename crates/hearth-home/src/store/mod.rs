@@ -1,0 +1,52 @@
+//! Everything that the personal server keeps, but for keys: one SQLite file.
+//!
+//! Each module holds the statements for its tables. They take the connection that
+//! [`Database::read`] or [`Database::write`] lends, so a caller can join several in one transaction.
+
+mod database;
+pub(crate) mod edits;
+pub(crate) mod groups;
+pub(crate) mod members;
+pub(crate) mod records;
+pub(crate) mod settings;
+mod slots;
+#[cfg(test)]
+mod tests;
+
+use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
+use rusqlite::{Connection, Params, Row};
+
+pub(crate) use self::database::Database;
+use crate::Error;
+
+/// Runs a statement, and returns how many rows it changed.
+fn execute(db: &Connection, sql: &str, params: impl Params) -> Result<usize, Error> {
+    Ok(db.prepare_cached(sql)?.execute(params)?)
+}
+
+/// Runs a query, and reads each row.
+fn rows<T>(
+    db: &Connection,
+    sql: &str,
+    params: impl Params,
+    read: impl FnMut(&Row) -> Result<T, Error>,
+) -> Result<Vec<T>, Error> {
+    let mut statement = db.prepare_cached(sql)?;
+    statement.query_and_then(params, read)?.collect()
+}
+
+/// Reads a column that holds a DID.
+fn did(row: &Row, column: &str) -> Result<hearth_core::Did, Error> {
+    struct Text(hearth_core::Did);
+    impl FromSql for Text {
+        fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+            let did = value.as_str()?.parse();
+            did.map(Self).map_err(FromSqlError::other)
+        }
+    }
+    Ok(row.get::<_, Text>(column)?.0)
+}
+
+fn damaged(what: impl std::fmt::Display) -> Error {
+    Error::Storage(format!("the database is damaged: {what}"))
+}

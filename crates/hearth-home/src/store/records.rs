@@ -1,0 +1,64 @@
+//! The members' own records. Only a retraction erases one, never a rejection or a ban.
+//!
+//! A record is kept and found by (group, owner, post, CID), never by its CID alone. Retracting
+//! leaves a tombstone, so that an old export cannot bring the text back.
+
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::{Cid, Did, EditId, GroupId, PostUri};
+use rusqlite::Connection;
+
+use super::{execute, rows, slots};
+use crate::Error;
+
+/// Stores a record, unless it is here already or its post is retracted.
+pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Error> {
+    let (uri, cid) = (body.uri, Cid::of(&body.bytes));
+    if is_retracted(db, group, &uri)? || get(db, group, &BodyRef { uri, cid })?.is_some() {
+        return Ok(());
+    }
+    let (post, owner, group) = key(group, &uri);
+    let (slot, size) = (slots::fill(db, &body.bytes)?, body.bytes.len());
+    let row = (post, owner, group, cid.0.0, slot, size, body.uncached);
+    execute(db, "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row).map(drop)
+}
+
+/// One version of one post.
+pub(crate) fn get(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Option<Body>, Error> {
+    let sql = "SELECT substr(bytes, 1, size), uncached FROM records JOIN slots USING (slot)
+               WHERE post = ? AND owner = ? AND grp = ? AND cid = ?";
+    let (post, owner, group) = key(group, &at.uri);
+    let mut found = rows(db, sql, (post, owner, group, at.cid.0.0), |row| {
+        Ok(Body {
+            uri: at.uri,
+            bytes: row.get::<_, Vec<u8>>(0)?.into(),
+            uncached: row.get(1)?,
+        })
+    })?;
+    Ok(found.pop())
+}
+
+/// Erases every version of a post, for good.
+pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO tombstones VALUES (?, ?, ?)";
+    execute(db, sql, key(group, uri))?;
+    let sql = "DELETE FROM records WHERE post = ? AND owner = ? AND grp = ? RETURNING slot, size";
+    slots::erase(db, sql, key(group, uri))
+}
+
+/// Whether a post is known to be retracted.
+pub(crate) fn is_retracted(db: &Connection, group: GroupId, uri: &PostUri) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM tombstones WHERE post = ? AND owner = ? AND grp = ?";
+    Ok(db.prepare_cached(sql)?.exists(key(group, uri))?)
+}
+
+/// Every post of `owner` that is known to be retracted.
+pub(crate) fn tombstones(db: &Connection, owner: &Did) -> Result<Vec<(GroupId, EditId)>, Error> {
+    let sql = "SELECT grp, post FROM tombstones WHERE owner = ?";
+    rows(db, sql, [owner.as_str()], |row| {
+        Ok((GroupId(row.get(0)?), EditId(row.get(1)?)))
+    })
+}
+
+fn key(group: GroupId, uri: &PostUri) -> ([u8; 28], &str, [u8; 20]) {
+    (uri.post.0, uri.owner.as_str(), group.0)
+}

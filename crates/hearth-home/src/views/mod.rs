@@ -1,0 +1,182 @@
+//! Showing members their groups.
+//!
+//! A read first asks the host to confirm the view as of that moment, so it shows every write that
+//! was acknowledged before it. If no confirmation comes in time it answers from what is held, and
+//! says that this is stale.
+
+mod follow;
+mod groups;
+mod posts;
+
+use std::time::Duration;
+
+use hearth_client::View;
+use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::GetMembers;
+use hearth_core::{GroupId, PageKey};
+use tokio::time::Instant;
+
+pub(crate) use self::posts::text_of;
+use crate::Error;
+use crate::api::AsOf;
+use crate::home::Home;
+use crate::link::Link;
+use crate::members::Member;
+
+/// How long a read waits for its confirmation. It outlasts an election.
+pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
+/// The same when no server has been reachable for longer than that.
+const OFFLINE_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a confirmed read waits for pages and bodies.
+const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+
+/// One member's look at one group.
+#[derive(Clone, Copy)]
+pub(crate) struct Visit<'a> {
+    pub(crate) member: &'a Member,
+    pub(crate) group: GroupId,
+    /// Whether the host confirmed the view after the visit began.
+    pub(crate) confirmed: bool,
+}
+
+impl Visit<'_> {
+    /// Until when it is worth waiting for pages and bodies.
+    fn deadline(&self) -> Instant {
+        Instant::now()
+            + if self.confirmed {
+                FETCH_PATIENCE
+            } else {
+                Duration::ZERO
+            }
+    }
+
+    /// The view and how current it is, if the member may see one.
+    pub(crate) fn view<'l>(&self, link: &'l mut Link) -> Result<(&'l View, AsOf), Error> {
+        let (group, did) = (self.group, &self.member.did);
+        let fresh = link
+            .client()
+            .status(group)
+            .is_some_and(|status| status.fresh);
+        if link.view_for(group, did).is_none() {
+            return Err(why_unseen(link, group));
+        }
+        let view = link.view_for(group, did).expect("just seen");
+        let (seq, stale) = (view.seq(), !(self.confirmed && fresh));
+        Ok((view, AsOf { seq, stale }))
+    }
+}
+
+impl Home {
+    /// Brings a group's view up to date for a member, as far as can be done within `patience`.
+    /// A group that the member could read once is followed from then on.
+    pub(crate) async fn visit<'a>(
+        &self,
+        member: &'a Member,
+        group: GroupId,
+        patience: Duration,
+    ) -> Result<Visit<'a>, Error> {
+        let (ticket, patience) = {
+            let mut link = self.link.lock();
+            let offline = link
+                .trouble()
+                .is_some_and(|(since, _)| since > CONFIRM_PATIENCE);
+            let most = if offline { OFFLINE_PATIENCE } else { patience };
+            (link.ask(group, member.did), patience.min(most))
+        };
+        let confirmed = self.until(Instant::now() + patience, |link| {
+            let Some(followed) = link.followed(group) else {
+                return Some(false);
+            };
+            let problem = followed.problem.as_ref();
+            let hopeless = problem.is_some_and(|problem| problem.error != ProblemCode::Unavailable);
+            let current = followed.current >= ticket;
+            (current || hopeless).then_some(current)
+        });
+        let confirmed = confirmed.await == Some(true);
+        let visit = Visit {
+            member,
+            group,
+            confirmed,
+        };
+        if confirmed {
+            self.check_standing(member, group).await;
+        }
+
+        let mut link = self.link.lock();
+        match visit.view(&mut link).map(drop) {
+            Ok(()) => _ = link.keep_seat(group, member.did),
+            Err(error) if link.seat(group, &member.did).is_none_or(|seat| !seat.kept) => {
+                link.drop_seat(group, member.did);
+                return Err(error);
+            }
+            Err(_) => {}
+        }
+        Ok(visit)
+    }
+
+    /// Asks where a member stands, if the view may have missed a change: it began from a
+    /// checkpoint, or the member is new to this server.
+    async fn check_standing(&self, member: &Member, group: GroupId) {
+        let did = member.did;
+        if self
+            .link
+            .lock()
+            .seat(group, &did)
+            .is_none_or(|seat| seat.checked)
+        {
+            return;
+        }
+        let request = GetMembers {
+            group,
+            did: Some(did),
+            from: 0,
+            limit: Some(1),
+        };
+        let reply = self.call(&member.device, request).await;
+        let mut link = self.link.lock();
+        let Some(seat) = link.seat(group, &did) else {
+            return;
+        };
+        match reply {
+            Ok(reply) => {
+                (seat.checked, seat.refused) = (!reply.stale, false);
+                if let Some(found) = reply.members.iter().find(|found| found.did == did) {
+                    link.learn_standing(group, did, found.standing, found.since);
+                }
+            }
+            Err(problem) => seat.refused |= problem.error == ProblemCode::Forbidden,
+        }
+    }
+
+    /// Fetches pages into the view, if that can be done in time.
+    async fn load(&self, visit: Visit<'_>, keys: &[PageKey]) {
+        let held = |link: &mut Link| link.client().load(visit.group, keys).then_some(());
+        self.until(visit.deadline(), held).await;
+    }
+}
+
+/// Why a member has no view of a group.
+fn why_unseen(link: &mut Link, group: GroupId) -> Error {
+    let held = link.client().view(group).and_then(View::core).is_some();
+    let problem = link
+        .followed(group)
+        .and_then(|followed| followed.problem.clone());
+    match problem.as_ref().map(|problem| problem.error) {
+        code if held || code == Some(ProblemCode::Forbidden) => Error::Forbidden(format!(
+            "the group {group} is private, and you are not a member or this device is revoked; \
+             ask a member for an invite code, and run `hearth join CODE`"
+        )),
+        Some(ProblemCode::NotFound) => {
+            Error::NotFound(format!("the host knows of no group {group}; check the id"))
+        }
+        _ => {
+            let said = problem.map(|problem| problem.message);
+            let why = link.trouble().map(|(_, why)| why.into()).or(said);
+            Error::Unavailable(format!(
+                "this personal server has no copy of the group {group}, and cannot get one now \
+                 ({}); try again when `hearth status` says connected",
+                why.unwrap_or("the host did not answer".into())
+            ))
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Accepting a member's edits.
+//!
+//! An edit is signed, synced to disk with its record, and only then sent or reported. So a crash or
+//! a full disk can lose only an edit that nobody was told of, and that no server has seen.
+
+mod changes;
+mod invite;
+mod outbox;
+mod outlook;
+
+use hearth_client::Writing;
+use hearth_core::wire::call::Body;
+use hearth_core::{Action, Blob, Device, GroupId};
+use rusqlite::Connection;
+
+pub(crate) use self::outlook::channel_in;
+use crate::Error;
+use crate::api::EditState;
+use crate::home::{Home, now_us};
+use crate::store::edits::{self, Fate, Stored};
+use crate::store::groups::{self, Membership};
+use crate::store::records;
+
+/// A signed edit with its record, not yet accepted.
+pub(crate) struct Prepared {
+    pub(crate) stored: Stored,
+    pub(crate) record: Option<Body>,
+    /// Whether it may wait behind live edits.
+    pub(crate) backlog: bool,
+}
+
+/// A live edit, made now.
+pub(crate) fn writing(action: Action) -> Writing {
+    Writing::new(action, now_us())
+}
+
+impl Prepared {
+    /// Stores the edit, and returns whether it is new. A retraction erases its post's records at once.
+    pub(crate) fn store(&self, db: &Connection) -> Result<bool, Error> {
+        let (stored, group) = (&self.stored, self.stored.group);
+        if let (Action::Retract { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
+            records::retract(db, group, &uri)?;
+        }
+        if let Some(record) = &self.record {
+            records::put(db, group, record)?;
+        }
+        let member = stored.author;
+        groups::put_membership(
+            db,
+            &Membership {
+                group,
+                member,
+                standing: None,
+                since: 0,
+            },
+        )?;
+        edits::put(db, stored)
+    }
+}
+
+impl Home {
+    /// Signs an edit for `group`, which is `None` only for a founding edit.
+    pub(crate) fn prepare(
+        &self,
+        device: &Device,
+        group: Option<GroupId>,
+        writing: Writing,
+    ) -> Result<Prepared, Error> {
+        let queued = self.link.lock().client().draft(device, group, writing)?;
+        let run: Blob = device.seal(group, [&queued.draft].into_iter());
+        let stored = Stored::open(run, Fate::Pending)?;
+        let uncached = queued.uncached;
+        let record = stored.uri().zip(queued.body).map(|(uri, bytes)| Body {
+            uri,
+            bytes,
+            uncached,
+        });
+        Ok(Prepared {
+            stored,
+            record,
+            backlog: queued.backlog,
+        })
+    }
+
+    /// Syncs edits to disk, all or none, and then starts sending them.
+    pub(crate) async fn accept(&self, prepared: Vec<Prepared>) -> Result<Vec<EditState>, Error> {
+        let stored = self.db.write(move |db| {
+            prepared
+                .iter()
+                .try_for_each(|edit| edit.store(db).map(drop))?;
+            Ok(prepared)
+        });
+        let (stored, mut link) = (stored.await?, self.link.lock());
+        let send = |edit: Prepared| {
+            link.send(&edit.stored, edit.record, edit.backlog)?;
+            Ok(link.state_of(&edit.stored))
+        };
+        stored.into_iter().map(send).collect()
+    }
+}

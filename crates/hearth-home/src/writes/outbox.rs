@@ -1,0 +1,162 @@
+//! Telling members what became of their edits. A verdict is shown once it is on this server's disk.
+
+use std::time::Duration;
+
+use hearth_core::{EditId, Invalid, Retry, Verdict, Wait};
+use serde_json::Value;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Error;
+use crate::api::{EditState, ListOutbox, Outbox, PAGE_ITEMS, Settle, Status};
+use crate::home::Home;
+use crate::link::Link;
+use crate::members::Member;
+use crate::store::edits::{self, Fate, Stored};
+
+impl Home {
+    pub(crate) async fn outbox(
+        &self,
+        member: &Member,
+        request: ListOutbox,
+    ) -> Result<Outbox, Error> {
+        let (did, ListOutbox { status, limit }) = (member.did, request);
+        let stored = self
+            .db
+            .read(move |db| edits::newest(db, &did, status, limit));
+        Ok(self.states(&stored.await?))
+    }
+
+    pub(crate) async fn settle(&self, member: &Member, request: Settle) -> Result<Outbox, Error> {
+        Invalid::within("the number of edits", request.edits.len(), PAGE_ITEMS)?;
+        let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
+        'edits: for &id in request.edits.iter().rev() {
+            loop {
+                let settled = self.settled.notified();
+                if self.own_edit(member, id).await?.fate != Fate::Pending {
+                    break;
+                }
+                if timeout_at(deadline, settled).await.is_err() {
+                    break 'edits;
+                }
+            }
+        }
+        let did = member.did;
+        let stored = self.db.read(move |db| {
+            let own = |id| {
+                edits::get(db, id)?
+                    .filter(|it| it.author == did)
+                    .ok_or_else(|| unknown(id))
+            };
+            request
+                .edits
+                .into_iter()
+                .map(own)
+                .collect::<Result<Vec<_>, _>>()
+        });
+        Ok(self.states(&stored.await?))
+    }
+
+    /// One of a member's own edits.
+    pub(crate) async fn own_edit(&self, member: &Member, id: EditId) -> Result<Stored, Error> {
+        let stored = self.db.read(move |db| edits::get(db, id)).await?;
+        stored
+            .filter(|stored| stored.author == member.did)
+            .ok_or_else(|| unknown(id))
+    }
+
+    pub(crate) fn states(&self, stored: &[Stored]) -> Outbox {
+        let edits = stored
+            .iter()
+            .map(|stored| self.link.lock().state_of(stored));
+        Outbox {
+            edits: edits.collect(),
+        }
+    }
+}
+
+fn unknown(id: EditId) -> Error {
+    Error::NotFound(format!("you have no edit {id} here; see `hearth outbox`"))
+}
+
+impl Link {
+    /// Where an edit stands, and why.
+    pub(crate) fn state_of(&self, stored: &Stored) -> EditState {
+        let mut state = EditState {
+            id: stored.id(),
+            group: stored.group,
+            action: action_name(stored),
+            uri: stored.uri(),
+            status: Status::Rejected,
+            seq: stored.seq(),
+            reason: None,
+            cause: None,
+            why: None,
+            message: None,
+        };
+        match &stored.fate {
+            Fate::Decided(Verdict::Saved(_)) => state.status = Status::Saved,
+            Fate::Decided(Verdict::Rejected(rejection)) => {
+                state.reason = Some(rejection.reason.code().into());
+                state.message = Some(rejection.reason.sentence().into());
+                state.cause = rejection.cause;
+            }
+            Fate::Refused(message) => {
+                (state.reason, state.message) = (Some("refused".into()), Some(message.clone()));
+            }
+            Fate::Pending => {
+                let (why, message) = self.why_pending(&state.id);
+                (state.status, state.why, state.message) =
+                    (Status::Pending, Some(why.into()), Some(message));
+            }
+        }
+        state
+    }
+
+    fn why_pending(&self, id: &EditId) -> (&'static str, String) {
+        if let Some((_, why)) = self.trouble() {
+            let message =
+                format!("No group server can be reached ({why}); it is sent when one can.");
+            return ("offline", message);
+        }
+        let (code, message) = match self.retry(id) {
+            Some(Retry {
+                why: Wait::Waiting,
+                edit: Some(edit),
+                ..
+            }) => {
+                let message = format!(
+                    "It waits for the edit {edit}; if that is lost for good, abandon this one."
+                );
+                return ("waiting", message);
+            }
+            Some(retry) => match retry.why {
+                Wait::Waiting => ("waiting", "It waits for another edit."),
+                Wait::Busy => (
+                    "busy",
+                    "The group server is busy; it is sent again by itself.",
+                ),
+                Wait::NoMajority => (
+                    "no_majority",
+                    "Too few of the group's nodes are up; it is saved when enough are back.",
+                ),
+                Wait::UnknownGroup => (
+                    "unknown_group",
+                    "The host knows of no such group yet; if the id is wrong, run `hearth group forget`.",
+                ),
+            },
+            None => (
+                "unanswered",
+                "It is on its way, and is sent again until it has a verdict.",
+            ),
+        };
+        (code, message.into())
+    }
+}
+
+/// The name that an edit's action has on the wire.
+fn action_name(stored: &Stored) -> String {
+    match serde_json::to_value(&stored.edit.action) {
+        Ok(Value::Object(tagged)) => tagged.into_iter().map(|(name, _)| name).collect(),
+        _ => unreachable!("an action is an object with one key"),
+    }
+}

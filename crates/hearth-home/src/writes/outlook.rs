@@ -1,0 +1,121 @@
+//! What a member's next edit builds on.
+//!
+//! Offline, a member can found a group, open a channel, rename it and post there. Each edit must
+//! name the ones before it, which no view shows yet. Their *outlook* is the view's core as it will
+//! be if all their own edits are saved. It is used only to find ids, and is never shown as a view.
+
+use hearth_core::page::{Channel, Core, Role};
+use hearth_core::{Action, Effect, Entry, GroupId, Page, PageKey, Seq};
+
+use crate::Error;
+use crate::home::Home;
+use crate::members::Member;
+use crate::store::edits::{self, Stored};
+
+impl Home {
+    /// A member's outlook on a group, if they have a view of it or are founding it.
+    pub(crate) async fn outlook(
+        &self,
+        member: &Member,
+        group: GroupId,
+    ) -> Result<Option<Core>, Error> {
+        let did = member.did;
+        let (mut page, seq) = {
+            let mut link = self.link.lock();
+            let view = link.view_for(group, &did);
+            let held = view.and_then(|view| Some((view.page(PageKey::Core)?.clone(), view.seq())));
+            held.unwrap_or((Page::empty(PageKey::Core), 0))
+        };
+        let own = self
+            .db
+            .read(move |db| edits::shaping(db, &did, group, seq))
+            .await?;
+        for stored in own {
+            if let Some(effect) = page.core().and_then(|core| expected(core, &stored)) {
+                let (seq, id) = (stored.seq().unwrap_or(Seq::MAX), stored.id());
+                page.apply(
+                    PageKey::Core,
+                    &Entry {
+                        seq,
+                        time_ms: 0,
+                        id,
+                        author: did,
+                        effect,
+                    },
+                );
+            }
+        }
+        Ok(match page {
+            Page::Core(core) if core.host.is_some() => Some(*core),
+            _ => None,
+        })
+    }
+}
+
+/// The effect that an edit will have if it is saved. The view may show it before its verdict comes.
+fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
+    let id = stored.id();
+    Some(match stored.edit.action.clone() {
+        Action::Found { host, profile } if core.host.is_none() => Effect::Found { host, profile },
+        Action::SetProfile { replaces, profile } if core.profile_version?.id == replaces => {
+            Effect::Profile { profile }
+        }
+        Action::CreateChannel { name } if core.channel(&id).is_none() => {
+            let taken = core
+                .channel_named(&name)
+                .is_some_and(|(_, it)| it.closed.is_none());
+            let channel = core.channels.len().try_into().ok().filter(|_| !taken)?;
+            Effect::Channel { channel, name }
+        }
+        Action::RenameChannel {
+            channel,
+            replaces,
+            name,
+        } => {
+            let (channel, _) = core
+                .channel(&channel)
+                .filter(|(_, it)| it.version.id == replaces)?;
+            Effect::Channel { channel, name }
+        }
+        Action::CloseChannel { channel } => Effect::CloseChannel {
+            channel: core.channel(&channel)?.0,
+        },
+        Action::CreateRole { spec } if core.role(&id).is_none() => Effect::Role {
+            role: core.roles.len().try_into().ok()?,
+            spec,
+        },
+        Action::ChangeRole {
+            role,
+            replaces,
+            spec,
+        } => {
+            let (role, _) = core
+                .role(&role)
+                .filter(|(_, it)| it.version.id == replaces)?;
+            Effect::Role { role, spec }
+        }
+        _ => return None,
+    })
+}
+
+/// The channel that a member means by an id or a name.
+pub(crate) fn channel_in<'a>(core: &'a Core, text: &str) -> Result<&'a Channel, Error> {
+    let by_id = text.parse().ok().and_then(|id| core.channel(&id));
+    let found = by_id.or_else(|| core.channel_named(text));
+    found.map(|(_, channel)| channel).ok_or_else(|| {
+        Error::NotFound(format!(
+            "the group has no channel called \"{text}\"; see `hearth channel list GROUP`"
+        ))
+    })
+}
+
+/// The role that a member means by an id or a name.
+pub(super) fn role_in<'a>(core: &'a Core, text: &str) -> Result<&'a Role, Error> {
+    let by_id = text.parse().ok().and_then(|id| Some(core.role(&id)?.1));
+    let found = by_id.or_else(|| core.roles.iter().find(|role| role.spec.name == text));
+    found.ok_or_else(|| {
+        Error::NotFound(format!(
+            "the group has no role called \"{text}\"; see `hearth role list GROUP`"
+        ))
+    })
+}

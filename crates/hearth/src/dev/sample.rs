@@ -1,0 +1,86 @@
+//! Waiting until everything answers, and making the sample group.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use hearth_core::Profile;
+use hearth_home::api::{Change, Client, EditState, GetStatus, ListOutbox, Settle, Status, Write};
+
+use super::plan::Plan;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Returns the sample group's id once the cluster is ready and the group is there.
+pub(super) fn prepare(plan: &Plan) -> Result<String> {
+    let config = ureq::Agent::config_builder().proxy(None);
+    let agent: ureq::Agent = config.timeout_global(Some(PATIENCE)).build().into();
+    for node in &plan.processes {
+        if let Some(admin) = node.admin {
+            wait_for(&node.name, || {
+                agent.get(format!("http://{admin}/ready")).call().ok()
+            })?;
+        }
+    }
+    let homes = plan.homes().map(|folder| {
+        wait_for(&folder.display().to_string(), || {
+            let home = Client::find(folder).ok()?;
+            home.call(&GetStatus {}).ok()?.connected.then_some(home)
+        })
+    });
+    let homes = homes.collect::<Result<Vec<_>>>()?;
+    let earlier = homes[0].call(&ListOutbox::default())?.edits;
+    match earlier.first() {
+        Some(founding) => Ok(founding.group.to_string()),
+        None => make_group(&homes[0], &homes[1]).context("cannot make the sample group"),
+    }
+}
+
+fn wait_for<T>(name: &str, mut ready: impl FnMut() -> Option<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = ready() {
+            return Ok(value);
+        }
+        ensure!(
+            started.elapsed() < PATIENCE,
+            "{name} was not ready after {PATIENCE:?}; see the files in logs/"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn make_group(a: &Client, b: &Client) -> Result<String> {
+    let profile = Profile {
+        name: "Fireside".into(),
+        about: "A sample group, to try things in.".into(),
+        public: true,
+        open: true,
+    };
+    let group = save(a, None, Change::Found { profile })?.group.to_string();
+    let post = |text: &str, parent| Change::Post {
+        channel: "general".into(),
+        text: text.into(),
+        parent,
+        uncached: false,
+    };
+    let welcome = "Welcome! This post has its number, so a majority of the nodes has it on disk.";
+    let welcome = save(a, Some(&group), post(welcome, None))?.uri;
+    save(b, Some(&group), Change::Join {})?;
+    let answer = "And this text is mine. If I retract it, every server erases it.";
+    save(b, Some(&group), post(answer, welcome))?;
+    Ok(group)
+}
+
+fn save(home: &Client, group: Option<&str>, change: Change) -> Result<EditState> {
+    let group = group.map(Into::into);
+    let written = home.call(&Write { group, change })?.edits;
+    let mut settled = home.call(&Settle {
+        edits: written.iter().map(|edit| edit.id).collect(),
+        wait_ms: PATIENCE.as_millis() as u32,
+    })?;
+    for edit in &settled.edits {
+        let why = edit.message.as_deref().unwrap_or_default();
+        ensure!(edit.status == Status::Saved, "{why}");
+    }
+    Ok(settled.edits.swap_remove(0))
+}

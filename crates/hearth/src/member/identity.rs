@@ -1,0 +1,156 @@
+//! Members, their root keys and their devices. A recovery phrase is read from standard input, never
+//! from an argument, which other users and the shell's history could see.
+
+use std::io::{self, BufRead, IsTerminal, Read};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+use hearth_core::PublicKey;
+use hearth_home::api::{
+    AddMember, Devices, GrantDevice, Identity, ListDevices, ListResidents, Origin, RemoveRootKey,
+    RequestDevice, RevokeDevice, ShowPhrase, WhoAmI,
+};
+
+use super::Session;
+use crate::output;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Show your DID
+    Whoami,
+    /// Add and list the members who live on this personal server
+    #[command(subcommand)]
+    Account(Account),
+    /// Keep your root key away from the server, as a recovery phrase
+    #[command(subcommand)]
+    Key(Key),
+    /// Add, list and revoke the personal servers that sign for you
+    #[command(subcommand)]
+    Device(Device),
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Account {
+    /// Add a new member. Act as them with --as NAME
+    Add { name: String },
+    /// Bring an existing member here, from the recovery phrase on standard input
+    Recover {
+        #[arg(default_value = "me")]
+        name: String,
+    },
+    /// List the members here
+    List,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Key {
+    /// Show your recovery phrase. Whoever has it is you
+    Phrase,
+    /// Erase the root key from this server, given its phrase on standard input
+    Remove,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Device {
+    /// Step 1, on the new server: make its key
+    Request,
+    /// Step 2, on a server of yours: let that key sign for you
+    Grant {
+        key: PublicKey,
+        /// What to call the device
+        #[arg(long, default_value = "", hide_default_value = true)]
+        name: String,
+    },
+    /// Step 3, on the new server: take the grant
+    Accept {
+        grant: String,
+        /// Your name on this server
+        #[arg(long, default_value = "me")]
+        name: String,
+    },
+    /// List your devices that this server knows of
+    List,
+    /// Revoke a device in all your groups, for good
+    Revoke { key: PublicKey },
+}
+
+impl Command {
+    pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
+        let home = &session.home;
+        let add = |name, origin| session.show(&home.call(&AddMember { name, origin })?, show_did);
+        match self {
+            Self::Whoami => session.show(&home.call(&WhoAmI {})?, show_did),
+            Self::Account(Account::Add { name }) => add(name, Origin::New),
+            Self::Account(Account::Recover { name }) => add(name, Origin::Phrase(read_phrase()?)),
+            Self::Account(Account::List) => session.show(&home.call(&ListResidents {})?, |all| {
+                let mut members = all.members.iter();
+                members
+                    .try_for_each(|member| output::line(format!("{}  {}", member.did, member.name)))
+            }),
+            Self::Key(Key::Phrase) => session.show(&home.call(&ShowPhrase {})?, |root| {
+                output::line(&root.phrase)
+            }),
+            Self::Key(Key::Remove) => {
+                let phrase = read_phrase()?;
+                session.show(&home.call(&RemoveRootKey { phrase })?, |_| {
+                    output::line(
+                        "The root key is erased. Keep the phrase: it is the only way back.",
+                    )
+                })
+            }
+            Self::Device(Device::Request) => session.show(&home.call(&RequestDevice {})?, |new| {
+                output::line(format!(
+                    "On a server of yours, run: hearth device grant {}",
+                    new.key
+                ))
+            }),
+            Self::Device(Device::Grant { key, name }) => {
+                let phrase = phrase_if_needed(session)?;
+                session.show(&home.call(&GrantDevice { key, name, phrase })?, |given| {
+                    let grant = &given.grant;
+                    output::line(format!(
+                        "On the new server, run: hearth device accept {grant}"
+                    ))
+                })
+            }
+            Self::Device(Device::Accept { grant, name }) => add(name, Origin::Grant(grant)),
+            Self::Device(Device::List) => session.show(&home.call(&ListDevices {})?, show_devices),
+            Self::Device(Device::Revoke { key }) => {
+                let phrase = phrase_if_needed(session)?;
+                session.report_all(home.call(&RevokeDevice { key, phrase })?.edits)
+            }
+        }
+    }
+}
+
+fn phrase_if_needed(session: &Session) -> Result<Option<String>> {
+    let here = session.home.call(&WhoAmI {})?.root_key_here;
+    (!here).then(read_phrase).transpose()
+}
+
+fn read_phrase() -> Result<String> {
+    const PHRASE_BYTES: u64 = 1024;
+    let (mut phrase, input) = (String::new(), io::stdin());
+    if input.is_terminal() {
+        output::note("Type your recovery phrase on one line:");
+        input.lock().take(PHRASE_BYTES).read_line(&mut phrase)?;
+        return Ok(phrase);
+    }
+    super::read_input(PHRASE_BYTES as usize)
+}
+
+fn show_did(identity: &Identity) -> io::Result<()> {
+    output::line(identity.did.as_str())
+}
+
+fn show_devices(all: &Devices) -> io::Result<()> {
+    all.devices.iter().try_for_each(|device| {
+        let state = match (device.revoked, device.key == all.this) {
+            (true, _) => "revoked",
+            (false, true) => "this one",
+            (false, false) => "granted",
+        };
+        output::line(format!("{}  {state:<8}  {}", device.key, device.name))
+    })
+}

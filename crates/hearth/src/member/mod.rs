@@ -1,0 +1,160 @@
+//! The commands that a member gives their personal server.
+
+mod groups;
+mod identity;
+mod moderation;
+mod outbox;
+mod ownership;
+mod posts;
+mod reading;
+mod roles;
+
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use hearth_home::api::{AsOf, Client};
+use serde::Serialize;
+
+use crate::output;
+
+/// What every member's command takes.
+#[derive(Args)]
+#[command(next_help_heading = "Options of a member's commands")]
+pub(crate) struct Options {
+    /// The personal server's folder [default: ~/.hearth]
+    #[arg(long, global = true, env = "HEARTH_HOME", value_name = "FOLDER")]
+    home: Option<PathBuf>,
+    /// Act as this member, by name or DID [default: the server's first]
+    #[arg(long = "as", global = true, env = "HEARTH_AS", value_name = "MEMBER")]
+    acting_as: Option<String>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+    /// How long a write waits for its verdict
+    #[arg(long, global = true, default_value = "5", value_name = "SECONDS", value_parser = duration)]
+    wait: Duration,
+}
+
+impl Options {
+    pub(crate) fn home(&self) -> Result<PathBuf> {
+        let usual = || Some(std::env::home_dir()?.join(".hearth"));
+        let home = self.home.clone().or_else(usual);
+        home.context("you have no home folder; name the personal server's folder with --home")
+    }
+}
+
+/// Reads seconds, or a length with units.
+fn duration(text: &str) -> Result<Duration, &'static str> {
+    const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+    let length = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => humantime::parse_duration(text).ok(),
+    };
+    let length = length.filter(|length| *length <= CENTURY);
+    length.ok_or("give seconds, or a length of up to 100 years such as 90s, 10m or 7d")
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    #[command(flatten)]
+    Groups(groups::Command),
+    #[command(flatten)]
+    Posts(posts::Command),
+    #[command(flatten)]
+    Reading(reading::Command),
+    #[command(flatten)]
+    Moderation(moderation::Command),
+    /// Define roles, and give them to members
+    #[command(subcommand)]
+    Role(roles::Command),
+    #[command(flatten)]
+    Outbox(outbox::Command),
+    #[command(flatten)]
+    Identity(identity::Command),
+    #[command(flatten)]
+    Ownership(ownership::Command),
+}
+
+impl Command {
+    pub(crate) fn run(self, options: &Options) -> Result<ExitCode> {
+        let session = &Session {
+            home: Client::find(&options.home()?)?.acting_as(options.acting_as.clone()),
+            json: options.json,
+            wait: options.wait,
+        };
+        match self {
+            Self::Groups(command) => command.run(session),
+            Self::Posts(command) => command.run(session),
+            Self::Reading(command) => command.run(session),
+            Self::Moderation(command) => command.run(session),
+            Self::Role(command) => command.run(session),
+            Self::Outbox(command) => command.run(session),
+            Self::Identity(command) => command.run(session),
+            Self::Ownership(command) => command.run(session),
+        }
+    }
+}
+
+/// One command's way to the personal server and to the terminal.
+struct Session {
+    home: Client,
+    json: bool,
+    wait: Duration,
+}
+
+impl Session {
+    /// Prints a result as JSON, or else for people.
+    fn show<T: Serialize>(
+        &self,
+        result: &T,
+        for_people: impl FnOnce(&T) -> io::Result<()>,
+    ) -> Result<ExitCode> {
+        if self.json {
+            output::json(result)?;
+        } else {
+            for_people(result)?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Prints rows from a group's view under the key `name`, with how current they are.
+    fn show_rows<T: Serialize>(
+        &self,
+        as_of: AsOf,
+        name: &str,
+        rows: &[T],
+        row: impl Fn(&T) -> String,
+    ) -> Result<ExitCode> {
+        let result = serde_json::json!({"seq": as_of.seq, "stale": as_of.stale, name: rows});
+        self.show(&result, |_| {
+            rows.iter().map(row).try_for_each(output::line)?;
+            show_currency(as_of)
+        })
+    }
+}
+
+fn show_currency(AsOf { seq, stale }: AsOf) -> io::Result<()> {
+    output::line(if stale {
+        format!("-- STALE: as of entry {seq}; the group may have moved on")
+    } else {
+        format!("-- up to date at entry {seq}")
+    })
+}
+
+/// Everything on standard input, which must be text.
+fn read_input(limit_bytes: usize) -> Result<String> {
+    let mut bytes = Vec::new();
+    io::Read::read_to_end(
+        &mut io::Read::take(io::stdin(), limit_bytes as u64 + 1),
+        &mut bytes,
+    )?;
+    anyhow::ensure!(
+        bytes.len() <= limit_bytes,
+        "standard input is longer than the limit of {limit_bytes} bytes; shorten it"
+    );
+    String::from_utf8(bytes).context("standard input must be UTF-8 text")
+}

@@ -1,0 +1,208 @@
+//! Making an edit and waiting for its verdict, and the commands about edits.
+
+use std::io;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Subcommand;
+use hearth_core::EditId;
+use hearth_home::api::{
+    Change, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, Status, Write, Written,
+};
+use serde::Serialize;
+
+use super::Session;
+use crate::output;
+
+/// How often progress is shown while many edits settle.
+const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// List your edits: saved, pending and why, or rejected and why
+    Outbox {
+        /// Only those that stand so
+        #[arg(long)]
+        status: Option<Status>,
+        /// Only the newest
+        #[arg(long, value_name = "N")]
+        limit: Option<u32>,
+    },
+    /// Wait up to --wait for pending edits to get their verdicts
+    Flush,
+    /// Send a rejected edit again, as a new one
+    Resend {
+        /// The edit's id, from `outbox`
+        edit: EditId,
+        /// Send a post to this channel instead
+        #[arg(long)]
+        channel: Option<String>,
+    },
+    /// Give up on a pending edit that waits for a lost one
+    Abandon {
+        /// The edit's id, from `outbox`
+        edit: EditId,
+    },
+}
+
+impl Command {
+    pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
+        match self {
+            Self::Outbox { status, limit } => {
+                let outbox = session.home.call(&ListOutbox { status, limit })?;
+                session.show(&outbox, |outbox| show_edits(&outbox.edits))
+            }
+            Self::Flush => {
+                let (status, limit) = (Some(Status::Pending), None);
+                session.report_all(session.home.call(&ListOutbox { status, limit })?.edits)
+            }
+            Self::Resend { edit, channel } => {
+                session.report(session.home.call(&Resend { edit, channel })?)
+            }
+            Self::Abandon { edit } => session.write(None, Change::Abandon { edit }),
+        }
+    }
+}
+
+/// What a write prints.
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    edit: EditState,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<String>,
+}
+
+impl Session {
+    /// Makes an edit, waits for its verdict and reports it.
+    pub(super) fn write(
+        &self,
+        group: impl Into<Option<String>>,
+        change: Change,
+    ) -> Result<ExitCode> {
+        let group = group.into();
+        self.report(self.home.call(&Write { group, change })?)
+    }
+
+    /// Reports the first edit that is not saved, or else the first.
+    fn report(&self, Written { edits, code }: Written) -> Result<ExitCode> {
+        let founds = edits[0].action == "found";
+        let mut edits = self.settle(edits, |_| {});
+        let unsaved = edits.iter().position(|edit| edit.status != Status::Saved);
+        let edit = edits.swap_remove(unsaved.unwrap_or(0));
+        let exit = exit_code(edit.status);
+        self.show(&Report { edit, code }, |Report { edit, code }| {
+            output::line(describe(edit))?;
+            if founds {
+                output::line(format!("group {}", edit.group))?;
+            }
+            if let Some(uri) = edit.uri {
+                output::line(uri.to_string())?;
+            }
+            match code {
+                Some(code) if edit.status != Status::Rejected => {
+                    output::line(format!("Whoever has this code can run: hearth join {code}"))
+                }
+                _ => Ok(()),
+            }
+        })?;
+        Ok(exit)
+    }
+
+    /// Waits for many edits, showing progress, and reports them. The exit code is the worst one's.
+    pub(super) fn report_all(&self, edits: Vec<EditState>) -> Result<ExitCode> {
+        let mut shown = 0;
+        let edits = self.settle(edits, |edits| {
+            let decided = edits.len() - count(edits, Status::Pending);
+            if std::mem::replace(&mut shown, decided) != decided {
+                output::note(format!("{decided} of {} have a verdict", edits.len()));
+            }
+        });
+        let [saved, pending, rejected] =
+            [Status::Saved, Status::Pending, Status::Rejected].map(|status| count(&edits, status));
+        self.show(&Outbox { edits }, |Outbox { edits }| {
+            show_edits(edits.iter().filter(|edit| edit.status == Status::Rejected))?;
+            output::line(format!(
+                "{saved} saved, {pending} pending, {rejected} rejected"
+            ))
+        })?;
+        Ok(exit_code(match (pending, rejected) {
+            (0, 0) => Status::Saved,
+            (0, _) => Status::Rejected,
+            _ => Status::Pending,
+        }))
+    }
+
+    /// The edits as they stand when all have verdicts, or when the wait is over. They are safe in
+    /// the outbox, so if the server goes away meanwhile they are reported as pending.
+    fn settle(
+        &self,
+        mut edits: Vec<EditState>,
+        mut progress: impl FnMut(&[EditState]),
+    ) -> Vec<EditState> {
+        let deadline = Instant::now() + self.wait;
+        loop {
+            let left = deadline.saturating_duration_since(Instant::now());
+            let pending = edits
+                .iter_mut()
+                .filter(|edit| edit.status == Status::Pending);
+            let pending: Vec<_> = pending.take(PAGE_ITEMS).collect();
+            if pending.is_empty() || left.is_zero() {
+                return edits;
+            }
+            let request = Settle {
+                edits: pending.iter().map(|edit| edit.id).collect(),
+                wait_ms: left.min(PROGRESS_PERIOD).as_millis() as u32,
+            };
+            match self.home.call(&request) {
+                Ok(now) => (pending.into_iter().zip(now.edits)).for_each(|(old, new)| *old = new),
+                Err(error) => {
+                    output::note(format!("warning: {error}"));
+                    return edits;
+                }
+            }
+            progress(&edits);
+        }
+    }
+}
+
+fn count(edits: &[EditState], status: Status) -> usize {
+    edits.iter().filter(|edit| edit.status == status).count()
+}
+
+fn exit_code(status: Status) -> ExitCode {
+    ExitCode::from(match status {
+        Status::Saved => 0,
+        Status::Rejected => 3,
+        Status::Pending => 4,
+    })
+}
+
+fn show_edits<'a>(edits: impl IntoIterator<Item = &'a EditState>) -> io::Result<()> {
+    edits.into_iter().try_for_each(|edit| {
+        output::line(format!(
+            "{}  {:<13}  {}",
+            edit.id,
+            edit.action,
+            describe(edit)
+        ))
+    })
+}
+
+/// Where an edit stands, and why.
+pub(super) fn describe(edit: &EditState) -> String {
+    let mut text = output::word(&edit.status);
+    if let Some(seq) = edit.seq {
+        text += &format!(" as entry {seq}");
+    }
+    if let Some((code, message)) =
+        (edit.reason.as_ref().or(edit.why.as_ref())).zip(edit.message.as_ref())
+    {
+        text += &format!(" ({code}): {message}");
+    }
+    if let Some(cause) = edit.cause {
+        text += &format!(" See entry {cause}.");
+    }
+    text
+}

@@ -1,0 +1,244 @@
+//! Reading and following groups.
+
+use std::io;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use clap::Subcommand;
+use hearth_core::{Effect, Standing};
+use hearth_home::api::{
+    Follow, GetStatus, ListMembers, ListPins, Members, NewEntry, Pins, Post, Read, ServerStatus,
+    Timeline, Update,
+};
+
+use super::{Session, groups, outbox, show_currency};
+use crate::output;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Show the newest posts of a channel
+    Read {
+        /// The group's id or name
+        group: String,
+        /// The channel's name
+        #[arg(default_value = "general")]
+        channel: String,
+        /// How many at most
+        #[arg(long, default_value_t = 50, value_name = "N")]
+        limit: u32,
+        /// Page back: only posts before this index
+        #[arg(long, value_name = "INDEX")]
+        before: Option<u32>,
+    },
+    /// Show a group's entries as they come, until Ctrl-C
+    Follow {
+        /// The group's id or name
+        group: String,
+        /// Leave out the posts of other channels
+        channel: Option<String>,
+    },
+    /// List a group's members, past and present
+    Members {
+        /// The group's id or name
+        group: String,
+        /// How many at most
+        #[arg(long, default_value_t = 1000, value_name = "N")]
+        limit: u32,
+        /// Skip this many
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        from: u32,
+    },
+    /// Show a group's pinned lists
+    Pins {
+        /// The group's id or name
+        group: String,
+        /// Only this list
+        #[arg(long)]
+        list: Option<String>,
+    },
+    /// Show the personal server's connection, outbox and views
+    Status,
+}
+
+impl Command {
+    pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
+        let home = &session.home;
+        match self {
+            Self::Read {
+                group,
+                channel,
+                limit,
+                before,
+            } => {
+                let timeline = home.call(&Read {
+                    group,
+                    channel,
+                    before,
+                    limit,
+                })?;
+                session.show(&timeline, show_timeline)
+            }
+            Self::Follow { group, channel } => {
+                for update in home.follow(&Follow { group, channel })? {
+                    match update? {
+                        Update::Ended { message } => bail!(message),
+                        update => session.show(&update, show_update)?,
+                    };
+                }
+                bail!("the personal server stopped; start it and follow again")
+            }
+            Self::Members { group, limit, from } => session.show(
+                &home.call(&ListMembers { group, from, limit })?,
+                show_members,
+            ),
+            Self::Pins { group, list } => {
+                session.show(&home.call(&ListPins { group, list })?, show_pins)
+            }
+            Self::Status => session.show(&home.call(&GetStatus {})?, show_status),
+        }
+    }
+}
+
+fn show_timeline(timeline: &Timeline) -> io::Result<()> {
+    if let Some(before) = timeline.before {
+        output::line(format!("-- for older posts, add --before {before}"))?;
+    }
+    timeline.posts.iter().try_for_each(show_post)?;
+    show_currency(timeline.as_of)?;
+    timeline.pending.iter().try_for_each(|post| {
+        output::line(format!("yours, {}", outbox::describe(&post.edit)))?;
+        output::quote(&post.text)
+    })
+}
+
+fn show_post(post: &Post) -> io::Result<()> {
+    let mut heading = format!("[{}] {}", post.index, output::time(post.time));
+    if let Some(parent) = post.parent {
+        heading += &format!(", answering [{parent}]");
+    }
+    if post.revised {
+        heading += ", revised";
+    }
+    output::line(format!("{heading}  {}", post.uri))?;
+    match &post.text {
+        Some(text) => output::quote(text)?,
+        None => output::line(format!("  ({})", output::word(&post.status)))?,
+    }
+    if !post.reactions.is_empty() {
+        let counts = post.reactions.iter();
+        let counts = counts.map(|given| format!("  {} {}", given.emoji, given.count));
+        output::line(format!("  reactions:{}", counts.collect::<String>()))?;
+    }
+    Ok(())
+}
+
+fn show_members(page: &Members) -> io::Result<()> {
+    for member in &page.members {
+        let standing = output::word(&member.standing);
+        let mut row = format!("{}  {standing}", member.did);
+        if member.owner {
+            row += ", owner";
+        }
+        if let Some(until) = member.timeout_until {
+            row += &format!(", timed out until {}", output::time(until));
+        }
+        if !member.roles.is_empty() {
+            row += &format!(", roles: {}", member.roles.join(", "));
+        }
+        output::line(row)?;
+    }
+    if let Some(next) = page.next {
+        output::line(format!("-- for more, add --from {next}"))?;
+    }
+    show_currency(page.as_of)
+}
+
+fn show_pins(pins: &Pins) -> io::Result<()> {
+    for list in &pins.lists {
+        output::line(format!("== {}", list.name))?;
+        list.posts.iter().try_for_each(show_post)?;
+        if list.missing > 0 {
+            output::line(format!(
+                "-- and {} that cannot be fetched now",
+                list.missing
+            ))?;
+        }
+    }
+    show_currency(pins.as_of)
+}
+
+fn show_status(status: &ServerStatus) -> io::Result<()> {
+    let link = match (status.connected, &status.trouble) {
+        (true, _) => "connected".into(),
+        (false, Some(trouble)) => format!("offline ({trouble})"),
+        (false, None) => "offline".into(),
+    };
+    output::line(format!(
+        "member   {} (1 of {} here)",
+        status.did, status.members
+    ))?;
+    output::line(format!("host     {link}: {}", status.servers.join(" ")))?;
+    output::line(format!("outbox   {} pending", status.pending))?;
+    groups::show_groups(&status.groups)
+}
+
+fn show_update(update: &Update) -> io::Result<()> {
+    match update {
+        Update::View(as_of) => show_currency(*as_of),
+        Update::Skipped { seq } => output::line(format!("-- skipped ahead to entry {seq}")),
+        Update::Ended { message } => output::line(message),
+        Update::Entry(entry) => {
+            let (seq, time) = (entry.seq, output::time(entry.time));
+            output::line(format!("#{seq} {time}  {} {}", entry.author, deed(entry)))?;
+            if let Some(uri) = entry.uri {
+                output::line(format!("  {uri}"))?;
+            }
+            output::quote(entry.text.as_deref().unwrap_or_default())
+        }
+    }
+}
+
+/// What an entry's author did.
+fn deed(entry: &NewEntry) -> String {
+    let channel = entry.channel.as_deref().unwrap_or_default();
+    let either = |on: &bool, yes: &'static str, no| if *on { yes } else { no };
+    match &entry.effect {
+        Effect::Found { profile, .. } => format!("founded {}", profile.name),
+        Effect::Profile { profile } => format!("changed the profile of {}", profile.name),
+        Effect::Owner { .. } => "handed the group over".into(),
+        Effect::Standing { did, from, to, .. } => match (from, to) {
+            (_, Standing::Active) => "joined".into(),
+            (Some(Standing::Banned), _) => format!("lifted the ban on {did}"),
+            (_, Standing::Left) => "left".into(),
+            (_, Standing::Removed) => format!("removed {did}"),
+            (_, Standing::Banned) => format!("banned {did}"),
+        },
+        Effect::CreateInvite { .. } => "made an invite".into(),
+        Effect::RevokeInvite { .. } => "revoked an invite".into(),
+        Effect::Channel { name, .. } => format!("named a channel {name}"),
+        Effect::CloseChannel { .. } => format!("closed {channel}"),
+        Effect::Role { spec, .. } => format!("set the role {}", spec.name),
+        Effect::AssignRole { on, .. } => either(on, "gave a role", "took a role away").into(),
+        Effect::Timeout { until: 0, .. } => "lifted a timeout".into(),
+        Effect::Timeout { until, .. } => {
+            format!("timed a member out until {}", output::time(*until))
+        }
+        Effect::Pin { list, at, .. } => format!("pinned [{}] of {channel} in {list}", at.index),
+        Effect::Unpin { list, .. } => format!("unpinned a post from {list}"),
+        Effect::Hide { at, on, .. } => {
+            format!("{} [{}] in {channel}", either(on, "hid", "unhid"), at.index)
+        }
+        Effect::Post(post) => format!("posted [{}] in {channel}", post.at.index),
+        Effect::Revise(revision) => format!("revised [{}] in {channel}", revision.at.index),
+        Effect::React(reaction) => {
+            let verb = either(&reaction.on, "put", "took back");
+            format!(
+                "{verb} {} on [{}] in {channel}",
+                reaction.emoji, reaction.at.index
+            )
+        }
+        Effect::Retract { .. } => "retracted a post".into(),
+        Effect::Abandon { .. } => "abandoned an edit".into(),
+        Effect::RevokeKey { .. } => "revoked a device".into(),
+    }
+}

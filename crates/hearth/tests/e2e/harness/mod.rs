@@ -1,0 +1,281 @@
+//! A running `hearth dev`, whose processes can be killed, restarted and cut off.
+
+mod cli;
+
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio::net::TcpSocket;
+
+pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED};
+
+pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
+pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+/// How long anything may take. No test asserts a speed.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Waits until `condition` holds.
+#[track_caller]
+pub(crate) fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < PATIENCE, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A row of `dev.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Process {
+    pub(crate) name: String,
+    pub(crate) role: String,
+    pub(crate) pid: i32,
+    pub(crate) address: String,
+    pub(crate) dir: PathBuf,
+    pub(crate) command: Vec<String>,
+}
+
+enum Running {
+    /// A child of `hearth dev`.
+    Listed(Pid),
+    /// A child of the test.
+    Restarted(Child),
+}
+
+/// `hearth dev` in a temporary folder. Dropping it ends every process.
+pub(crate) struct Dev {
+    folder: TempDir,
+    supervisor: Option<Child>,
+    pub(crate) processes: Vec<Process>,
+    running: BTreeMap<String, Running>,
+    /// A port of ours that refuses connections.
+    dead_end: TcpSocket,
+}
+
+impl Dev {
+    pub(crate) fn start() -> Self {
+        let dead_end = TcpSocket::new_v4().unwrap();
+        dead_end.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut dev = Self {
+            folder: tempfile::tempdir().unwrap(),
+            supervisor: None,
+            processes: Vec::new(),
+            running: BTreeMap::new(),
+            dead_end,
+        };
+        dev.start_again();
+        dev
+    }
+
+    /// Runs `hearth dev` in the same folder, and waits for its "ready".
+    pub(crate) fn start_again(&mut self) {
+        #[derive(Deserialize)]
+        struct Listing {
+            processes: Vec<Process>,
+        }
+        let mut command = Command::new(HEARTH);
+        command.args(["dev", "--dir"]).arg(self.dir());
+        command.stdout(Stdio::piped()).stderr(self.log("dev"));
+        let supervisor = self.supervisor.insert(command.spawn().unwrap());
+        let mut lines = BufReader::new(supervisor.stdout.take().unwrap()).lines();
+        assert!(
+            lines.any(|line| line.unwrap().starts_with("ready")),
+            "dev never got ready"
+        );
+        let listing = fs::read(self.dir().join("dev.json")).unwrap();
+        self.processes = serde_json::from_slice::<Listing>(&listing)
+            .unwrap()
+            .processes;
+        for process in &self.processes {
+            let pid = Pid::from_raw(process.pid).unwrap();
+            self.running
+                .insert(process.name.clone(), Running::Listed(pid));
+        }
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub(crate) fn process(&self, name: &str) -> &Process {
+        self.processes.iter().find(|it| it.name == name).unwrap()
+    }
+
+    /// The command line of the members on `home-a` and `home-b`.
+    pub(crate) fn members(&self) -> (Cli, Cli) {
+        let of = |name| Cli::new(&self.process(name).dir);
+        (of("home-a"), of("home-b"))
+    }
+
+    /// Starts one more personal server, with no member yet.
+    pub(crate) fn add_home(&mut self, name: &str) -> Cli {
+        let dir = self.dir().join(name);
+        let mut command = [HEARTH, "home", "--home", dir.to_str().unwrap()]
+            .map(String::from)
+            .to_vec();
+        command.extend(NODES.map(|node| format!("--server={}", self.process(node).address)));
+        let (role, address) = ("home".into(), String::new());
+        self.processes.push(Process {
+            name: name.into(),
+            role,
+            pid: 0,
+            address,
+            dir: dir.clone(),
+            command,
+        });
+        self.restart(name);
+        Cli::new(&dir)
+    }
+
+    /// `kill -9`, and waits until the process is gone.
+    pub(crate) fn kill(&mut self, name: &str) {
+        match self.running.remove(name).expect("it is running") {
+            Running::Listed(pid) => {
+                kill_process(pid, Signal::KILL).unwrap();
+                eventually("dev reaps its child", || test_kill_process(pid).is_err());
+            }
+            Running::Restarted(mut child) => {
+                child.kill().unwrap();
+                child.wait().unwrap();
+            }
+        }
+    }
+
+    /// `kill -9` of every process, `hearth dev` last.
+    pub(crate) fn kill_everything(&mut self) {
+        self.signal_all(Signal::KILL);
+        for (_, running) in std::mem::take(&mut self.running) {
+            match running {
+                Running::Listed(pid) => {
+                    eventually("it is gone", || test_kill_process(pid).is_err())
+                }
+                Running::Restarted(mut child) => drop(child.wait()),
+            }
+        }
+        let mut supervisor = self.supervisor.take().unwrap();
+        supervisor.kill().unwrap();
+        supervisor.wait().unwrap();
+    }
+
+    /// Sends a signal to one process, such as `STOP` and `CONT`.
+    pub(crate) fn signal(&self, name: &str, signal: Signal) {
+        let pid = match &self.running[name] {
+            Running::Listed(pid) => *pid,
+            Running::Restarted(child) => Pid::from_child(child),
+        };
+        // It may have ended by itself.
+        let _ = kill_process(pid, signal);
+    }
+
+    /// Starts a process with its `command` from `dev.json`.
+    pub(crate) fn restart(&mut self, name: &str) {
+        self.run(name, self.process(name).command.clone());
+    }
+
+    /// Restarts a personal server where it can reach no group server.
+    pub(crate) fn go_offline(&mut self, name: &str) {
+        self.kill(name);
+        let mut command = self.process(name).command.clone();
+        command.retain(|word| !word.starts_with("--server="));
+        command.push(format!("--server={}", self.dead_end.local_addr().unwrap()));
+        self.run(name, command);
+    }
+
+    /// Undoes [`Dev::go_offline`].
+    pub(crate) fn go_online(&mut self, name: &str) {
+        self.kill(name);
+        self.restart(name);
+    }
+
+    /// Starts a process with another command. A personal server is waited for.
+    pub(crate) fn run(&mut self, name: &str, command: Vec<String>) {
+        let mut start = Command::new(&command[0]);
+        start
+            .args(&command[1..])
+            .stdout(self.log(name))
+            .stderr(self.log(name));
+        let old = self
+            .running
+            .insert(name.into(), Running::Restarted(start.spawn().unwrap()));
+        assert!(old.is_none(), "{name} was running");
+        let process = self.process(name);
+        if process.role == "home" {
+            let cli = Cli::new(&process.dir);
+            eventually("the personal server answers", || {
+                cli.run(&["account", "list"]).code == 0
+            });
+        }
+    }
+
+    /// Ctrl-C. Returns whether `hearth dev` ended well.
+    pub(crate) fn interrupt(&mut self) -> bool {
+        let mut supervisor = self.supervisor.take().unwrap();
+        let _ = kill_process(Pid::from_child(&supervisor), Signal::INT);
+        self.running
+            .retain(|_, running| matches!(running, Running::Restarted(_)));
+        supervisor.wait().unwrap().success()
+    }
+
+    /// Every file under `folder` whose raw bytes hold `text`.
+    pub(crate) fn files_holding(&self, folder: &str, text: &str) -> Vec<PathBuf> {
+        let (mut found, mut paths) = (Vec::new(), vec![self.dir().join(folder)]);
+        let finder = memchr::memmem::Finder::new(text);
+        while let Some(path) = paths.pop() {
+            if let Ok(inside) = fs::read_dir(&path) {
+                paths.extend(inside.flatten().map(|item| item.path()));
+            } else if fs::read(&path).is_ok_and(|bytes| finder.find(&bytes).is_some()) {
+                found.push(path);
+            }
+        }
+        found
+    }
+
+    fn signal_all(&self, signal: Signal) {
+        self.running
+            .keys()
+            .for_each(|name| self.signal(name, signal));
+    }
+
+    fn log(&self, name: &str) -> fs::File {
+        fs::create_dir_all(self.dir().join("logs")).unwrap();
+        let path = self.dir().join(format!("logs/{name}.log"));
+        OpenOptions::new()
+            .create(true)
+            .append(true)
+            .open(path)
+            .unwrap()
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        self.signal_all(Signal::KILL);
+        if self.supervisor.is_some() {
+            self.interrupt();
+        }
+        for running in self.running.values_mut() {
+            if let Running::Restarted(child) = running {
+                let _ = child.wait();
+            }
+        }
+        if std::thread::panicking() {
+            for log in fs::read_dir(self.dir().join("logs"))
+                .into_iter()
+                .flatten()
+                .flatten()
+            {
+                let text = fs::read_to_string(log.path()).unwrap_or_default();
+                let last: Vec<_> = text.lines().rev().take(10).collect();
+                eprintln!("--- {}", log.file_name().display());
+                last.iter().rev().for_each(|line| eprintln!("{line}"));
+            }
+        }
+    }
+}

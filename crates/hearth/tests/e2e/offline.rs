@@ -1,0 +1,129 @@
+//! Personal servers with no network.
+
+use crate::harness::{Dev, Fields, eventually};
+
+#[test]
+fn offline_edits_build_on_each_other() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    dev.go_offline("home-a");
+    let group = &a
+        .queue(&["group", "create", "Cabin", "--public"])
+        .text("group");
+    a.queue(&["channel", "create", "Cabin", "notes"]);
+    a.queue(&["channel", "rename", group, "notes", "diary"]);
+    a.queue(&["channel", "rename", group, "diary", "log"]);
+    a.queue(&["role", "create", group, "keeper"]);
+    a.queue(&["role", "change", group, "keeper", "--rank", "2"]);
+    a.queue(&["group", "set", group, "--about", "No signal here."]);
+    let [kept, gone] = &["day one", "regret"].map(|text| a.queue(&["post", group, "log", text]));
+    for post in [kept, gone] {
+        a.queue(&["revise", &post.text("uri"), "second"]);
+        a.queue(&["revise", &post.text("uri"), "third"]);
+    }
+    a.queue(&["pin", &kept.text("uri")]);
+    let retraction = a.queue(&["retract", &gone.text("uri")]);
+    let read = a.ok(&["read", group, "log"]);
+    assert_eq!((&read["seq"], &read["stale"]), (&0.into(), &true.into()));
+    assert!(read.column("posts", "text").is_empty());
+    assert_eq!(read.column("pending", "text"), ["third"]);
+    assert_eq!(read.column("pending", "why"), ["offline"]);
+
+    dev.go_online("home-a");
+    eventually("the outbox drains", || a.ok(&["status"])["pending"] == 0);
+    assert_eq!(a.edit(&retraction)["status"], "saved");
+    let rejected = a
+        .ok(&["outbox", "--status", "rejected"])
+        .column("edits", "uri");
+    assert!(
+        rejected.iter().all(|uri| *uri == gone["uri"]),
+        "{rejected:?}"
+    );
+    let mut texts = b.fresh(&["read", group, "log"]).column("posts", "text");
+    texts.retain(|text| !text.is_null());
+    assert_eq!(texts, ["third"]);
+    assert_eq!(
+        b.fresh(&["pins", group])["lists"][0].column("posts", "uri"),
+        [kept.text("uri")]
+    );
+}
+
+#[test]
+fn a_late_edit_is_rejected_with_its_reason_and_its_text_is_kept() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    b.texts(group);
+    dev.go_offline("home-b");
+    let late = b.queue(&["post", group, "general", "written on the train"]);
+    let ban = a.ok(&["ban", group, &b.did()]);
+
+    dev.go_online("home-b");
+    let verdict = b.verdict(&late);
+    assert_eq!(
+        [verdict.text("status"), verdict.text("reason")],
+        ["rejected", "banned"]
+    );
+    assert_eq!(verdict["cause"], ban["seq"]);
+    assert!(b.run(&["outbox"]).out.contains("You are banned"));
+    assert!(a.texts(group).is_empty());
+    let records = b.ok(&["records", "--group", group]);
+    assert_eq!(records.column("records", "text"), ["written on the train"]);
+
+    a.ok(&["unban", group, &b.did()]);
+    b.ok(&["join", group]);
+    let again = b.ok(&["resend", &late.text("id")]);
+    assert_eq!(a.texts(group), ["written on the train"]);
+    assert_eq!(b.edit(&late)["status"], "rejected");
+    assert!(
+        b.fails(&["resend", &again.text("id")])
+            .contains("only a rejected one")
+    );
+}
+
+#[test]
+fn a_view_outlasts_a_crash_and_is_read_offline_as_stale() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.post(group, "seen");
+    let before = b.fresh(&["read", group]);
+    dev.go_offline("home-b");
+    a.post(group, "missed");
+
+    let offline = b.ok(&["read", group]);
+    assert_eq!(offline["stale"], true);
+    assert_eq!(
+        (&offline["seq"], &offline["posts"]),
+        (&before["seq"], &before["posts"])
+    );
+    assert_eq!(b.ok(&["status"])["connected"], false);
+    dev.go_online("home-b");
+    assert_eq!(b.texts(group), ["seen", "missed"]);
+}
+
+#[test]
+fn a_body_that_may_not_be_cached_comes_from_its_owner() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    let text = "only while I am here";
+    a.ok(&["post", group, "general", text, "--no-cache"]);
+    dev.go_offline("home-a");
+    let mut strangers = (0..).map(|number| format!("home-{number}"));
+    eventually("it has passed through", || {
+        let name = strangers.next().unwrap();
+        let texts = dev.add_home(&name).texts(group);
+        dev.kill(&name);
+        texts == ["(unavailable)"]
+    });
+
+    dev.go_online("home-a");
+    eventually("its owner supplies it", || b.texts(group) == [text]);
+    for folder in ["node-1", "node-2", "node-3", "home-b"] {
+        assert_eq!(
+            dev.files_holding(folder, text),
+            [""; 0].map(std::path::PathBuf::from)
+        );
+    }
+}

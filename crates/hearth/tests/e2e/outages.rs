@@ -1,0 +1,97 @@
+//! Nodes and personal servers that die and come back.
+
+use rustix::process::Signal;
+
+use crate::commands::main_job;
+use crate::harness::{Dev, Fields, NODES, PENDING, eventually};
+
+#[test]
+fn every_command_works_with_any_one_node_killed() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    for node in NODES {
+        dev.kill(node);
+        b.post(group, node);
+        main_job(&a, &b);
+        dev.restart(node);
+    }
+    assert_eq!(a.texts(group), NODES);
+}
+
+#[test]
+fn without_a_majority_a_post_waits_and_is_then_saved_once_unprompted() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.post(group, "before");
+    assert_eq!(b.texts(group), ["before"]);
+    dev.kill("node-1");
+    dev.kill("node-2");
+
+    let ran = a.run(&["post", group, "general", "during", "--json", "--wait", "2"]);
+    assert_eq!(
+        (ran.code, &*ran.json().text("status")),
+        (PENDING, "pending")
+    );
+    let (own, theirs) = (
+        a.ok(&["read", group, "general"]),
+        b.ok(&["read", group, "general"]),
+    );
+    for read in [&own, &theirs] {
+        assert_eq!(read["stale"], true);
+        assert_eq!(read.column("posts", "text"), ["before"]);
+    }
+    assert_eq!(own.column("pending", "text"), ["during"]);
+    assert!(theirs.column("pending", "text").is_empty());
+    assert!(b.run(&["read", group]).out.contains("STALE"));
+    assert_eq!(a.edit(&ran.json())["status"], "pending");
+
+    dev.restart("node-1");
+    eventually("the other member sees it", || b.texts(group).len() > 1);
+    assert_eq!(a.verdict(&ran.json())["seq"], 5);
+    assert_eq!(b.texts(group), ["before", "during"]);
+}
+
+#[test]
+fn a_frozen_cluster_makes_views_stale() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    b.texts(group);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::STOP));
+    assert_eq!(b.ok(&["read", group])["stale"], true);
+    eventually("the list says so too", || {
+        b.ok(&["group", "list"]).column("groups", "stale") == [true; 2]
+    });
+
+    NODES.iter().for_each(|node| dev.signal(node, Signal::CONT));
+    a.post(group, "thawed");
+    assert_eq!(b.texts(group), ["thawed"]);
+}
+
+#[test]
+fn kill_9_of_everything_loses_and_repeats_nothing() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["retract", &a.post(group, "taken back")]);
+    let mut expected = vec!["(retracted)".to_owned()];
+    for _ in 0..2 {
+        expected.extend(a.queue_posts(group, 100));
+        dev.kill_everything();
+        dev.start_again();
+        a.ok(&["flush"]);
+        eventually("every body is back", || {
+            !b.texts(group).contains(&"(unavailable)".into())
+        });
+        assert_eq!(b.texts(group), expected);
+    }
+    let numbers = b
+        .fresh(&["read", group, "--limit", "200"])
+        .column("posts", "seq");
+    assert_eq!(
+        a.ok(&["outbox", "--limit", "200"]).column("edits", "seq"),
+        numbers
+    );
+}
