@@ -19,7 +19,7 @@ const PING_IDLE_MS: u64 = 15_000;
 const SILENCE_MS: u64 = 500;
 /// How long a server may get nothing done. It allows for an election.
 const STALL_MS: u64 = 1_100;
-/// The same, for a server that was just moved to because another got nothing done.
+/// The same, for a server that was just moved to and says that it has no majority either.
 const STALL_AGAIN_MS: u64 = 250;
 /// How long one attempt to connect runs alone before the next server is tried beside it.
 const HEDGE_MS: u64 = 700;
@@ -61,6 +61,8 @@ pub(crate) enum Owed {
     Life,
     /// Answers that a working majority gives at once.
     Progress,
+    /// The same, and it has said that it has no majority.
+    Majority,
 }
 
 struct Attempt {
@@ -283,8 +285,8 @@ impl Link {
             .faulty
             .then(|| current.began_ms + patience(STALL_MS));
         // A new connection to the only server would get no more done than this one.
-        let stalled_ms = (current.owed == Owed::Progress && self.servers > 1).then(|| {
-            let hunting = self.strikes > 0 && !current.proven;
+        let stalled_ms = (current.owed >= Owed::Progress && self.servers > 1).then(|| {
+            let hunting = self.strikes > 0 && !current.proven && current.owed == Owed::Majority;
             current.stalled_ms + patience(if hunting { STALL_AGAIN_MS } else { STALL_MS })
         });
         let all = [silent_ms, faulty_ms, stalled_ms].into_iter().flatten();

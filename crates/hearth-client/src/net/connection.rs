@@ -70,6 +70,11 @@ impl Connection {
         &self.client
     }
 
+    /// The servers, and how they are reached.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
     /// Works until there is an event. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Event {
         std::future::poll_fn(|cx| self.poll_event(cx)).await

@@ -61,7 +61,9 @@ impl Outbox {
 
     pub(crate) fn owed(&self) -> Owed {
         let urgent = self.unanswered[..Kind::Backlog as usize] != [0; 3];
-        if urgent || self.cut_off && self.pending > 0 {
+        if self.cut_off && self.pending > 0 {
+            Owed::Majority
+        } else if urgent {
             Owed::Progress
         } else if self.flights.is_empty() {
             Owed::Nothing

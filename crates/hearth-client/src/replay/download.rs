@@ -38,6 +38,20 @@ pub struct Request {
     pub newest: bool,
 }
 
+impl Request {
+    /// A public group's entries up to its latest checkpoint, without evidence.
+    pub fn new(network: Network, group: GroupId) -> Self {
+        Self {
+            network,
+            host: None,
+            group,
+            member: None,
+            evidence: false,
+            newest: false,
+        }
+    }
+}
+
 /// A log on its way from the servers. Dropping it ends the download.
 pub struct Download {
     heading: Heading,

@@ -3,11 +3,12 @@
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
-use hearth_client::{Applied, Connection, Event, Following, Reload, Start, Window};
+use hearth_client::replay::{self, Depth, Download, Failure, Request};
+use hearth_client::{Applied, Connection, Event, Following, Reload, Start, View, Window};
 use hearth_core::wire::{PostStatus, ProblemCode};
 use hearth_core::{ChannelNo, Device, Effect, GroupId, PostUri, Seq};
 use rand::Rng;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
 use super::first_view::{self, FirstView, PAGE_POSTS};
@@ -38,6 +39,8 @@ pub(super) struct Stage {
 enum Joining {
     Ticket(u64),
     Cold(FirstView),
+    /// The log up to a checkpoint, which other threads replay.
+    Replay(oneshot::Receiver<Result<View, Failure>>),
 }
 
 pub(super) struct Reader {
@@ -132,6 +135,7 @@ impl Reader {
                     timetable = timetable.or(stage.span.map(|(zero, end)| self.timetable(zero, end)));
                 }
                 () = &mut timer, if alarm != NEVER => alarm = NEVER,
+                replayed = replayed(&mut self.joining) => self.on_replayed(replayed),
                 event = self.connection.next() => self.on_event(event),
             }
             let Some(timetable) = &mut timetable else {
@@ -273,13 +277,11 @@ impl Reader {
     }
 
     fn start(&mut self) {
-        if self.plan.mode == Mode::Replay {
-            self.follow(Start::Beginning);
-        }
         let client = self.connection.client();
         self.joining = match self.plan.mode {
             Mode::Live if !self.plan.sampled => None,
-            Mode::Live | Mode::Replay => Some(Joining::Ticket(client.sync(self.group))),
+            Mode::Live => Some(Joining::Ticket(client.sync(self.group))),
+            Mode::Replay => Some(self.begin_replay()),
             Mode::Cold | Mode::Browse => Some(Joining::Cold(FirstView::begin(
                 client,
                 self.group,
@@ -288,6 +290,41 @@ impl Reader {
             ))),
         };
         self.trace.joined = self.joining.as_ref().map(|_| NEVER);
+    }
+
+    fn begin_replay(&self) -> Joining {
+        let request = Request {
+            host: Some(self.shared.briefing.host),
+            member: self.member.clone(),
+            ..Request::new(self.connection.network().clone(), self.group)
+        };
+        let (done, replayed) = oneshot::channel();
+        std::thread::spawn(|| {
+            drop(done.send(Download::start(request).and_then(|mut log| {
+                replay::check(&mut log, Depth::Replay, &mut |_, _| {})?;
+                Ok(log.into_view())
+            })));
+        });
+        Joining::Replay(replayed)
+    }
+
+    fn on_replayed(&mut self, replayed: Result<View, Failure>) {
+        match replayed {
+            Ok(view) => {
+                self.witness.jumped(view.seq());
+                self.step(view.seq(), self.shared.clock.now(), true);
+                self.follow(Start::Saved(Box::new(view)));
+                self.joining = Some(Joining::Ticket(self.connection.client().sync(self.group)));
+            }
+            Err(failure) => {
+                let forbidden =
+                    matches!(&failure, Failure::Refused(it) if it.error == ProblemCode::Forbidden);
+                if !forbidden {
+                    self.violation(format!("could not replay: {failure}"));
+                }
+                (self.joining, self.trace.shut_out) = (None, true);
+            }
+        }
     }
 
     fn open_page(&mut self, old_posts: u32, asked: Micros) {
@@ -436,6 +473,14 @@ impl Reader {
             self.plan.id + 1,
             self.plan.group + 1
         )));
+    }
+}
+
+/// The end of the replay, if there is one.
+async fn replayed(joining: &mut Option<Joining>) -> Result<View, Failure> {
+    match joining {
+        Some(Joining::Replay(replayed)) => replayed.await.expect("a replay does not panic"),
+        _ => std::future::pending().await,
     }
 }
 
