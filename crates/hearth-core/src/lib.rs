@@ -4,6 +4,7 @@
 //! An [`Edit`] travels in a signed [`Run`]. [`rules::admit`] gives it a verdict and, if it is
 //! saved, makes an [`Entry`]. Entries change [`Page`]s, and reach readers in [`Frame`]s.
 
+mod direct;
 pub mod format;
 pub mod limits;
 pub mod log;

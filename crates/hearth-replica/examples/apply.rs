@@ -69,7 +69,9 @@ impl Listener for Deaf {
 fn main() -> Result<()> {
     let args = Args::parse();
     if args.generate {
-        return Ok(generate(&args)?);
+        let generator = thread::Builder::new().name("generate".into());
+        let generator = generator.spawn(move || generate(&args))?;
+        return Ok(generator.join().expect("the generator does not panic")?);
     }
     let folder = tempfile::tempdir_in(&args.dir)?;
     let mut child = Process::new(env::current_exe()?);

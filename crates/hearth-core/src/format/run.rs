@@ -5,12 +5,13 @@
 //! edit's id does not depend on the run, so the same edit may be sealed again in other company and
 //! still gets its one verdict.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
     Action, Blob, Claim, Did, Edit, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, PublicKey,
-    SecretKey, Signature, cbor, limits,
+    SecretKey, Signature, cbor, direct, limits,
 };
 
 /// Edits as they travel. Carriers pass its encoding on unchanged.
@@ -51,7 +52,8 @@ impl Run {
     /// Decodes a run and its edits, and checks all that needs no state and no signature.
     pub fn open(bytes: &[u8]) -> Result<OpenRun, Invalid> {
         Invalid::within("a run's size in bytes", bytes.len(), limits::RUN_BYTES)?;
-        let run: Self = cbor::decode(bytes)?;
+        let run = direct::read_run(&Bytes::copy_from_slice(bytes));
+        let run: Self = run.map_or_else(|| cbor::decode(bytes), Ok)?;
         Invalid::known_version(run.v)?;
         Invalid::within(
             "a run's number of edits",
@@ -59,14 +61,12 @@ impl Run {
             limits::RUN_EDITS,
         )?;
         let mut edits = Vec::with_capacity(run.edits.len());
+        let signer = edit_hasher(run.group, &run.author, &run.key);
         for bytes in &run.edits {
             Invalid::within("an edit's size in bytes", bytes.len(), limits::EDIT_BYTES)?;
-            let edit: Edit = cbor::decode(bytes)?;
+            let edit = direct::read_edit(bytes).map_or_else(|| cbor::decode(bytes), Ok)?;
             check(&edit, run.group, &run.author, &run.key)?;
-            edits.push((
-                edit_id(run.group, &run.author, &run.key, edit.created_us, bytes),
-                edit,
-            ));
+            edits.push((finish_id(signer.clone(), edit.created_us, bytes), edit));
         }
         let group = match (run.group, &edits[..]) {
             (Some(group), [_, ..]) => group,
@@ -165,7 +165,9 @@ impl Device {
     pub fn draft(&self, group: Option<GroupId>, edit: &Edit) -> Result<Draft, Invalid> {
         let key = self.key.public();
         check(edit, group, &self.author, &key)?;
-        let bytes = Blob::of(edit);
+        let mut bytes = Vec::with_capacity(256);
+        edit.encode_into(&mut bytes);
+        let bytes = Blob::from(bytes);
         Ok(Draft {
             id: edit_id(group, &self.author, &key, edit.created_us, &bytes),
             bytes,
@@ -201,10 +203,23 @@ pub fn edit_id(
     created_us: u64,
     bytes: &[u8],
 ) -> EditId {
-    let group = group.map_or([0; 20], |group| group.0);
-    let author = author.as_str().as_bytes();
-    let hash = Hash::of(&[b"hearth.edit.1\0", &group, &key.0, author, b"\0", bytes]);
-    EditId::new(created_us, &hash)
+    finish_id(edit_hasher(group, author, key), created_us, bytes)
+}
+
+/// Has hashed what the ids of all a run's edits have in common.
+fn edit_hasher(group: Option<GroupId>, author: &Did, key: &PublicKey) -> Sha256 {
+    Sha256::new_with_prefix(b"hearth.edit.1\0")
+        .chain_update(group.map_or([0; 20], |group| group.0))
+        .chain_update(key.0)
+        .chain_update(author.as_str())
+        .chain_update(b"\0")
+}
+
+fn finish_id(hasher: Sha256, created_us: u64, bytes: &[u8]) -> EditId {
+    EditId::new(
+        created_us,
+        &Hash(hasher.chain_update(bytes).finalize().into()),
+    )
 }
 
 /// What a run's signature covers.

@@ -154,7 +154,7 @@ impl Frame {
         for section in &self.sections {
             let mut bodies = section.bodies()?.into_iter().peekable();
             for bytes in section.encoded_entries()? {
-                let entry: Entry = cbor::decode(bytes)?;
+                let entry = Entry::decode(bytes)?;
                 let body = bodies
                     .next_if(|(seq, _)| *seq == entry.seq)
                     .map(|(_, body)| body);

@@ -19,7 +19,7 @@ pub use self::members::{Member, Timeout};
 pub use self::pins::{Pin, PinList};
 pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
 use crate::log::entry::{Posted, Revised};
-use crate::{Effect, Entry, Invalid, PostAt, cbor};
+use crate::{Effect, Entry, Invalid, PostAt, cbor, direct};
 
 /// One page. A page that no entry has touched is [`Page::empty`], and is not in the state's tree.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,13 +54,20 @@ impl Page {
 
     /// The bytes that the state's root covers.
     pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(256);
+        self.encode_into(&mut bytes);
+        bytes
+    }
+
+    /// Appends those bytes to `out`.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Core(core) => cbor::encode(core),
-            Self::Members(rows) => cbor::encode(rows),
-            Self::Count(posts) => cbor::encode(posts),
-            Self::Timeline(rows) => cbor::encode(rows),
-            Self::Marks(rows) => cbor::encode(rows),
-            Self::Reactors(rows) => cbor::encode(rows),
+            Self::Core(core) => cbor::encode_into(out, core),
+            Self::Members(rows) => cbor::encode_into(out, rows),
+            Self::Count(posts) => cbor::encode_into(out, posts),
+            Self::Timeline(rows) => direct::write_timeline(out, rows),
+            Self::Marks(rows) => direct::write_marks(out, rows),
+            Self::Reactors(rows) => cbor::encode_into(out, rows),
         }
     }
 
@@ -71,7 +78,9 @@ impl Page {
             PageKey::Members(_) => cbor::decode(bytes).map(Self::Members),
             PageKey::Count(_) => cbor::decode(bytes).map(Self::Count),
             PageKey::Timeline(..) => cbor::decode(bytes).map(Self::Timeline),
-            PageKey::Marks(..) => cbor::decode(bytes).map(Self::Marks),
+            PageKey::Marks(..) => direct::read_marks(bytes)
+                .map_or_else(|| cbor::decode(bytes), Ok)
+                .map(Self::Marks),
             PageKey::Reactors(..) => cbor::decode(bytes).map(Self::Reactors),
         }
     }

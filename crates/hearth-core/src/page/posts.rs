@@ -1,10 +1,12 @@
 //! A channel's pages: the wrappers that point at members' records, and what has happened to them.
 
+use arrayvec::ArrayString;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+use smallvec::SmallVec;
 
 use super::{PageKey, toggle};
 use crate::log::entry::{Posted, Reacted, Revised};
-use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq};
+use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq, limits};
 
 /// A post as it was first admitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
@@ -25,7 +27,7 @@ pub struct Wrapper {
     pub parent: Option<u32>,
 }
 
-/// What has happened to a post.
+/// What has happened to a post. The usual one holds no pointer, so its page is quick to copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct Mark {
     /// The post's index in its channel.
@@ -39,7 +41,7 @@ pub struct Mark {
     /// How many posts answer it.
     pub replies: u32,
     /// Its reactions, oldest first.
-    pub reactions: Vec<Reaction>,
+    pub reactions: SmallVec<[Reaction; 1]>,
 }
 
 /// The current version of a revised post.
@@ -52,18 +54,18 @@ pub struct Revision {
     /// The length of its body in bytes.
     pub size: u32,
     /// The numbers of all the post's revisions, in order.
-    pub history: Vec<Seq>,
+    pub history: SmallVec<[Seq; 2]>,
 }
 
 /// One kind of reaction to a post.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct Reaction {
     /// The reaction.
-    pub emoji: String,
+    pub emoji: ArrayString<{ limits::EMOJI_BYTES }>,
     /// How many members give it.
     pub count: u32,
     /// Up to [`Reaction::LISTED`] of them, sorted. The rest are in reactors pages.
-    pub members: Vec<MemberNo>,
+    pub members: SmallVec<[MemberNo; 4]>,
 }
 
 impl Reaction {
@@ -159,7 +161,7 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
             let mut history = mark
                 .revision
                 .take()
-                .map_or_else(Vec::new, |old| old.history);
+                .map_or_else(SmallVec::new, |old| old.history);
             history.push(entry.seq);
             mark.revision = Some(Box::new(Revision {
                 id: entry.id,
@@ -174,16 +176,19 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
     }
 }
 
-fn react(reactions: &mut Vec<Reaction>, change: &Reacted) {
+fn react(reactions: &mut SmallVec<[Reaction; 1]>, change: &Reacted) {
+    let Ok(emoji) = ArrayString::from(&change.emoji) else {
+        return;
+    };
     let row = reactions
         .iter()
-        .position(|reaction| reaction.emoji == change.emoji)
+        .position(|reaction| reaction.emoji == emoji)
         .unwrap_or_else(|| {
             reactions.reserve_exact(1);
             reactions.push(Reaction {
-                emoji: change.emoji.clone(),
+                emoji,
                 count: 0,
-                members: Vec::new(),
+                members: SmallVec::new(),
             });
             reactions.len() - 1
         });
@@ -191,8 +196,11 @@ fn react(reactions: &mut Vec<Reaction>, change: &Reacted) {
     reaction.count = reaction
         .count
         .saturating_add_signed(if change.on { 1 } else { -1 });
-    if !change.overflow {
-        toggle(&mut reaction.members, change.member, change.on);
+    match reaction.members.binary_search(&change.member) {
+        _ if change.overflow => {}
+        Err(place) if change.on => reaction.members.insert(place, change.member),
+        Ok(place) if !change.on => _ = reaction.members.remove(place),
+        _ => {}
     }
     if reaction.count == 0 {
         reactions.remove(row);

@@ -86,7 +86,7 @@ impl<L: Ledger> Case<'_, L> {
     ) -> Ruling<Effect, L> {
         let (at, _) = as_post(named)?;
         let reactions = self.shown_mark(at)?.map_or(&[][..], |mark| &mark.reactions);
-        let reaction = reactions.iter().find(|reaction| reaction.emoji == emoji);
+        let reaction = reactions.iter().find(|reaction| reaction.emoji == *emoji);
         ensure(
             !on || reaction.is_some() || reactions.len() < limits::EMOJIS,
             Reason::LimitReached,

@@ -82,7 +82,7 @@ impl PostView {
             replies: mark.map_or(0, |mark| mark.replies),
             reactions: reactions
                 .map(|given| ReactionCount {
-                    emoji: given.emoji.clone(),
+                    emoji: given.emoji.to_string(),
                     count: given.count,
                 })
                 .collect(),

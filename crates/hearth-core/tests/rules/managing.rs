@@ -221,7 +221,7 @@ fn each_member_counts_once_on_a_popular_post() {
     for fan in &fans[1..] {
         s.save(fan, react(post, false));
     }
-    assert_eq!(s.mark(post).reactions, []);
+    assert_eq!(s.mark(post).reactions[..], []);
 }
 
 #[test]

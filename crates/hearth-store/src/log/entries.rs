@@ -1,7 +1,7 @@
 //! Consecutive entries, both decoded and encoded.
 
+use hearth_core::Entry;
 use hearth_core::log::frame::Outgoing;
-use hearth_core::{Entry, cbor};
 
 /// Consecutive entries of one group, each with its encoding.
 #[derive(Clone, Debug, Default)]
@@ -16,7 +16,7 @@ impl Entries {
     /// Adds the next entry, and returns its encoding.
     pub(crate) fn push(&mut self, entry: Entry) -> &[u8] {
         let start = self.bytes.len();
-        cbor::encode_into(&mut self.bytes, &entry);
+        entry.encode_into(&mut self.bytes);
         self.entries.push(entry);
         self.ends.push(self.bytes.len());
         &self.bytes[start..]

@@ -95,7 +95,7 @@ impl Context {
         effect: &Effect,
     ) {
         let start = out.len();
-        cbor::encode_into(out, edit);
+        edit.encode_into(out);
         let canonical = out[start..] == *bytes;
         out.truncate(start);
 

@@ -159,11 +159,11 @@ impl Writer {
             );
         }
 
-        let mut decided = Vec::with_capacity(changes.verdicts.len() * 48);
-        for (id, verdict) in &changes.verdicts {
-            decided.extend_from_slice(&id.0);
-            verdicts::put(&mut decided, verdict);
-        }
+        changes
+            .verdicts
+            .sort_unstable_by_key(|(id, _)| verdicts::order(id));
+        let mut decided = Vec::with_capacity(changes.verdicts.len() * 40);
+        verdicts::write(&mut decided, &changes.verdicts);
         let roots = [row.log.root(), row.state_root];
         self.digest = Hash::of(&[
             &self.digest.0,
@@ -172,10 +172,8 @@ impl Writer {
             &roots[1].0,
             &decided,
         ]);
-        changes
-            .verdicts
-            .sort_unstable_by_key(|(id, _)| (id.created_us(), *id));
-        verdicts::add(&*stored.rows, keys, &changes.verdicts, &mut self.batch)
+
+        verdicts::add(stored, &changes.verdicts, &mut self.batch)
     }
 
     /// Writes the changed pages and the nodes above them, and returns the new root.
@@ -189,15 +187,14 @@ impl Writer {
         let mut pages = std::mem::take(&mut changes.pages);
         pages.sort_unstable_by_key(|(key, _)| key.path());
         let mut leaves = Vec::with_capacity(pages.len());
+        let mut bytes = Vec::with_capacity(16 << 10);
         // Each page is let go at once, so that the next edit to it need not copy it.
         for (key, page) in pages {
-            let encoded = page.encode();
-            leaves.push(Leaf::new(key, &encoded));
-            self.batch.put(
-                Table::Pages,
-                &keys.page(key),
-                &stored::page_row(&page, &encoded),
-            );
+            bytes.clear();
+            page.encode_into(&mut bytes);
+            leaves.push(Leaf::new(key, &bytes));
+            stored::page_row(&page, &mut bytes);
+            self.batch.put(Table::Pages, &keys.page(key), &bytes);
         }
         let mut save = |place, node: &[u8]| self.batch.put(Table::Pages, &keys.node(place), node);
         state::update(stored, root, leaves, &mut save)

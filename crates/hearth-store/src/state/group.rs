@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, Member, Reactor, Wrapper};
+use hearth_core::page::{Mark, Member, Reaction, Reactor, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Author, Barred, Decided, Ledger, Tombstone};
 use hearth_core::{Did, EditId, Entry, GroupId, OpenRun, Page, PageKey, Seq};
@@ -358,7 +358,9 @@ fn size_bytes(page: &Page) -> usize {
                     .revision
                     .as_ref()
                     .map(|revision| revision.history.len());
-                112 * mark.reactions.len() + revisions.map_or(0, |count| 128 + 8 * count)
+                let members: usize = mark.reactions.iter().map(|given| given.members.len()).sum();
+                let others = mark.reactions.len().saturating_sub(1) * size_of::<Reaction>();
+                4 * members + others + revisions.map_or(0, |count| 96 + 8 * count)
             };
             rows.capacity() * size_of::<Mark>() + rows.iter().map(held).sum::<usize>()
         }

@@ -8,7 +8,7 @@
 //! | Groups | `t`, group, DID, what is barred | a tombstone |
 //! | Pages | group, path, 16 | a page |
 //! | Pages | group, prefix, digits | a node of the state's tree |
-//! | Verdicts | group, edit id | verdicts |
+//! | Verdicts | group, edit id | a leaf of verdicts, up to that id |
 //! | Blocks | group, last number | where a block lies |
 //!
 //! Space 0 belongs to the node: under each other space's number, it says what that space holds.

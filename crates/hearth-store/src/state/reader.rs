@@ -27,7 +27,7 @@ use crate::log::Entries;
 use crate::log::block::Block;
 
 /// One read of the log ends with the block that takes it past this size.
-const READ_BYTES: u64 = 2 << 20;
+const READ_BYTES: usize = 2 << 20;
 
 /// Reads one group. One that was never founded has head 0 and empty pages.
 #[derive(Clone)]
@@ -254,7 +254,7 @@ impl GroupReader {
                 let open = std::iter::once_with(|| group.open.copy()).flatten();
                 let mut size_bytes = 0;
                 for block in closed.chain(open) {
-                    size_bytes += block.bytes.len() as u64;
+                    size_bytes += block.bytes.len();
                     let enough = block.last >= last || size_bytes >= READ_BYTES;
                     blocks.push(block);
                     if enough {

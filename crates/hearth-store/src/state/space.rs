@@ -28,7 +28,7 @@ pub(super) struct Commons {
     pub(super) disk: Arc<dyn Disk>,
     /// About how much memory the young generations of all groups' caches take.
     pub(super) young_bytes: AtomicUsize,
-    pub(super) full_timelines: Cache<(GroupKeys, PageKey), Arc<Page>>,
+    pub(super) timelines: Cache<(GroupKeys, PageKey, usize), Arc<Page>>,
     devices: Cache<(GroupKeys, DeviceNo), Arc<Device>>,
 }
 
@@ -38,7 +38,7 @@ impl Commons {
             tables,
             disk,
             young_bytes: AtomicUsize::new(0),
-            full_timelines: Cache::new(CACHED_TIMELINES),
+            timelines: Cache::new(CACHED_TIMELINES),
             devices: Cache::new(CACHED_DEVICES),
         }
     }

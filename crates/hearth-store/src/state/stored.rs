@@ -4,12 +4,11 @@ use std::borrow::Cow;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use hearth_core::page::{PAGE_ROWS, Wrapper};
 use hearth_core::proof::state::{Nodes, Place};
 use hearth_core::rules::{Barred, Decided, Tombstone};
 use hearth_core::{Did, EditId, Hash, Page, PageKey, Seq};
 
-use super::keys::{GroupKeys, GroupNo};
+use super::keys::{GroupKeys, GroupNo, Key};
 use super::rows::AuthorRow;
 use super::space::Space;
 use super::verdicts;
@@ -18,8 +17,8 @@ use crate::codec::{self, Put, Take};
 use crate::log::block::Block;
 use crate::tables::{Snapshot, Table};
 
-/// Begins the row of a full timeline page. No encoded page begins with it.
-const BY_NUMBER: u8 = 0xff;
+/// Passing this many rows costs about as much as seeking.
+const SEEK_ROWS: usize = 16;
 const GAP: Error = Error::Damaged("the log has a gap");
 
 /// One group in one snapshot of the tables.
@@ -29,18 +28,15 @@ pub(super) struct Stored<'a> {
     pub(super) keys: GroupKeys,
 }
 
-/// A page's row. A full timeline page never changes and only repeats the log, so its row is just
-/// its entries' numbers. Any other's is its encoding.
-pub(super) fn page_row<'a>(page: &Page, encoded: &'a [u8]) -> Cow<'a, [u8]> {
-    match page {
-        Page::Timeline(wrappers) if wrappers.len() == PAGE_ROWS as usize => {
-            let (mut row, mut previous) = (vec![BY_NUMBER], 0);
-            for wrapper in wrappers {
-                row.put_number(wrapper.seq - std::mem::replace(&mut previous, wrapper.seq));
-            }
-            row.into()
+/// Turns a page's encoding into its row. A timeline only repeats the log, so its row is just its
+/// entries' numbers.
+pub(super) fn page_row(page: &Page, bytes: &mut Vec<u8>) {
+    if let Page::Timeline(wrappers) = page {
+        bytes.clear();
+        let mut previous = 0;
+        for wrapper in wrappers {
+            bytes.put_number(wrapper.seq - std::mem::replace(&mut previous, wrapper.seq));
         }
-        _ => encoded.into(),
     }
 }
 
@@ -56,7 +52,7 @@ impl<'a> Stored<'a> {
     }
 
     pub(super) fn decided(&self, id: &EditId) -> Result<Option<Decided>, Error> {
-        verdicts::find(&*self.rows, self.keys, id)
+        verdicts::find(self, id)
     }
 
     pub(super) fn author(&self, did: &Did) -> Result<AuthorRow, Error> {
@@ -73,79 +69,121 @@ impl<'a> Stored<'a> {
 
     /// A page, which is empty if it is untouched.
     pub(super) fn page(&self, key: PageKey) -> Result<Arc<Page>, Error> {
-        match self
-            .rows
-            .get(Table::Pages, &self.keys.page(key))?
-            .as_deref()
-        {
-            Some([BY_NUMBER, numbers @ ..]) => self.full_timeline(key, numbers),
-            Some(encoded) => Ok(Arc::new(Page::decode(key, encoded)?)),
-            None => Ok(Arc::new(Page::empty(key))),
+        match (self.rows.get(Table::Pages, &self.keys.page(key))?, key) {
+            (Some(numbers), PageKey::Timeline(..)) => self.timeline(key, &numbers),
+            (Some(encoded), _) => Ok(Arc::new(Page::decode(key, &encoded)?)),
+            (None, _) => Ok(Arc::new(Page::empty(key))),
         }
     }
 
     /// A page's encoding, unless it is untouched.
     pub(super) fn encoded_page(&self, key: PageKey) -> Result<Option<Vec<u8>>, Error> {
-        let row = self.rows.get(Table::Pages, &self.keys.page(key))?;
-        match row.as_deref() {
-            Some([BY_NUMBER, numbers @ ..]) => Ok(Some(self.full_timeline(key, numbers)?.encode())),
-            _ => Ok(row),
+        match (self.rows.get(Table::Pages, &self.keys.page(key))?, key) {
+            (Some(numbers), PageKey::Timeline(..)) => {
+                Ok(Some(self.timeline(key, &numbers)?.encode()))
+            }
+            (row, _) => Ok(row),
         }
     }
 
-    fn full_timeline(&self, key: PageKey, numbers: &[u8]) -> Result<Arc<Page>, Error> {
-        let cache = &self.space.commons.full_timelines;
-        if let Some(page) = cache.get(&(self.keys, key)) {
-            return Ok(page);
-        }
+    fn timeline(&self, key: PageKey, numbers: &[u8]) -> Result<Arc<Page>, Error> {
         let (mut numbers, mut seqs) = (Take(numbers), Vec::new());
         while !numbers.is_empty() {
             seqs.push(seqs.last().unwrap_or(&0) + numbers.number::<Seq>()?);
         }
-        let mut page = Page::Timeline(Vec::<Wrapper>::with_capacity(seqs.len()));
-        let mut seqs = seqs.into_iter().peekable();
-        while let Some(&next) = seqs.peek() {
-            let wanted = |seq| seqs.next_if_eq(&seq).is_some();
-            let block = self.blocks(next..next + 1, 1)?.pop().ok_or(GAP)?;
+        // A timeline only grows, so its length names its version.
+        let (cache, name) = (&self.space.commons.timelines, (self.keys, key, seqs.len()));
+        if let Some(page) = cache.get(&name) {
+            return Ok(page);
+        }
+        let mut page = Page::Timeline(Vec::with_capacity(seqs.len() + 1));
+        let read = |key_of_block: &[u8], row: &[u8], seqs: &[Seq]| {
+            let mut seqs = seqs.iter().peekable();
+            let wanted = |seq| seqs.next_if_eq(&&seq).is_some();
+            let block = self.block(key_of_block, row)?;
             block.entries(self, wanted, |entry| page.apply(key, &entry))?;
-            if seqs.peek() == Some(&next) {
-                return Err(GAP);
-            }
+            seqs.next().map_or(Ok(()), |_| Err(GAP))
+        };
+        if !self
+            .covering(Table::Blocks, &seqs, |seq| self.keys.block(*seq), read)?
+            .is_empty()
+        {
+            return Err(GAP);
         }
         let page = Arc::new(page);
-        cache.insert((self.keys, key), page.clone());
+        cache.insert(name, page.clone());
         Ok(page)
     }
 
-    /// The blocks that hold `seqs`, which are flushed: all, or enough to pass `limit_bytes`.
-    pub(super) fn blocks(&self, seqs: Range<Seq>, limit_bytes: u64) -> Result<Vec<Block>, Error> {
-        let (mut places, mut size_bytes) = (Vec::new(), 0);
-        let mut visit = |key: &[u8], row: &[u8]| {
-            let last = key.last_chunk().map_or(0, |last| Seq::from_be_bytes(*last));
-            let (start, length): (u64, u64) = codec::decode(row).unwrap_or_default();
-            places.push((last, start..start + length));
-            size_bytes += length;
-            if last + 1 >= seqs.end || size_bytes >= limit_bytes {
-                return ControlFlow::Break(());
+    /// For a table whose rows each cover a range that ends at their key: gives `take` each row
+    /// that covers any of `sorted`, with those that it covers. Returns those past the last row.
+    pub(super) fn covering<'t, T>(
+        &self,
+        table: Table,
+        mut sorted: &'t [T],
+        key_of: impl Fn(&T) -> Key,
+        mut take: impl FnMut(&[u8], &[u8], &[T]) -> Result<(), Error>,
+    ) -> Result<&'t [T], Error> {
+        while let Some(first) = sorted.first() {
+            let (mut passed, mut taken) = (0, Ok(()));
+            let mut visit = |key: &[u8], row: &[u8]| {
+                let covered = sorted
+                    .iter()
+                    .take_while(|item| key_of(item)[..] <= *key)
+                    .count();
+                if covered == 0 {
+                    passed += 1;
+                } else {
+                    (passed, taken) = (0, take(key, row, &sorted[..covered]));
+                    sorted = &sorted[covered..];
+                }
+                if taken.is_err() || sorted.is_empty() || passed == SEEK_ROWS {
+                    return ControlFlow::Break(());
+                }
+                ControlFlow::Continue(())
+            };
+            self.rows
+                .scan(table, &key_of(first), &self.keys.end(), &mut visit)?;
+            taken?;
+            if passed < SEEK_ROWS {
+                break;
             }
-            ControlFlow::Continue(())
+        }
+        Ok(sorted)
+    }
+
+    /// The block that a row points at.
+    fn block(&self, key: &[u8], row: &[u8]) -> Result<Block, Error> {
+        let (start, length): (u64, u64) = codec::decode(row)?;
+        Ok(Block {
+            last: Seq::from_be_bytes(*key.last_chunk().ok_or(GAP)?),
+            bytes: self.space.file.read(start..start + length)?,
+        })
+    }
+
+    /// The blocks that hold `seqs`, which are flushed: all, or enough to pass `limit_bytes`.
+    pub(super) fn blocks(&self, seqs: Range<Seq>, limit_bytes: usize) -> Result<Vec<Block>, Error> {
+        let (mut blocks, mut covered, mut size_bytes) = (Vec::new(), seqs.start - 1, 0);
+        let mut add = |key: &[u8], row: &[u8]| {
+            let block = self.block(key, row)?;
+            if block.after()? > std::mem::replace(&mut covered, block.last) {
+                return Err(GAP);
+            }
+            size_bytes += block.bytes.len();
+            blocks.push(block);
+            Ok(covered + 1 >= seqs.end || size_bytes >= limit_bytes)
+        };
+        let mut enough = Ok(false);
+        let mut visit = |key: &[u8], row: &[u8]| {
+            enough = add(key, row);
+            match enough {
+                Ok(false) => ControlFlow::Continue(()),
+                _ => ControlFlow::Break(()),
+            }
         };
         let (from, to) = (self.keys.block(seqs.start), self.keys.end());
         self.rows.scan(Table::Blocks, &from, &to, &mut visit)?;
-        let mut covered = seqs.start - 1;
-        let mut blocks = Vec::with_capacity(places.len());
-        for (last, place) in places {
-            let bytes = self.space.file.read(place)?;
-            let block = Block { last, bytes };
-            if block.after()? > std::mem::replace(&mut covered, last) {
-                return Err(GAP);
-            }
-            blocks.push(block);
-        }
-        if covered + 1 < seqs.end && size_bytes < limit_bytes {
-            return Err(GAP);
-        }
-        Ok(blocks)
+        enough?.then_some(blocks).ok_or(GAP)
     }
 }
 

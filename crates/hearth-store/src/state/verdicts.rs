@@ -1,33 +1,103 @@
-//! Verdicts on disk.
+//! Verdicts on disk, a few dozen to a row.
+//!
+//! A row costs far more than its bytes, so a group's verdicts are sorted by id and cut into
+//! *leaves*. A leaf's key is the highest id that belongs in it, and the last leaf's is the highest
+//! id there is. Ids begin with their time, so nearly all new verdicts fall into a few leaves.
 
 use hearth_core::rules::{Decided, Made};
 use hearth_core::{EditId, PostAt, Reason, Rejection};
 
-use super::keys::GroupKeys;
+use super::stored::Stored;
 use crate::Error;
 use crate::codec::{Put, Take};
-use crate::tables::{Batch, Snapshot, Table};
+use crate::log::record::{put_id, take_id};
+use crate::tables::{Batch, Table};
 
-pub(super) fn find(
-    rows: &dyn Snapshot,
-    keys: GroupKeys,
-    id: &EditId,
-) -> Result<Option<Decided>, Error> {
-    let row = rows.get(Table::Verdicts, &keys.verdict(id))?;
-    row.map(|row| take(&mut Take(&row))).transpose()
+/// A leaf that reaches twice this many verdicts is split.
+const LEAF_VERDICTS: usize = 32;
+const HIGHEST: EditId = EditId([0xff; 28]);
+
+/// The verdict on an edit.
+pub(super) fn find(stored: &Stored, id: &EditId) -> Result<Option<Decided>, Error> {
+    let mut found = None;
+    let search = |_: &[u8], leaf: &[u8], _: &[EditId]| {
+        read(leaf, |other, decided| {
+            if other == *id {
+                found = Some(decided);
+            }
+        })
+    };
+    stored.covering(
+        Table::Verdicts,
+        &[*id],
+        |id| stored.keys.verdict(id),
+        search,
+    )?;
+    Ok(found)
 }
 
+/// Writes the leaves that change when `sorted`, which are new, are added.
 pub(super) fn add(
-    _: &dyn Snapshot,
-    keys: GroupKeys,
+    stored: &Stored,
     sorted: &[(EditId, Decided)],
     batch: &mut Batch,
 ) -> Result<(), Error> {
-    let mut value = Vec::new();
-    for (id, decided) in sorted {
-        value.clear();
-        put(&mut value, decided);
-        batch.put(Table::Verdicts, &keys.verdict(id), &value);
+    let (mut all, mut bytes) = (Vec::new(), Vec::with_capacity(4096));
+    let mut merge = |key: &[u8], leaf: &[u8], new: &[(EditId, Decided)]| {
+        let mut new = new.iter().copied().peekable();
+        all.clear();
+        read(leaf, |id, decided| {
+            all.extend(std::iter::from_fn(|| {
+                new.next_if(|new| order(&new.0) < order(&id))
+            }));
+            all.push((id, decided));
+        })?;
+        all.extend(new);
+        let mut rest = &all[..];
+        while rest.len() >= 2 * LEAF_VERDICTS {
+            let leaf;
+            (leaf, rest) = rest.split_at(LEAF_VERDICTS);
+            let key = stored.keys.verdict(&leaf[LEAF_VERDICTS - 1].0);
+            batch.put(Table::Verdicts, &key, write(&mut bytes, leaf));
+        }
+        batch.put(Table::Verdicts, key, write(&mut bytes, rest));
+        Ok(())
+    };
+    let key_of = |(id, _): &(EditId, Decided)| stored.keys.verdict(id);
+    match stored.covering(Table::Verdicts, sorted, key_of, &mut merge)? {
+        [] => Ok(()),
+        // Only a group with no verdicts has no last leaf.
+        first => merge(&stored.keys.verdict(&HIGHEST), &[], first),
+    }
+}
+
+/// Sorts as the id's bytes do, but is quicker to compare.
+pub(super) fn order(id: &EditId) -> (u64, EditId) {
+    (id.created_us(), *id)
+}
+
+/// Encodes verdicts in `out`, in place of what it held.
+pub(super) fn write<'a>(out: &'a mut Vec<u8>, verdicts: &[(EditId, Decided)]) -> &'a [u8] {
+    out.clear();
+    let mut previous_us = 0;
+    for (id, decided) in verdicts {
+        put_id(
+            out,
+            std::mem::replace(&mut previous_us, id.created_us()),
+            id,
+        );
+        put(out, decided);
+    }
+    out
+}
+
+#[inline]
+fn read(leaf: &[u8], mut visit: impl FnMut(EditId, Decided)) -> Result<(), Error> {
+    let (mut bytes, mut previous_us) = (Take(leaf), 0);
+    while !bytes.is_empty() {
+        let id = take_id(&mut bytes, previous_us)?;
+        previous_us = id.created_us();
+        visit(id, take(&mut bytes)?);
     }
     Ok(())
 }
@@ -38,8 +108,7 @@ const REVISION: u8 = 2;
 /// A rejection's kind is this plus its reason.
 const REJECTED: u8 = 16;
 
-/// Writes a verdict.
-pub(super) fn put(out: &mut Vec<u8>, decided: &Decided) {
+fn put(out: &mut Vec<u8>, decided: &Decided) {
     let (kind, seq, at, owner) = match *decided {
         Decided::Saved { seq, made } => match made {
             Made::Other => (OTHER, seq, None, None),

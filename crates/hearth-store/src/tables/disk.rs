@@ -213,7 +213,7 @@ fn name(table: Table) -> &'static str {
 fn options(table: Table) -> KeyspaceCreateOptions {
     // A table that is only ever scanned has no use for filters.
     let filter = match table {
-        Table::Blocks => FilterPolicyEntry::None,
+        Table::Blocks | Table::Verdicts => FilterPolicyEntry::None,
         _ => FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(10.0)),
     };
     KeyspaceCreateOptions::default()
