@@ -25,7 +25,7 @@ const RESEND_BEATS: u64 = 4;
 pub(super) struct Lead {
     term: u64,
     /// The identity that each node last said it has.
-    pub(super) identities: BTreeMap<NodeId, ReplicaId>,
+    identities: BTreeMap<NodeId, ReplicaId>,
     followers: BTreeMap<NodeId, Follower>,
     /// The last index, as it was at the last heartbeat.
     last_at_beat: u64,
@@ -78,13 +78,15 @@ impl Replica {
         }
     }
 
-    /// Whether this leader has heard that the node of `id` now has another identity.
+    /// Whether this replica leads, and takes the node of `id` to have another identity now.
     pub(super) fn is_given_up(&self, id: ReplicaId) -> bool {
-        let said = self
-            .lead
-            .as_ref()
-            .and_then(|lead| lead.identities.get(&id.node()));
-        said.is_some_and(|said| *said != id)
+        self.is_leading() && id != self.id() && self.identity_on(id.node()).is_some_and(|now| now != id)
+    }
+
+    /// The identity that `node` last said it has. One that says nothing has its newest.
+    pub(super) fn identity_on(&self, node: NodeId) -> Option<ReplicaId> {
+        let said = self.lead.as_ref()?.identities.get(&node);
+        said.copied().or_else(|| self.members.on(node))
     }
 
     pub(super) fn matched(&self, id: ReplicaId) -> u64 {

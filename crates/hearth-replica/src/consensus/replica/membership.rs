@@ -88,7 +88,7 @@ impl Replica {
         }
 
         let placement = self.placement(host);
-        let identity = |node| lead.identities.get(&node).copied().or(now.on(node));
+        let identity = |node| self.identity_on(node);
         let wanted = wanted_nodes(self.shard, placement, &host.catalog).into_iter();
         let mut learners: Vec<_> = wanted
             .filter_map(identity)
