@@ -100,6 +100,13 @@ impl Chaos {
             cluster.kill(id);
         }
         cluster.heal();
+        // Damage that lay hidden through a calm could meet the next, and make a majority.
+        for id in &self.harmed {
+            let scrubbed = cluster.machine(*id).map(M::scrub);
+            scrubbed
+                .expect("it was started")
+                .expect("its disk is sound");
+        }
         let id = self.pick(cluster);
         if !self.harmed.contains(&id) {
             cluster.kill(id);

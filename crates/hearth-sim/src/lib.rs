@@ -1,15 +1,18 @@
 //! A whole cluster in one thread, under a seeded clock, network and disk.
 //!
-//! The nodes run the real consensus and write-ahead log. A [`Cluster`] stands in for the server's
+//! The nodes run the real consensus and write-ahead log, and with [`Edits`] the real machine and
+//! real clients too. A [`Cluster`] stands in for the server's
 //! threads and links, and checks every step against an oracle. A test can tell it a story, fault by
 //! fault; or [`run`] draws the cluster's shape, the load and the faults from a seed. A broken
 //! promise is a panic, and the same seed breaks it again in the same way.
 
 mod chaos;
 mod cluster;
+mod edits;
 mod run;
 mod tally;
 
 pub use cluster::{Cluster, Damage, Machine, Outcome, Settings, Weather};
+pub use edits::{Edits, Server};
 pub use run::{Summary, Workload, run};
 pub use tally::{Commands, Tally};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use clap::{Parser, ValueEnum};
-use hearth_sim::{Commands, Summary, run};
+use hearth_sim::{Commands, Edits, Summary, run};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates Hearth clusters under seeded faults. Set RUST_LOG=info to watch one.
@@ -29,6 +29,8 @@ struct Args {
 enum Kind {
     /// Opaque commands and confirmed reads, on consensus and the write-ahead log alone.
     Commands,
+    /// Members' edits and views, on the real machine and real clients.
+    Edits,
 }
 
 fn main() -> ExitCode {
@@ -41,6 +43,7 @@ fn main() -> ExitCode {
         .init();
     let run = match args.workload {
         Kind::Commands => run::<Commands>,
+        Kind::Edits => run::<Edits>,
     };
 
     let (next, results) = (AtomicU64::new(0), Mutex::new(Vec::new()));

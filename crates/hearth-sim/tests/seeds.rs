@@ -1,16 +1,29 @@
 //! The fixed seeds that every test run tries.
 
-use hearth_sim::{Commands, run};
+use hearth_sim::{Commands, Edits, Workload, run};
+
+fn try_seeds<W: Workload>(count: u64) {
+    let snapshots = |seed| {
+        println!("seed {seed}");
+        run::<W>(seed).snapshots
+    };
+    assert!((0..count).map(snapshots).sum::<u64>() > 0);
+}
 
 #[test]
 fn consensus_keeps_one_log_under_every_fault() {
-    let snapshots: u64 = (0..100).map(|seed| run::<Commands>(seed).snapshots).sum();
-    assert!(snapshots > 0);
+    try_seeds::<Commands>(100);
+}
+
+#[test]
+fn members_keep_their_promises_under_every_fault() {
+    try_seeds::<Edits>(24);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..4 {
+    for seed in 0..3 {
         assert_eq!(run::<Commands>(seed), run::<Commands>(seed));
+        assert_eq!(run::<Edits>(seed), run::<Edits>(seed));
     }
 }

@@ -38,7 +38,7 @@ impl Default for Config {
         Self {
             segment_bytes: hearth_store::wal::SEGMENT_BYTES,
             log_bytes: 128 << 20,
-            lagging_log_bytes: 2 << 30,
+            lagging_log_bytes: 1 << 30,
             cache_bytes: 64 << 20,
             backlog_bytes: 32 << 20,
             batch_bytes: 1 << 20,

@@ -34,6 +34,8 @@ pub(super) struct Host {
     pub(super) machine_bytes: usize,
     /// Whether the logs hold more in memory than they should.
     pub(super) cache_full: bool,
+    /// How much each lagging follower is sent from disk at a time.
+    pub(super) catch_up_bytes: usize,
     /// How many more snapshots may be fetched now.
     pub(super) spare_fetches: usize,
     /// How many more shards may go back to their preferred leader before the next heartbeat.
@@ -48,6 +50,7 @@ impl Host {
         let mut rng = StdRng::seed_from_u64(seed);
         Self {
             node,
+            catch_up_bytes: config.batch_bytes,
             config,
             now_ms: 0,
             last_serial: rng.random_range(0..1 << 62),

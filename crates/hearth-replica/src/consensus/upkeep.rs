@@ -19,6 +19,8 @@ const MACHINE_STALL_MS: u64 = 5_000;
 const REST_MS: u64 = 2_000;
 /// The operator's acceptance of a loss holds for this long.
 const ACCEPT_LOSS_MS: u64 = 60_000;
+/// The batches that lagging followers share. One busy shard needs several to outrun its writers.
+const CATCH_UP_BATCHES: usize = 8;
 /// The most snapshots that a node fetches at once.
 const MAX_FETCHES: usize = 8;
 /// The most shards that a node returns to their preferred leaders on one heartbeat.
@@ -111,6 +113,8 @@ impl Consensus {
         let fetches = replicas.values().filter(|r| r.is_fetching()).count();
         host.spare_fetches = MAX_FETCHES.saturating_sub(fetches);
         host.spare_returns = MAX_RETURNS;
+        let lagging: usize = replicas.values().map(|r| r.lagging_followers(host)).sum();
+        host.catch_up_bytes = host.config.batch_bytes * (CATCH_UP_BATCHES / lagging.max(1)).max(1);
         host.accepts_loss = host.now_ms < self.upkeep.accepts_loss_until_ms;
         host.writer.retry();
         host.writer.look |= host.is_disk_full();

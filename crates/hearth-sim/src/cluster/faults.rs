@@ -27,6 +27,7 @@ impl<M: Machine> Cluster<M> {
             return;
         }
         let _span = self.span(id);
+        self.node(id).life += 1;
         let (config, disk) = (self.settings.config.clone(), self.disk(id).clone());
         match Process::start(id, config, &disk, &mut self.oracle, self.rng.random()) {
             Ok(process) => self.node(id).process = Some(process),
@@ -181,6 +182,7 @@ impl<M: Machine> Cluster<M> {
     /// Kills a node and harms one of its files whose path starts with `prefix`.
     pub fn damage(&mut self, id: NodeId, prefix: &str, damage: Damage) {
         self.swap_disk(id, self.disk(id).clone());
+        self.node(id).is_harmed = true;
         let disk = self.disk(id).clone();
         let mut paths = disk.paths();
         paths.retain(|path| path.starts_with(prefix));

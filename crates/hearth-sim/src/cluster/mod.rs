@@ -94,6 +94,10 @@ struct Node<M> {
     clock_ahead_ms: u64,
     /// Whether its disk is set to fail.
     is_failing: bool,
+    /// Whether a file of its has ever been harmed.
+    is_harmed: bool,
+    /// How often it has been started.
+    life: u64,
 }
 
 impl<M: Machine> Cluster<M> {
@@ -137,6 +141,8 @@ impl<M: Machine> Cluster<M> {
             sync_ms: 1,
             clock_ahead_ms: 1 << 30,
             is_failing: false,
+            is_harmed: false,
+            life: 0,
         };
         self.nodes.insert(id, node);
         self.start(id);
@@ -177,7 +183,13 @@ impl<M: Machine> Cluster<M> {
         if has_disk {
             process.step_log(now_ms)?;
         }
-        process.step_machine(id, has_disk, &mut self.oracle, &mut self.rng)?;
+        process.step_machine(
+            id,
+            has_disk,
+            node.is_harmed,
+            &mut self.oracle,
+            &mut self.rng,
+        )?;
         let clock_ms = now_ms + node.clock_ahead_ms;
         if !std::mem::take(&mut process.has_input) && clock_ms < process.consensus.next_poll_ms() {
             return Ok(());
@@ -375,6 +387,23 @@ impl<M: Machine> Cluster<M> {
     /// Whether a node is running and not frozen.
     pub fn is_awake(&self, id: NodeId) -> bool {
         self.is_running(id) && self.now_ms >= self.nodes[&id].paused_until_ms
+    }
+
+    /// How often a node has been started.
+    pub fn life(&self, id: NodeId) -> u64 {
+        self.nodes[&id].life
+    }
+
+    /// The time on a node's own clock.
+    pub fn clock_ms(&self, id: NodeId) -> u64 {
+        self.now_ms + self.nodes[&id].clock_ahead_ms
+    }
+
+    /// Whether `from` could ask `to` something now, and get an answer.
+    pub fn reaches(&self, from: NodeId, to: NodeId) -> bool {
+        let cuts = &self.network.cuts;
+        from == to
+            || self.is_awake(to) && !cuts.contains(&(from, to)) && !cuts.contains(&(to, from))
     }
 
     /// What has happened so far, in figures.

@@ -19,6 +19,10 @@ pub trait Machine: Sized {
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()>;
     /// Does one step of background work, if there is any.
     fn work(&mut self) -> anyhow::Result<()>;
+    /// Checks all that it has stored, if it checks anything after opening.
+    fn scrub(&mut self) -> anyhow::Result<()> {
+        Ok(())
+    }
     /// The reports since the last call.
     fn take_reports(&mut self) -> Vec<(ShardId, Report)>;
 }
@@ -84,6 +88,7 @@ impl<M: Machine> Process<M> {
         &mut self,
         node: NodeId,
         has_disk: bool,
+        is_harmed: bool,
         oracle: &mut Oracle,
         rng: &mut impl Rng,
     ) -> anyhow::Result<()> {
@@ -95,6 +100,10 @@ impl<M: Machine> Process<M> {
             self.machine.work()?;
         }
         for (shard, report) in self.machine.take_reports() {
+            assert!(
+                is_harmed || report != Report::Damaged,
+                "node {node} found damage on a sound disk"
+            );
             oracle.report(node, shard, &report);
             self.consensus.report(shard, report);
             self.has_input = true;

@@ -80,7 +80,7 @@ impl Replica {
                     return;
                 }
                 let Some(command) = self.log().content(index).cloned() else {
-                    return self.load(host, index);
+                    return self.load(host, index, host.config.batch_bytes);
                 };
                 let size_bytes = command.len() + OVERHEAD_BYTES;
                 room_bytes = room_bytes.saturating_sub(size_bytes);

@@ -80,7 +80,9 @@ impl Replica {
 
     /// Whether this replica leads, and takes the node of `id` to have another identity now.
     pub(super) fn is_given_up(&self, id: ReplicaId) -> bool {
-        self.is_leading() && id != self.id() && self.identity_on(id.node()).is_some_and(|now| now != id)
+        self.is_leading()
+            && id != self.id()
+            && self.identity_on(id.node()).is_some_and(|now| now != id)
     }
 
     /// The identity that `node` last said it has. One that says nothing has its newest.
@@ -238,21 +240,32 @@ impl Replica {
 
     pub(super) fn load_for_followers(&self, host: &mut Host) {
         for (_, first_index) in self.followers_fed_from_disk(host) {
-            self.load(host, first_index);
+            self.load(host, first_index, host.catch_up_bytes);
         }
     }
 
-    pub(super) fn load(&self, host: &mut Host, first_index: u64) {
+    pub(super) fn load(&self, host: &mut Host, first_index: u64, max_bytes: usize) {
         host.writer.load(Load {
             shard: self.shard,
             first_index,
-            max_bytes: host.config.batch_bytes,
+            max_bytes,
         });
     }
 
     pub(super) fn send_lent_items(&mut self, host: &Host) {
         for (id, _) in self.followers_fed_from_disk(host) {
-            self.raft.send_append(id.0);
+            let next_index = |this: &Self| {
+                this.raft
+                    .prs()
+                    .get(id.0)
+                    .filter(|p| !p.is_paused())
+                    .map(|p| p.next_idx)
+            };
+            while next_index(self).is_some_and(|index| {
+                index < self.log().first_cached() && self.log().content(index).is_some()
+            }) {
+                self.raft.send_append(id.0);
+            }
         }
     }
 
@@ -266,6 +279,12 @@ impl Replica {
             index = sent.fold(index.min(self.feed.given_index), u64::min);
         }
         self.raft.mut_store().evict(index);
+    }
+
+    /// How many followers are so far behind that their items come from disk.
+    pub(in crate::consensus) fn lagging_followers(&self, host: &Host) -> usize {
+        let lags = |(_, progress): &(_, &Progress)| progress.next_idx < self.log().first_cached();
+        self.live_followers(host).filter(lags).count()
     }
 
     /// Whether a follower still needs the item at `index`.

@@ -234,8 +234,8 @@ impl Replica {
         let has_lost = |id: &&ReplicaId| !is_live(**id) && !claims[&id.node()].former.contains(id);
         let has_kept = |half: &[ReplicaId]| half.iter().filter(has_lost).count() * 2 <= half.len();
         // What this log lacks could only have been committed by a half of its newest membership.
-let newest = self.possible_members().last();
-if newest.is_some_and(|m| has_kept(&m.voters) && has_kept(&m.outgoing))
+        let newest = self.possible_members().last();
+        if newest.is_some_and(|m| has_kept(&m.voters) && has_kept(&m.outgoing))
             || claims.values().any(|claim| claim.accepts_loss)
         {
             return true;
