@@ -1,6 +1,7 @@
 //! The `hearth` binary. Each role runs as its own process, and every other command is a request to
 //! a personal server.
 
+mod audit;
 mod dev;
 mod member;
 mod output;
@@ -42,6 +43,8 @@ enum Command {
     Cluster(hearth_server::cli::ClusterArgs),
     #[command(flatten)]
     Member(member::Command),
+    #[command(flatten)]
+    Log(audit::Command),
 }
 
 fn main() -> ExitCode {
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Command::Server(args) => args.run().map(done),
         Command::Cluster(args) => args.run().map(done),
         Command::Member(command) => command.run(&options),
+        Command::Log(command) => command.run(&options),
     };
     result.unwrap_or_else(|error| {
         let cause = error.downcast_ref::<std::io::Error>();

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
-use hearth_core::{limits, wire};
+use hearth_core::{Blob, limits, wire};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
@@ -76,7 +76,8 @@ pub type WebSocket = WebSocketStream<Watched>;
 pub struct Network {
     servers: Arc<[Address]>,
     dialer: Arc<dyn Dial>,
-    tls: Option<TlsConnector>,
+    /// The roots that were given, and what trusts them.
+    tls: Option<(Blob, TlsConnector)>,
 }
 
 impl Network {
@@ -104,13 +105,18 @@ impl Network {
         if roots.is_empty() {
             return Err(io::Error::other("the PEM text holds no certificate"));
         }
-        let tls = Some(connector(roots));
+        let tls = Some((pem.to_vec().into(), connector(roots)));
         Ok(Self { tls, ..self })
     }
 
     /// The servers.
     pub fn servers(&self) -> &[Address] {
         &self.servers
+    }
+
+    /// The PEM text given to [`Network::with_roots`].
+    pub fn roots(&self) -> Option<&Blob> {
+        self.tls.as_ref().map(|(pem, _)| pem)
     }
 
     /// Opens a WebSocket to `address`.
@@ -123,7 +129,7 @@ impl Network {
         let mut stream = self.dialer.dial(address).await?;
         if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-            let tls = self.tls.as_ref().unwrap_or_else(|| &SYSTEM);
+            let tls = self.tls.as_ref().map_or_else(|| &*SYSTEM, |(_, tls)| tls);
             stream = Box::new(Box::pin(tls.connect(name, stream)).await?);
         }
         let builder = ClientBuilder::new().uri(&format!("{address}{}", wire::CONNECT_PATH));

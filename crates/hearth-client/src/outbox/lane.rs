@@ -152,8 +152,11 @@ impl Lane {
         if backlog {
             return (old.tail().or_else(|| live.tail()), true);
         }
-        // Leaving before the backlog is in would get all of it rejected.
+        // An edit that names one in the backlog would hold up the live chain while it waits. Leaving
+        // before the backlog is in would get all of it rejected.
+        let names = action.names();
         let follows_backlog = offline && live.tail().is_none()
+            || old.open().any(|edit| names.contains(&Some(edit.draft.id)))
             || matches!(action, Action::Leave {})
             || Topic::switch(action).is_some_and(|switch| old.newest(switch).is_some());
         if follows_backlog && let Some(tail) = old.tail() {

@@ -114,6 +114,18 @@ fn a_live_post_does_not_overtake_its_authors_queued_join() {
 }
 
 #[test]
+fn a_live_edit_that_names_a_queued_one_holds_up_no_other() {
+    let mut world = World::offline();
+    let backlog = queue(&mut world, 100);
+    begin_slow_drain(&mut world);
+    let reaction = world.write("ann", react(backlog[99], true));
+    let live = world.post("ann", "live");
+    world.drain();
+    assert!(world.seq_of(live) < world.seq_of(backlog[30]));
+    assert_eq!(world.seq_of(reaction), world.host.head());
+}
+
+#[test]
 fn undoing_a_queued_reaction_or_leaving_does_not_overtake_the_backlog() {
     let mut world = World::offline();
     let post = world.host.post("bob", 0, "nice");

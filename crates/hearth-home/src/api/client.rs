@@ -4,9 +4,12 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use super::{Follow, MEMBER_HEADER, Method, Update};
+use hearth_client::replay::Request;
+
+use super::{Follow, LocateLog, MEMBER_HEADER, Method, Update};
 use crate::Error;
 use crate::folder::{Contact, Folder};
+use crate::keys::KeyFiles;
 
 /// How long to wait for a server that may be starting.
 const START_PATIENCE: Duration = Duration::from_secs(2);
@@ -17,6 +20,7 @@ const REPLY_PATIENCE: Duration = Duration::from_secs(120);
 #[derive(Clone)]
 pub struct Client {
     agent: ureq::Agent,
+    folder: Folder,
     contact: Contact,
     member: Option<String>,
 }
@@ -36,7 +40,7 @@ impl Client {
                 Error::Unauthorized(format!("cannot read {shown}: {error}; run as its owner"))
             })?;
             if let Some(contact) = contact {
-                return Ok(Self::new(contact));
+                return Ok(Self::new(folder, contact));
             }
             if started.elapsed() > START_PATIENCE {
                 return Err(Error::Unavailable(format!(
@@ -48,13 +52,14 @@ impl Client {
         }
     }
 
-    fn new(contact: Contact) -> Self {
+    fn new(folder: Folder, contact: Contact) -> Self {
         let config = ureq::Agent::config_builder()
             .proxy(None)
             .http_status_as_error(false)
             .timeout_recv_response(Some(REPLY_PATIENCE));
         Self {
             agent: config.build().into(),
+            folder,
             contact,
             member: None,
         }
@@ -77,6 +82,12 @@ impl Client {
     ) -> Result<impl Iterator<Item = Result<Update, Error>> + use<>, Error> {
         let lines = self.send(request)?.lines();
         Ok(lines.map(|line| serde_json::from_str(&line.map_err(lost)?).map_err(lost)))
+    }
+
+    /// What it takes to download a group's whole log straight from its host, as the member.
+    pub fn log_request(&self, group: &str) -> Result<Request, Error> {
+        let group = group.into();
+        (self.call(&LocateLog { group })?).request(&KeyFiles(self.folder.keys()))
     }
 
     fn send<M: Method>(&self, request: &M) -> Result<Box<dyn BufRead + Send>, Error> {

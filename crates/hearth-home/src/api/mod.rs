@@ -6,6 +6,7 @@
 
 mod client;
 mod identity;
+mod log;
 mod reading;
 pub(crate) mod routes;
 mod writing;
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::client::Client;
 pub use self::identity::*;
+pub use self::log::*;
 pub use self::reading::*;
 pub use self::writing::*;
 
@@ -66,6 +68,7 @@ methods! {
     "forget-group" ForgetGroup -> Groups,
     "list-members" ListMembers -> Members,
     "list-pins" ListPins -> Pins,
+    "locate-log" LocateLog -> LogLocation,
     "read" Read -> Timeline,
     "follow" Follow -> Update,
 }

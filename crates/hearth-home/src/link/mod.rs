@@ -79,6 +79,10 @@ impl Link {
         &self.host.servers
     }
 
+    pub(crate) fn network(&self) -> &Network {
+        self.connection.network()
+    }
+
     pub(crate) fn host_key(&self) -> Option<PublicKey> {
         self.host.key
     }

@@ -40,6 +40,11 @@ pub(crate) struct Options {
 }
 
 impl Options {
+    /// The personal server, acting as the chosen member.
+    pub(crate) fn client(&self) -> Result<Client> {
+        Ok(Client::find(&self.home()?)?.acting_as(self.acting_as.clone()))
+    }
+
     pub(crate) fn home(&self) -> Result<PathBuf> {
         let usual = || Some(std::env::home_dir()?.join(".hearth"));
         let home = self.home.clone().or_else(usual);
@@ -82,7 +87,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self, options: &Options) -> Result<ExitCode> {
         let session = &Session {
-            home: Client::find(&options.home()?)?.acting_as(options.acting_as.clone()),
+            home: options.client()?,
             json: options.json,
             wait: options.wait,
         };

@@ -27,9 +27,9 @@ pub(crate) enum Command {
         group: Option<String>,
     },
     /// Write your records, edits and groups to a new file. It holds no secret key
-    Export { file: PathBuf },
+    ExportRecords { file: PathBuf },
     /// Add an export of yours to this personal server
-    Import { file: PathBuf },
+    ImportRecords { file: PathBuf },
     /// Retract all your posts in a group, or everywhere, for good
     RetractAll {
         /// The group's id or name
@@ -56,7 +56,7 @@ impl Command {
                     })
                 })
             }
-            Self::Export { file } => {
+            Self::ExportRecords { file } => {
                 let items = session.home.call(&Export {})?.items;
                 let cannot = || format!("cannot write {}; name a new file", file.display());
                 write_export(&file, &items).with_context(cannot)?;
@@ -64,7 +64,7 @@ impl Command {
                     output::line(format!("wrote {} items to {}", items.len(), file.display()))
                 })
             }
-            Self::Import { file } => {
+            Self::ImportRecords { file } => {
                 let cannot = || format!("cannot import {}", file.display());
                 session.show(&import(session, &file).with_context(cannot)?, |added| {
                     let Imported { edits, pending } = added;
