@@ -41,6 +41,8 @@ enum Command {
     Server(hearth_server::cli::ServerArgs),
     /// Set up a cluster of nodes
     Cluster(hearth_server::cli::ClusterArgs),
+    /// Run a relay, which takes readers off the nodes
+    Relay(hearth_server::relay::RelayArgs),
     #[command(flatten)]
     Member(member::Command),
     #[command(flatten)]
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Command::Home(args) => options.home().and_then(|home| args.run(&home)).map(done),
         Command::Server(args) => args.run().map(done),
         Command::Cluster(args) => args.run().map(done),
+        Command::Relay(args) => args.run().map(done),
         Command::Member(command) => command.run(&options),
         Command::Log(command) => command.run(&options),
     };

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::plan::Plan;
+use self::plan::{Plan, Ports};
 use self::processes::Processes;
 use crate::output;
 
@@ -48,7 +48,8 @@ fn claim(folder: &Path) -> Result<(PathBuf, File)> {
 
 async fn supervise(folder: &Path, as_typed: &Path) -> Result<()> {
     let stop = stop_signal()?;
-    let plan = Plan::make(folder)?;
+    let mut ports = Ports::default();
+    let plan = Plan::make(folder, &mut ports)?;
     let mut processes = Processes::new(folder);
     let result = tokio::select! {
         biased;

@@ -1,7 +1,7 @@
 //! Which processes run, in which folders and on which ports.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -54,12 +54,11 @@ pub(super) struct Plan {
 impl Plan {
     /// Lays out a new cluster in `folder`, or takes up the one that is there. Ports of an earlier
     /// run are kept if they are still free.
-    pub(super) fn make(folder: &Path) -> Result<Self> {
+    pub(super) fn make(folder: &Path, ports: &mut Ports) -> Result<Self> {
         let earlier = earlier_processes(folder)?;
         let program = text(&std::env::current_exe()?)?;
-        let mut ports = Ports::default();
         let mut processes = Vec::new();
-        for (path, config) in configure_nodes(folder, &mut ports)? {
+        for (path, config) in configure_nodes(folder, ports)? {
             processes.push(Process {
                 name: format!("node-{}", processes.len() + 1),
                 role: Role::Server,
@@ -183,18 +182,21 @@ fn configure_nodes(folder: &Path, ports: &mut Ports) -> Result<Vec<(PathBuf, Con
     Ok(paths.into_iter().zip(configs).collect())
 }
 
-/// Ports that were found free. Each is held until all are chosen, so none is chosen twice.
+/// Ports that were found free. A port is free again until its process has started, and whenever
+/// that is killed. So each is marked by holding the UDP port of the same number, which keeps any
+/// other `hearth dev` off it.
 #[derive(Default)]
-struct Ports(Vec<TcpListener>);
+pub(super) struct Ports(Vec<UdpSocket>);
 
 impl Ports {
     fn take(&mut self, wanted: Option<SocketAddr>) -> Result<SocketAddr> {
         let others = (0..1000).map(|_| (Ipv4Addr::LOCALHOST, rand::random_range(PORTS)).into());
-        let mut tries = wanted.into_iter().chain(others);
-        let free = tries.find_map(|address: SocketAddr| TcpListener::bind(address).ok());
-        let free = free.context("cannot listen on any loopback port; check the firewall")?;
-        let address = free.local_addr()?;
-        self.0.push(free);
+        let free = wanted.into_iter().chain(others).find_map(|address| {
+            let mark = UdpSocket::bind(address).ok()?;
+            TcpListener::bind(address).ok().map(|_| (address, mark))
+        });
+        let (address, mark) = free.context("cannot listen on any loopback port")?;
+        self.0.push(mark);
         Ok(address)
     }
 }

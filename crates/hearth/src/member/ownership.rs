@@ -111,11 +111,12 @@ fn import(session: &Session, path: &Path) -> Result<Imported> {
         let bytes = (&mut file).take(LINE_BYTES as u64).read_line(&mut line)?;
         if bytes > 0 {
             let item = serde_json::from_str(&line);
-            let item = item.with_context(|| format!("line {number} is not from `hearth export`"));
+            let item =
+                item.with_context(|| format!("line {number} is not from `hearth export-records`"));
             batch.items.push(item?);
             batch_bytes += bytes;
         } else if number == 1 {
-            bail!("it is empty; make one with `hearth export`");
+            bail!("it is empty; make one with `hearth export-records`");
         }
         if bytes == 0 || batch.items.len() == PAGE_ITEMS || batch_bytes > REQUEST_BYTES / 2 {
             let added = session.home.call(&batch)?;
