@@ -127,9 +127,9 @@ fn generate(args: &Args) -> io::Result<()> {
         out.write_all(if checkpoint { &[0; 8] } else { &[] })
     };
     let (mut traffic, founding) = Traffic::new(1, args.groups, 60_000);
-    founding
-        .chunks(ROUND_EDITS)
-        .try_for_each(|runs| send(runs, false))?;
+    for (round, runs) in founding.chunks(ROUND_EDITS).enumerate() {
+        send(runs, round % 50 == 49)?;
+    }
     send(&[], true)?;
     let round_runs = ROUND_EDITS.div_ceil(args.run_edits);
     let round_edits = round_runs * args.run_edits;
@@ -164,7 +164,7 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usiz
                     }
                     anyhow::Ok(())
                 })?;
-        let (mut index, mut edits, mut entries) = (0, 0, 0);
+        let (mut index, mut edits, mut entries, mut has_posts) = (0, 0, 0, false);
         let (mut first, mut last) = (None, None);
         let mut header = [0; 8];
         while commands.read_exact(&mut header).is_ok() {
@@ -182,6 +182,10 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usiz
                         token,
                     },
                 )? {
+                    has_posts |= applied
+                        .groups
+                        .iter()
+                        .any(|group| group.1.entries()[0].content().is_some());
                     edits += applied.answers.iter().map(Vec::len).sum::<usize>();
                     entries += applied
                         .groups
@@ -195,7 +199,7 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usiz
                 machine.run(ShardId(shard as u16), Task::Checkpoint { index })?;
             }
             wake.send(())?;
-            if first.is_none() {
+            if !has_posts {
                 wake.send(())?;
                 first = Some(Sample::now(edits)?);
             }

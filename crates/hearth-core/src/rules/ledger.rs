@@ -92,6 +92,8 @@ pub struct Author {
     pub(super) last: Option<EditId>,
     /// Covers the creation time of every edit of theirs that has a verdict, withdrawals aside.
     pub(super) decided: Spans,
+    /// Later than the creation time of every withdrawal of theirs that has a verdict.
+    pub(super) withdrawn_before_us: u64,
     /// Covers the creation time of every edit that they put a tombstone on.
     pub(super) barred: Spans,
     /// Whether they have revoked any key.

@@ -85,11 +85,14 @@ fn admit_edit<L: Ledger>(
 ) -> Result<Answer, L::Error> {
     // An id fixes its edit's author, time and action. So an edit that the author's spans would
     // cover if it had a verdict, and do not, has none. Withdrawals overtake the backlog and would
-    // stretch the spans over it, so they stay outside and are always looked up.
+    // stretch the spans over it, so they have a bound of their own.
     let spanned = edit.action.class() != Class::Withdrawal;
-    if (!spanned || signer.known.decided.covers(edit.created_us))
-        && let Some(decided) = ledger.decided(&id)?
-    {
+    let may_be_decided = if spanned {
+        signer.known.decided.covers(edit.created_us)
+    } else {
+        edit.created_us < signer.known.withdrawn_before_us
+    };
+    if may_be_decided && let Some(decided) = ledger.decided(&id)? {
         return Ok(decided.verdict().into());
     }
 
@@ -149,6 +152,9 @@ fn admit_edit<L: Ledger>(
     if spanned {
         signer.known.decided.add(edit.created_us);
         signer.known.last = Some(id);
+    } else {
+        let before_us = &mut signer.known.withdrawn_before_us;
+        *before_us = edit.created_us.saturating_add(1).max(*before_us);
     }
     ledger.put_decided(id, decided);
     Ok(decided.verdict().into())

@@ -23,7 +23,7 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         Self {
-            cache_bytes: 512 << 20,
+            cache_bytes: 384 << 20,
             frozen_bytes: 192 << 20,
             chunk_bytes: 1 << 20,
         }

@@ -75,10 +75,6 @@ impl OpenBlock {
         assert!(entries.next().is_none(), "entries follow their run's order");
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
     pub(crate) fn is_full(&self) -> bool {
         self.bytes.len() >= BLOCK_BYTES
     }

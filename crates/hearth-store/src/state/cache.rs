@@ -52,6 +52,12 @@ impl<K: Hash + Eq + Copy + Send + 'static, V: Send + 'static> Cache<K, V> {
         self.young.insert(key, value);
     }
 
+    /// Forgets a row, and says whether it was young.
+    pub(super) fn remove(&mut self, key: &K) -> bool {
+        self.old.remove(key);
+        self.young.remove(key).is_some()
+    }
+
     /// Makes the young rows old. The old ones are returned, to be freed outside any lock.
     pub(super) fn age(&mut self) -> Box<dyn Send> {
         let young = std::mem::take(&mut self.young);

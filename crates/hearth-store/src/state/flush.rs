@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use hearth_core::page::PAGE_ROWS;
 use hearth_core::proof::state::{self, Leaf};
 use hearth_core::{GroupId, Hash};
 
-use super::group::{Changes, FrozenGroup};
+use super::group::{Changes, FrozenGroup, is_full_timeline};
 use super::rows::{GroupRow, Head, Progress, SpaceRow};
 use super::shard::Shard;
 use super::stored::{self, Stored};
@@ -96,12 +98,15 @@ impl Flush {
         devices.shrink_to_fit();
         drop(devices);
         let mut live = shard.live.lock();
+        let mut freed_bytes = 0;
         for frozen in &self.groups {
             let group = live.groups.get_mut(&frozen.id);
-            group
-                .expect("a changed group stays")
-                .flushed(frozen.log.seq());
+            freed_bytes += group.expect("a changed group stays").flushed(frozen);
         }
+        space
+            .commons
+            .young_bytes
+            .fetch_sub(freed_bytes as isize, Relaxed);
         (live.head, live.flushes) = (head, live.flushes + 1);
         Ok(Flushed {
             index: head.index,
@@ -139,8 +144,7 @@ impl Writer {
                 .put(Table::Blocks, &keys.block(block.last), &place);
         }
         for (did, author) in &changes.authors {
-            self.batch
-                .put(Table::Groups, &keys.author(did), &codec::encode(author));
+            self.batch.put(Table::Groups, &keys.author(did), author);
         }
         for (number, device) in &changes.devices {
             self.batch
@@ -195,6 +199,11 @@ impl Writer {
             leaves.push(Leaf::new(key, &bytes));
             stored::page_row(&page, &mut bytes);
             self.batch.put(Table::Pages, &keys.page(key), &bytes);
+            if is_full_timeline(&page) {
+                // It is about to leave the group's memory, and readers want the newest ones most.
+                let timelines = &stored.space.commons.timelines;
+                timelines.insert((keys, key, PAGE_ROWS as usize), page);
+            }
         }
         let mut save = |place, node: &[u8]| self.batch.put(Table::Pages, &keys.node(place), node);
         state::update(stored, root, leaves, &mut save)

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, Member, Reaction, Reactor, Wrapper};
+use hearth_core::page::{Mark, Member, PAGE_ROWS, Reaction, Reactor, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Author, Barred, Decided, Ledger, Tombstone};
 use hearth_core::{Did, EditId, Entry, GroupId, OpenRun, Page, PageKey, Seq};
@@ -16,13 +16,13 @@ use super::keys::GroupNo;
 use super::rows::{AuthorRow, GroupRow};
 use super::shard::Admission;
 use super::space::Space;
-use crate::Error;
 use crate::log::Entries;
 use crate::log::block::{Block, Device, DeviceNo, OpenBlock};
+use crate::{Error, codec};
 
 /// How many of an author's devices keep their numbers.
 const DEVICES: usize = 4;
-/// About how much one entry adds to a page.
+/// About how much one entry adds to a page that is no timeline and no count.
 const CHANGE_BYTES: usize = 100;
 
 /// A row that can change.
@@ -38,7 +38,7 @@ pub(super) struct Group {
     pub(super) log: LogTree,
     devices: DeviceNo,
     pub(super) pages: Cache<PageKey, Slot<Arc<Page>>>,
-    pub(super) authors: Cache<Did, Slot<AuthorRow>>,
+    pub(super) authors: Cache<Did, Slot<Box<AuthorRow>>>,
     pub(super) verdicts: Cache<EditId, Decided>,
     pub(super) tombstones: Cache<(Did, Barred), Tombstone>,
     /// Closed blocks that no stored flush holds, oldest first.
@@ -62,11 +62,14 @@ pub(super) struct Group {
 #[derive(Default)]
 pub(super) struct Changes {
     pub(super) pages: Vec<(PageKey, Arc<Page>)>,
-    pub(super) authors: Vec<(Did, AuthorRow)>,
+    /// Encoded.
+    pub(super) authors: Vec<(Did, Vec<u8>)>,
     pub(super) verdicts: Vec<(EditId, Decided)>,
     pub(super) tombstones: Vec<(Did, Barred, Tombstone)>,
     pub(super) devices: Vec<(DeviceNo, Arc<Device>)>,
     pub(super) blocks: Vec<Block>,
+    /// Those of `pages` that can never change again.
+    pub(super) full_timelines: Vec<PageKey>,
 }
 
 /// A group as of a checkpoint that is not stored yet.
@@ -113,12 +116,15 @@ impl Group {
         for key in std::mem::take(&mut self.dirty_pages) {
             let slot = self.pages.peek_mut(&key).expect(HELD);
             slot.dirty = false;
+            if is_full_timeline(&slot.row) {
+                changes.full_timelines.push(key);
+            }
             changes.pages.push((key, slot.row.clone()));
         }
         for did in std::mem::take(&mut self.dirty_authors) {
             let slot = self.authors.peek_mut(&did).expect(HELD);
             slot.dirty = false;
-            changes.authors.push((did, slot.row.clone()));
+            changes.authors.push((did, codec::encode(&slot.row)));
         }
         FrozenGroup {
             id,
@@ -129,11 +135,22 @@ impl Group {
         }
     }
 
-    /// Notes that a flush up to entry `seq` is stored.
-    pub(super) fn flushed(&mut self, seq: Seq) {
-        self.flushed_seq = seq;
-        self.unflushed.retain(|block| block.last > seq);
+    /// Notes that `frozen` is stored, and lets go of its blocks and full timelines. Returns how much
+    /// that takes from the young generation.
+    pub(super) fn flushed(&mut self, frozen: &FrozenGroup) -> usize {
+        self.flushed_seq = frozen.log.seq();
+        self.unflushed.retain(|block| block.last > frozen.log.seq());
         self.unflushed.shrink_to_fit();
+        let young = frozen
+            .changes
+            .full_timelines
+            .iter()
+            .filter(|key| self.pages.remove(key));
+        let freed_bytes = young.count() * PAGE_ROWS as usize * size_of::<Wrapper>();
+        // Whatever else is young must still count as something.
+        let freed_bytes = freed_bytes.min(self.young_bytes.saturating_sub(1));
+        self.young_bytes -= freed_bytes;
+        freed_bytes
     }
 
     /// Moves the old generation to `waste` and makes the young one old, unless the old one has a
@@ -174,11 +191,11 @@ impl Desk<'_> {
     pub(super) fn keep_evidence(&mut self, run: &OpenRun, first: usize) -> Result<(), Error> {
         let device = self.device(run)?;
         let group = &mut *self.group;
-        let before = group.open.size_bytes();
+
         group
             .open
             .push(device, run, &self.entries.entries()[first..]);
-        group.young_bytes += group.open.size_bytes() - before;
+
         if group.open.is_full() {
             group.close_block();
         }
@@ -210,7 +227,7 @@ impl Desk<'_> {
         Ok(number)
     }
 
-    fn author_slot(&mut self, did: Did) -> Result<&mut Slot<AuthorRow>, Error> {
+    fn author_slot(&mut self, did: Did) -> Result<&mut Slot<Box<AuthorRow>>, Error> {
         let Group {
             authors,
             young_bytes,
@@ -218,8 +235,15 @@ impl Desk<'_> {
             ..
         } = &mut *self.group;
         authors.get_or(did, |old| {
-            *young_bytes += Cache::<Did, Slot<AuthorRow>>::ROW_BYTES + 48;
-            let load = || self.space.stored(*number).author(&did).map(clean);
+            *young_bytes +=
+                Cache::<Did, Slot<Box<AuthorRow>>>::ROW_BYTES + size_of::<AuthorRow>() + 48;
+            let load = || {
+                self.space
+                    .stored(*number)
+                    .author(&did)
+                    .map(Box::new)
+                    .map(clean)
+            };
             old.map_or_else(load, Ok)
         })
     }
@@ -312,7 +336,11 @@ impl Ledger for Desk<'_> {
 
     #[inline]
     fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Error> {
-        self.group.young_bytes += CHANGE_BYTES;
+        self.group.young_bytes += match key {
+            PageKey::Count(_) => 0,
+            PageKey::Timeline(..) => size_of::<Wrapper>(),
+            _ => CHANGE_BYTES,
+        };
         Ok(Arc::make_mut(self.page_slot(key, true)?))
     }
 
@@ -335,6 +363,10 @@ impl Ledger for Desk<'_> {
         self.group.tombstones.insert((did, barred), tombstone);
         self.group.changes.tombstones.push((did, barred, tombstone));
     }
+}
+
+pub(super) fn is_full_timeline(page: &Page) -> bool {
+    matches!(page, Page::Timeline(rows) if rows.len() == PAGE_ROWS as usize)
 }
 
 fn clean<T>(row: T) -> Slot<T> {

@@ -174,8 +174,12 @@ impl Live {
             self.changed.push(run.group);
         }
         let grown_bytes = group.young_bytes - young_bytes;
-        self.changed_bytes += grown_bytes;
-        space.commons.young_bytes.fetch_add(grown_bytes, Relaxed);
+        self.changed_bytes +=
+            grown_bytes + run.run.edits.iter().map(|edit| edit.len()).sum::<usize>();
+        space
+            .commons
+            .young_bytes
+            .fetch_add(grown_bytes as isize, Relaxed);
         Ok(answers)
     }
 }

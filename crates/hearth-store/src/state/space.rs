@@ -1,6 +1,6 @@
 //! One copy of one shard on disk, and what every thread that reads it shares.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicIsize;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
@@ -27,7 +27,7 @@ pub(super) struct Commons {
     pub(super) tables: Arc<dyn Tables>,
     pub(super) disk: Arc<dyn Disk>,
     /// About how much memory the young generations of all groups' caches take.
-    pub(super) young_bytes: AtomicUsize,
+    pub(super) young_bytes: AtomicIsize,
     pub(super) timelines: Cache<(GroupKeys, PageKey, usize), Arc<Page>>,
     devices: Cache<(GroupKeys, DeviceNo), Arc<Device>>,
 }
@@ -37,7 +37,7 @@ impl Commons {
         Self {
             tables,
             disk,
-            young_bytes: AtomicUsize::new(0),
+            young_bytes: AtomicIsize::new(0),
             timelines: Cache::new(CACHED_TIMELINES),
             devices: Cache::new(CACHED_DEVICES),
         }

@@ -129,9 +129,9 @@ impl Store {
     /// Forgets what has not been used lately, if the caches are near `budget_bytes`.
     pub fn trim(&self, budget_bytes: usize, shards: impl Iterator<Item = Arc<Shard>>) {
         let young_bytes = &self.commons.young_bytes;
-        if young_bytes.load(Relaxed) >= budget_bytes / 2 {
+        if young_bytes.load(Relaxed) >= (budget_bytes / 2) as isize {
             young_bytes.store(0, Relaxed);
-            young_bytes.fetch_add(shards.map(|shard| shard.age()).sum(), Relaxed);
+            young_bytes.fetch_add(shards.map(|shard| shard.age() as isize).sum(), Relaxed);
         }
     }
 
