@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::admission::Admission;
 use crate::api::{self, Listener, Part, Service};
 use crate::bodies::Bodies;
+use crate::feed::SendThreads;
 use crate::node::{Dialer, Node, Observer, Opened, Threads};
 use crate::read::{self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source};
 use crate::{Config, admin};
@@ -68,6 +69,7 @@ impl Service for Host {
 struct Running {
     host: Arc<Host>,
     _threads: Threads,
+    _send_threads: SendThreads,
     runtime: Runtime,
 }
 
@@ -83,9 +85,14 @@ impl Running {
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         let admin_listener = api::bind(config.admin_listen)?;
         let bodies = Bodies::start(&node, config)?;
+        let send_threads = SendThreads::start()?;
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer);
-        let reads = Reads::new(Passes::of_host(node.host_key()), Source::Node(replicas));
+        let reads = Reads::new(
+            Passes::of_host(node.host_key()),
+            Source::Node(replicas),
+            &send_threads,
+        );
         let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![bodies.clone(), reads.feeds.clone()];
@@ -111,6 +118,7 @@ impl Running {
         Ok(Self {
             host,
             _threads: threads,
+            _send_threads: send_threads,
             runtime,
         })
     }

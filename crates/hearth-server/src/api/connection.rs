@@ -13,6 +13,8 @@ use futures_util::{SinkExt, StreamExt};
 use hearth_core::limits::CLIENT_MESSAGE_BYTES;
 use hearth_core::wire::{Beat, ClientMessage, Problem, ProblemCode, ServerMessage};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
@@ -33,6 +35,8 @@ const FAREWELL_WAIT: Duration = Duration::from_secs(5);
 enum End {
     Gone,
     Refused(Problem),
+    /// It goes on, on these threads.
+    Moves(Handle),
 }
 
 impl From<Error> for End {
@@ -47,17 +51,35 @@ struct Connection<S> {
     unsent_pongs: usize,
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
+    has_moved: bool,
 }
 
-pub(super) async fn serve<S: AsyncRead + AsyncWrite + Unpin>(stream: S, service: &dyn Service) {
+pub(super) async fn serve<S>(stream: S, service: &dyn Service)
+where
+    S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+{
     let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
     let mut connection = Connection {
         socket: ServerBuilder::new().limits(limits).serve(stream),
         parts: service.parts(),
         unsent_pongs: 0,
         silences: 0,
+        has_moved: false,
     };
-    let Err(end) = connection.run(ServerMessage::Hello(service.hello())).await;
+    connection
+        .queue(ServerMessage::Hello(service.hello()).encode())
+        .ok();
+    let Err(mut end) = connection.run().await;
+    if let End::Moves(threads) = end {
+        connection.has_moved = true;
+        // The set ends the task if this one is dropped.
+        let mut moved = JoinSet::new();
+        moved.spawn_on(async { (connection.run().await, connection) }, &threads);
+        let Some(Ok((Err(last), ended))) = moved.join_next().await else {
+            return;
+        };
+        (end, connection) = (last, ended);
+    }
     connection.parts.clear();
     if let End::Refused(problem) = end {
         // If the socket itself refused the message, it has its own reason queued.
@@ -69,8 +91,7 @@ pub(super) async fn serve<S: AsyncRead + AsyncWrite + Unpin>(stream: S, service:
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    async fn run(&mut self, hello: ServerMessage) -> Result<std::convert::Infallible, End> {
-        self.queue(hello.encode())?;
+    async fn run(&mut self) -> Result<std::convert::Infallible, End> {
         let mut silence = pin!(sleep(SILENCE));
         loop {
             tokio::select! {
@@ -95,6 +116,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Reads and writes. It is ready if there is more to do at once.
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
         let more_to_read = self.read(cx)?;
+        if !self.has_moved
+            && let Some(threads) = self.parts.iter().find_map(|part| part.threads())
+        {
+            return Poll::Ready(Err(End::Moves(threads)));
+        }
         let was_full = self.is_full();
         let more_to_write = self.write(cx)?;
         if more_to_write || (more_to_read || was_full) && !self.is_full() {

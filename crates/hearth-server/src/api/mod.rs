@@ -14,6 +14,7 @@ use bytes::Bytes;
 use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, serve_stream, socket_for};
+use tokio::runtime::Handle;
 
 /// What a [`Listener`] serves.
 pub trait Service: Send + Sync + 'static {
@@ -40,5 +41,10 @@ pub trait Part: Send {
     /// this is false after a [`Part::poll_send`].
     fn is_full(&self) -> bool {
         false
+    }
+
+    /// The threads that the connection should run on from now on, if not those that accepted it.
+    fn threads(&self) -> Option<Handle> {
+        None
     }
 }

@@ -20,10 +20,14 @@ use super::shared::{Filter, SharedFrame};
 use super::{Feed, Seat, State};
 use crate::read::Caller;
 
+/// A feed's readers past this many are its crowd.
+const FEW_READERS: usize = 8;
+
 /// A reader's place in a feed.
 pub(crate) struct Follower {
     seat: Seat,
-    state: watch::Receiver<State>,
+    bell: watch::Receiver<()>,
+    in_crowd: bool,
     caller: Arc<Caller>,
     /// It is looked at only if the group is, or becomes, private.
     pass: Option<Box<Pass>>,
@@ -52,8 +56,14 @@ impl Follower {
     /// Joins the group's feed. The reader must be [admitted](Self::admit) next.
     pub(crate) fn new(order: Follow, caller: Arc<Caller>) -> Self {
         let seat = caller.reads.feeds.join(order.group, &caller.reads);
+        // A relay is never part of the crowd, since a crowd of its own waits for it.
+        let in_crowd = seat.0.bell.receiver_count() >= FEW_READERS && !caller.is_vouched();
         Self {
-            state: seat.0.state.subscribe(),
+            bell: match in_crowd {
+                true => seat.0.crowd_bell.subscribe(),
+                false => seat.0.bell.subscribe(),
+            },
+            in_crowd,
             seat,
             caller,
             pass: order.pass,
@@ -69,16 +79,21 @@ impl Follower {
         &self.seat.0
     }
 
+    /// Whether the reader's connection belongs on the [send threads](super::SendThreads).
+    pub(crate) fn is_in_crowd(&self) -> bool {
+        self.in_crowd
+    }
+
     /// Waits for the feed to open, and lets the reader in if they may read the group.
     pub(crate) async fn admit(&mut self) -> Result<(), Problem> {
         self.caller.check_route(&self.seat.0.group)?;
-        let public_at = {
-            let opened = self.state.wait_for(|it| !matches!(it, State::Opening));
-            match &*opened.await.expect("the feed holds the sender") {
+        let public_at = loop {
+            match &*self.seat.0.state.read() {
+                State::Opening => {}
+                State::Open(open) => break open.buffer.is_public().then(|| open.buffer.head()),
                 State::Closed(problem) => return Err(problem.clone()),
-                State::Open(open) if open.buffer.is_public() => Some(open.buffer.head()),
-                _ => None,
             }
+            self.wait().await;
         };
         self.checked = match public_at {
             Some(head) => head,
@@ -106,16 +121,18 @@ impl Follower {
                         return self.last_frame(exclusion).await.ok_or(problem);
                     }
                 }
-                Step::Wait => {
-                    let changed = self.state.changed().await;
-                    changed.expect("the feed holds the sender");
-                }
+                Step::Wait => self.wait().await,
             }
         }
     }
 
+    /// Waits, unless the feed has changed since the last wait.
+    async fn wait(&mut self) {
+        self.bell.changed().await.expect("the feed holds the bell");
+    }
+
     fn step(&mut self) -> Result<Step, Problem> {
-        let state = self.state.borrow_and_update();
+        let state = self.seat.0.state.read();
         let contents = match (&*state, &self.shut_out) {
             (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
             (State::Open(contents), _) => contents,

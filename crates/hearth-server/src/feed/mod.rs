@@ -11,6 +11,7 @@ mod follower;
 mod pace;
 mod pump;
 mod shared;
+mod threads;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -23,11 +24,13 @@ use hearth_core::{GroupId, Seq};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Checkpointed};
 use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
 use self::buffer::Buffer;
 pub(crate) use self::follower::Follower;
 use self::pump::Supplier;
+pub(crate) use self::threads::SendThreads;
 use crate::node::Observer;
 use crate::read::{Confirmed, Reads, Rounds};
 
@@ -94,7 +97,12 @@ impl Feeds {
 pub(crate) struct Feed {
     group: GroupId,
     /// Only the pump writes this.
-    state: watch::Sender<State>,
+    state: RwLock<State>,
+    /// Tells of each change to the state: relays and the first few readers.
+    bell: watch::Sender<()>,
+    /// The same for the crowd. It is rung on their threads, since to wake each from outside would
+    /// cost nearly as much as their send.
+    crowd_bell: watch::Sender<()>,
     readers: AtomicUsize,
     wish: Mutex<pace::Wish>,
     /// Wakes the pump.
@@ -122,7 +130,9 @@ impl Feed {
     fn new(group: GroupId) -> Self {
         Self {
             group,
-            state: watch::Sender::new(State::Opening),
+            state: RwLock::new(State::Opening),
+            bell: watch::Sender::new(()),
+            crowd_bell: watch::Sender::new(()),
             readers: AtomicUsize::new(0),
             wish: Mutex::default(),
             news: Notify::new(),
@@ -149,6 +159,15 @@ impl Feed {
             }
         };
         self.probes.join(round).await
+    }
+
+    /// Wakes the readers.
+    fn ring(self: &Arc<Self>, send_threads: &Handle) {
+        self.bell.send_replace(());
+        if self.crowd_bell.receiver_count() > 0 {
+            let feed = self.clone();
+            send_threads.spawn(async move { feed.crowd_bell.send_replace(()) });
+        }
     }
 
     /// Takes a relay's wish for longer frames.

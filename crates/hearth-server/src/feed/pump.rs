@@ -16,8 +16,8 @@ use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::buffer::{self, Buffer};
-use super::{Contents, Feed, Feeds, State};
-use crate::read::{Asker, Confirmed, Place, Reads, Replica, Source};
+use super::{Contents, Feed, State};
+use crate::read::{Asker, Confirmed, Place, Reads, Replica};
 use crate::upstream::{Lane, Link, Upstream};
 
 /// Bytes of frames that one feed keeps.
@@ -31,8 +31,11 @@ pub(super) const FRAME_ENTRIES: u32 = 1024;
 const TICK: Duration = Duration::from_secs(1);
 /// How long an upstream may leave a probe unanswered before another is tried.
 const PROBE_WAIT: Duration = Duration::from_secs(2);
-/// The pause before trying another upstream.
-const RETRY: Duration = Duration::from_millis(20);
+/// The pause before trying another supplier. It doubles while they fail at once.
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// The longest that a frame waits for a body.
+const BODY_WAIT: Duration = Duration::from_millis(30);
 /// A timer cannot wait less than this.
 const TIMER_STEP: Duration = Duration::from_millis(1);
 
@@ -56,9 +59,8 @@ impl Supplier {
 pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
     let feeds = &*reads.feeds;
     let mut pump = Pump {
-        feeds,
+        reads: &reads,
         feed: &feed,
-        source: &reads.source,
         head: 0,
         epoch: None,
         counted_bytes: 0,
@@ -73,7 +75,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         () = unread => {}
         Err(problem) = pump.supply() => {
             feeds.open.write().remove(&feed.group);
-            feed.state.send_replace(State::Closed(problem));
+            pump.set(State::Closed(problem));
         }
     }
     feed.supplier.send_replace(None);
@@ -81,14 +83,13 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
 }
 
 struct Pump<'a> {
-    feeds: &'a Feeds,
-    feed: &'a Feed,
-    source: &'a Source,
+    reads: &'a Reads,
+    feed: &'a Arc<Feed>,
     /// The buffer's head.
     head: Seq,
     /// The epoch of everything in the feed, once a supplier has told it.
     epoch: Option<u32>,
-    /// This feed's part of [`Feeds::buffered_bytes`].
+    /// This feed's part of the size of all feeds.
     counted_bytes: usize,
 }
 
@@ -110,15 +111,17 @@ impl Pump<'_> {
     async fn supply(&mut self) -> Result<Infallible, Problem> {
         let group = self.feed.group;
         let call = GetGroup { group }.into_call();
-        let found = GetGroup::output(self.source.call(call, &Asker::Operator).await?)?;
+        let found = GetGroup::output(self.reads.source.call(call, &Asker::Operator).await?)?;
         self.head = found.seq;
         let contents = Contents {
             buffer: Buffer::new(found.seq, found.core.profile.public),
             checkpoint: None,
         };
-        self.feed.state.send_replace(State::Open(contents.into()));
+        self.set(State::Open(contents.into()));
+        let mut pause = FIRST_PAUSE;
         loop {
-            let outcome = match self.source.locate(group).await? {
+            let started = Instant::now();
+            let outcome = match self.reads.source.locate(group).await? {
                 Place::Here(replica) => self.seal_from(replica).await,
                 Place::Elsewhere(upstreams) => {
                     let upstream = &upstreams[0];
@@ -132,7 +135,11 @@ impl Pump<'_> {
                 Err(Halt::Supplier(problem)) => {
                     tracing::debug!(%group, %problem, "a feed lost its supplier");
                     self.publish(Vec::new(), None).ok();
-                    sleep(RETRY).await;
+                    if started.elapsed() > TICK {
+                        pause = FIRST_PAUSE;
+                    }
+                    sleep(pause).await;
+                    pause = (2 * pause).min(LONGEST_PAUSE);
                 }
                 Err(Halt::Epoch) => {
                     return Err(ProblemCode::Unavailable
@@ -159,7 +166,9 @@ impl Pump<'_> {
             let head = replica.head()?;
             let frame = match head.saturating_sub(before) {
                 0 => None,
-                behind if behind <= FRAME_ENTRIES.into() => replica.newest_frame(before)?,
+                behind if behind <= FRAME_ENTRIES.into() => {
+                    self.newest_frame(&replica, behind as u32).await?
+                }
                 _ => replica.frame(before, FRAME_ENTRIES, true).await?,
             };
             self.publish(Vec::from_iter(frame), checkpoint)?;
@@ -173,6 +182,22 @@ impl Pump<'_> {
             timeout(TICK, feed.news.notified()).await.ok();
         }
         Ok(())
+    }
+
+    /// The frame of the next `count` entries, which are the newest.
+    ///
+    /// A body travels beside its entry, and can be a moment later. Without it every reader would ask
+    /// for it, which costs far more than the frame, so the larger the audience the longer it is
+    /// waited for.
+    async fn newest_frame(&self, replica: &Replica, count: u32) -> Result<Option<Frame>, Problem> {
+        let deadline = Instant::now() + (2 * self.feed.interval()).min(BODY_WAIT);
+        loop {
+            let unsealed = replica.newest(self.head, count)?;
+            if Instant::now() + TIMER_STEP > deadline || !unsealed.lacks_a_body() {
+                return Ok(replica.seal(&unsealed));
+            }
+            sleep(TIMER_STEP).await;
+        }
     }
 
     /// Takes frames from `upstream` until it fails, or this node can answer for the group itself.
@@ -197,7 +222,7 @@ impl Pump<'_> {
                     }
                 },
                 _ = ticks.tick() => {
-                    if self.source.is_here(&group) {
+                    if self.reads.source.is_here(&group) {
                         return Ok(());
                     }
                     if feed.interval() >= TIMER_STEP {
@@ -207,6 +232,11 @@ impl Pump<'_> {
             }
             self.publish(frames, checkpoint)?;
         }
+    }
+
+    fn set(&self, state: State) {
+        *self.feed.state.write() = state;
+        self.feed.ring(&self.reads.send_threads);
     }
 
     fn enter(&mut self, epoch: u32) -> Result<(), Halt> {
@@ -236,31 +266,32 @@ impl Pump<'_> {
             }
             None => None,
         };
-        let most_bytes = match self.feeds.buffered_bytes.load(Relaxed) > ALL_FEEDS_BYTES {
+        let most_bytes = match self.reads.feeds.buffered_bytes.load(Relaxed) > ALL_FEEDS_BYTES {
             true => CROWDED_FEED_BYTES,
             false => FEED_BYTES,
         };
-        let (now, mut outcome) = (std::time::Instant::now(), Ok(()));
-        self.feed.state.send_if_modified(|state| {
-            let State::Open(contents) = state else {
-                unreachable!("a feed is open while its pump has a supplier");
-            };
-            let buffer = &mut contents.buffer;
-            outcome = opened
-                .iter()
-                .try_for_each(|(frame, entries, header)| buffer.push(frame, header, entries, now));
-            buffer.trim(most_bytes, now);
-            let counted = std::mem::replace(&mut self.counted_bytes, buffer.size_bytes());
-            let all_bytes = &self.feeds.buffered_bytes;
-            all_bytes.fetch_add(self.counted_bytes.wrapping_sub(counted), Relaxed);
-            let advanced = std::mem::replace(&mut self.head, buffer.head()) < buffer.head();
-            let number = |checkpoint: &Option<(Seq, _)>| checkpoint.as_ref().map(|(seq, _)| *seq);
-            let newer = number(&checkpoint) > number(&contents.checkpoint);
-            if newer {
-                contents.checkpoint = checkpoint;
-            }
-            advanced || newer
-        });
-        Ok(outcome?)
+        let (now, mut state) = (std::time::Instant::now(), self.feed.state.write());
+        let State::Open(contents) = &mut *state else {
+            unreachable!("a feed is open while its pump has a supplier");
+        };
+        let buffer = &mut contents.buffer;
+        let pushed = opened
+            .iter()
+            .try_for_each(|(frame, entries, header)| buffer.push(frame, header, entries, now));
+        buffer.trim(most_bytes, now);
+        let counted = std::mem::replace(&mut self.counted_bytes, buffer.size_bytes());
+        let all_bytes = &self.reads.feeds.buffered_bytes;
+        all_bytes.fetch_add(self.counted_bytes.wrapping_sub(counted), Relaxed);
+        let advanced = std::mem::replace(&mut self.head, buffer.head()) < buffer.head();
+        let number = |checkpoint: &Option<(Seq, _)>| checkpoint.as_ref().map(|(seq, _)| *seq);
+        let newer = number(&checkpoint) > number(&contents.checkpoint);
+        if newer {
+            contents.checkpoint = checkpoint;
+        }
+        drop(state);
+        if advanced || newer {
+            self.feed.ring(&self.reads.send_threads);
+        }
+        Ok(pushed?)
     }
 }

@@ -51,7 +51,7 @@ impl Caller {
         }
     }
 
-    pub(super) fn is_vouched(&self) -> bool {
+    pub(crate) fn is_vouched(&self) -> bool {
         self.vouched.load(Relaxed)
     }
 

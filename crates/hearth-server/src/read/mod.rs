@@ -15,6 +15,7 @@ mod replica;
 mod rounds;
 mod session;
 mod source;
+mod unsealed;
 pub(crate) mod xrpc;
 
 use std::sync::Arc;
@@ -33,25 +34,27 @@ pub(crate) use self::rounds::Rounds;
 pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
 use crate::api::{Part, Service};
-use crate::feed::Feeds;
+use crate::feed::{Feeds, SendThreads};
 
 /// All that a process needs to serve readers.
 pub(crate) struct Reads {
     passes: Passes,
     pub(crate) source: Source,
     pub(crate) feeds: Arc<Feeds>,
-    /// Where all work but sending is done.
+    /// Where all work is done but sending to crowds.
     runtime: Handle,
+    pub(crate) send_threads: Handle,
 }
 
 impl Reads {
     /// It must be called inside the runtime that is to serve.
-    pub(crate) fn new(passes: Passes, source: Source) -> Arc<Self> {
+    pub(crate) fn new(passes: Passes, source: Source, threads: &SendThreads) -> Arc<Self> {
         Arc::new(Self {
             passes,
             source,
             feeds: Arc::default(),
             runtime: Handle::current(),
+            send_threads: threads.handle().clone(),
         })
     }
 

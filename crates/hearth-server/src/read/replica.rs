@@ -7,7 +7,6 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream};
-use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{Call, PostStatus, Problem, ProblemCode, Reply};
 use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
@@ -19,7 +18,7 @@ use tokio::sync::Semaphore;
 
 use super::answer::Answerer;
 use super::fresh::{Confirmations, Confirmed};
-use super::limits::LOG_ENTRIES;
+use super::unsealed::Unsealed;
 use super::{Asker, Passes, Place, access, stopping};
 use crate::bodies::Bodies;
 use crate::node::{Dialer, Node};
@@ -30,8 +29,6 @@ const DISK_READS: usize = 8;
 /// A frame from the log brings bodies only if it is this near the head. That covers readers who
 /// come from a server that died, who would otherwise all ask for the same bodies.
 const BODIES_BEHIND: Seq = 50_000;
-/// A frame ends with the entry that takes it past this size.
-const FRAME_BYTES: usize = 512 << 10;
 
 /// This node's replicas, and the other nodes for the rest.
 pub(crate) struct Replicas {
@@ -216,10 +213,10 @@ impl Replica {
         self.read_now(|_, group| group.head().map_err(unreadable))
     }
 
-    /// The frame of the few entries after `after`, with bodies. They are in memory, so they are
-    /// sealed on this thread, and never wait behind a read of the disk.
-    pub(crate) fn newest_frame(&self, after: Seq) -> Result<Option<Frame>, Problem> {
-        self.read_now(|replica, group| replica.seal(group, after, LOG_ENTRIES, true))
+    /// Up to `limit` entries after `after`, with bodies. They are the newest and so in memory, and
+    /// are read on this thread, where they never wait behind a read of the disk.
+    pub(crate) fn newest(&self, after: Seq, limit: u32) -> Result<Unsealed, Problem> {
+        self.read_now(|replica, group| replica.gather(group, after, limit, true))
     }
 
     /// The frame of up to `limit` entries after `after`.
@@ -229,31 +226,30 @@ impl Replica {
         limit: u32,
         bodies: bool,
     ) -> Result<Option<Frame>, Problem> {
-        let seal = move |replica: &Self, group: &_| replica.seal(group, after, limit, bodies);
+        let seal = move |replica: &Self, group: &_| {
+            Ok(replica.seal(&replica.gather(group, after, limit, bodies)?))
+        };
         self.read(seal).await
     }
 
-    fn seal(
+    pub(crate) fn seal(&self, unsealed: &Unsealed) -> Option<Frame> {
+        let host = self.all.node.host_key();
+        Frame::seal(self.group, self.epoch(), unsealed.outgoing(), host)
+    }
+
+    fn gather(
         &self,
         group: &GroupReader,
         after: Seq,
         limit: u32,
         bodies: bool,
-    ) -> Result<Option<Frame>, Problem> {
+    ) -> Result<Unsealed, Problem> {
         let (head, entries) = group.log(after, limit as usize).map_err(unreadable)?;
         let bodies = match bodies && head.saturating_sub(after) <= BODIES_BEHIND {
             true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries()),
             false => Vec::new(),
         };
-        let mut size_bytes = 0;
-        let outgoing = entries.outgoing().enumerate().map_while(|(place, entry)| {
-            let body = bodies.get(place).and_then(Option::as_deref);
-            let fits = size_bytes < FRAME_BYTES;
-            size_bytes += entry.bytes.len() + body.map_or(0, <[u8]>::len);
-            fits.then_some(Outgoing { body, ..entry })
-        });
-        let host = self.all.node.host_key();
-        Ok(Frame::seal(self.group, self.epoch(), outgoing, host))
+        Ok(Unsealed { entries, bodies })
     }
 
     /// Does `work` on a thread that may wait for the disk.

@@ -13,6 +13,7 @@ use hearth_core::wire::{
     Response, ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -45,6 +46,8 @@ pub(crate) struct Session {
     probes: JoinSet<Option<Head>>,
     /// One permit for each byte.
     room: Arc<Semaphore>,
+    /// Whether it has joined any group's crowd.
+    in_crowd: bool,
 }
 
 struct Followed {
@@ -63,6 +66,7 @@ impl Session {
             calls: JoinSet::new(),
             probes: JoinSet::new(),
             room: Arc::new(Semaphore::new(UNSENT_BYTES)),
+            in_crowd: false,
         }
     }
 
@@ -86,6 +90,7 @@ impl Session {
             return self.say(ServerMessage::Ended(Ended { group, problem }));
         }
         let follower = Follower::new(order, self.caller.clone());
+        self.in_crowd |= follower.is_in_crowd();
         let (feed, (admit, admitted)) = (follower.feed().clone(), watch::channel(false));
         let (messages, stream) = stream::abortable(messages_of(group, follower, admit));
         self.streams.push(messages);
@@ -204,6 +209,11 @@ impl Part for Session {
             }
             Poll::Ready(None) | Poll::Pending => Poll::Pending,
         }
+    }
+
+    fn threads(&self) -> Option<Handle> {
+        let threads = &self.caller.reads.send_threads;
+        self.in_crowd.then(|| threads.clone())
     }
 
     fn is_full(&self) -> bool {

@@ -22,6 +22,7 @@ pub use self::credentials::RelayCredentials;
 use self::forward::Forwarder;
 use crate::Tls;
 use crate::api::{Listener, Part, Service};
+use crate::feed::SendThreads;
 use crate::read::{self, Caller, Origin, Reads, Session, Source};
 use crate::upstream::Upstream;
 
@@ -46,6 +47,7 @@ pub struct RelayConfig {
 pub struct Relay {
     address: SocketAddr,
     runtime: Option<Runtime>,
+    send_threads: SendThreads,
 }
 
 impl Relay {
@@ -66,13 +68,18 @@ impl Relay {
         let mut relay = Self {
             address: config.listen,
             runtime: None,
+            send_threads: SendThreads::start()?,
         };
         let runtime = builder.thread_name("relay").enable_all().build()?;
         let runtime = relay.runtime.insert(runtime).handle().clone();
         let _entered = runtime.enter();
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         relay.address = listener.address()?;
-        let reads = Reads::new(passes, Source::Relay(upstreams.clone()));
+        let reads = Reads::new(
+            passes,
+            Source::Relay(upstreams.clone()),
+            &relay.send_threads,
+        );
         let upstreams = upstreams.into();
         runtime.spawn(listener.serve(Arc::new(Front { reads, upstreams })));
         Ok(relay)

@@ -1,0 +1,42 @@
+//! The threads that send to crowds.
+//!
+//! A frame wakes all its readers at once. On the threads that take submissions and talk to other
+//! nodes, every write would wait behind that crowd, several times over. So a connection that joins
+//! a crowd moves to these threads, which also yield the processor to the others.
+
+use std::io;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// A runtime for connections that follow crowded groups.
+pub(crate) struct SendThreads(Option<Runtime>);
+
+impl SendThreads {
+    pub(crate) fn start() -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .thread_name("send")
+            .on_thread_start(give_way)
+            .enable_all()
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    pub(crate) fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("there until dropped").handle()
+    }
+}
+
+impl Drop for SendThreads {
+    /// The owner may be dropped by a task, which must not wait for threads to end.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Only Linux keeps a priority for each thread.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
+}
