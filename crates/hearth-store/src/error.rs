@@ -5,8 +5,8 @@ use std::io;
 /// A failure of one node's storage, which its peers do not share.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// One shard's state cannot be trusted. It is rebuilt from peers, and the node goes on.
-    #[error("this node's copy of the shard is damaged ({0}); ask another node while it is rebuilt")]
+    /// Some of one shard's state is lost. The shard is rebuilt from peers, and the node goes on.
+    #[error("this node's copy of the shard is damaged ({0}); ask another node")]
     Damaged(&'static str),
     /// The disk failed, and what it holds is unknown. The node must stop.
     #[error("the storage of state failed: {0}")]

@@ -68,8 +68,13 @@ impl Machine {
 
     /// The flushed index of each shard that has one.
     pub fn flushed(&self) -> BTreeMap<ShardId, u64> {
-        let newest = |(id, digests): (_, Vec<Digest>)| Some((id, digests.last()?.index));
-        self.digests().into_iter().filter_map(newest).collect()
+        let index =
+            |(id, replica): (_, Arc<Mutex<Replica>>)| (id, replica.lock().shard.head().index);
+        self.all_replicas()
+            .into_iter()
+            .map(index)
+            .filter(|&(_, index)| index > 0)
+            .collect()
     }
 
     /// Does a shard's next task. An error means that the node must stop.
@@ -156,21 +161,35 @@ impl Machine {
         self.replica(shard).lock().shard.group(group)
     }
 
-    /// The digests of each shard's newest checkpoints, oldest first, for peers to compare.
+    /// The digests of each shard's newest checkpoints, oldest first, for peers to compare. A copy
+    /// that is known to be damaged has none.
     pub fn digests(&self) -> BTreeMap<ShardId, Vec<Digest>> {
         let digests = |(id, replica): (_, Arc<Mutex<Replica>>)| {
-            (id, replica.lock().digests.iter().copied().collect())
+            let replica = replica.lock();
+            let is_sound = replica.shard.flaw().or(replica.shard.damage()).is_none();
+            (
+                id,
+                replica
+                    .digests
+                    .iter()
+                    .copied()
+                    .filter(|_| is_sound)
+                    .collect(),
+            )
         };
         self.all_replicas().into_iter().map(digests).collect()
     }
 
     /// Compares a shard with the digests that its other voters have just given. If a majority of
     /// all its `voters` agree on another state, this copy stops serving and is rebuilt.
+    ///
+    /// So is a copy in which a reader or the scrub met damage, but only when a majority is there
+    /// without it and has a sound copy. Until then it may be the best that is left.
     pub fn compare(&self, shard: ShardId, peers: &[&[Digest]], voters: usize) {
         let replica = self.replica(shard);
         let mut replica = replica.lock();
-        if replica.is_odd_one_out(peers, voters) {
-            replica.shard.condemn("it differs from the majority's");
+        if let Some(why) = replica.fault(peers, voters) {
+            replica.shard.condemn(why);
             replica.report_damage(&*self.listener);
         }
     }

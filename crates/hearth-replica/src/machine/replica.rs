@@ -21,6 +21,7 @@ pub(super) struct Replica {
     /// The newest digests, oldest first.
     pub(super) digests: VecDeque<Digest>,
     reported_damage: bool,
+    logged_flaw: bool,
 }
 
 impl Replica {
@@ -31,6 +32,7 @@ impl Replica {
             unreported: None,
             digests: VecDeque::new(),
             reported_damage: false,
+            logged_flaw: false,
         };
         replica.note_digest();
         replica
@@ -54,8 +56,13 @@ impl Replica {
         }
     }
 
-    /// Asks for a rebuild, once, if any thread has found damage.
+    /// Asks for a rebuild, once, if the copy cannot go on.
     pub(super) fn report_damage(&mut self, listener: &dyn Listener) {
+        if let Some(why) = self.shard.flaw()
+            && !std::mem::replace(&mut self.logged_flaw, true)
+        {
+            tracing::error!(shard = %self.id, why, "part of a shard cannot be read; it will be rebuilt once its other replicas can carry it, or else restore a backup");
+        }
         if let Some(why) = self.shard.damage()
             && !std::mem::replace(&mut self.reported_damage, true)
         {
@@ -64,8 +71,17 @@ impl Replica {
         }
     }
 
+    /// Why this copy should give way to its peers', if it should.
+    pub(super) fn fault(&self, peers: &[&[Digest]], voters: usize) -> Option<&'static str> {
+        if self.is_odd_one_out(peers, voters) {
+            return Some("it differs from the majority's");
+        }
+        let is_spare = peers.len() > voters / 2 && peers.iter().any(|peer| !peer.is_empty());
+        self.shard.flaw().filter(|_| is_spare)
+    }
+
     /// Whether a majority of the shard's `voters` agree on a digest that this replica does not have.
-    pub(super) fn is_odd_one_out(&self, peers: &[&[Digest]], voters: usize) -> bool {
+    fn is_odd_one_out(&self, peers: &[&[Digest]], voters: usize) -> bool {
         self.digests.iter().any(|ours| {
             let at = |peer: &&[Digest]| {
                 peer.iter()

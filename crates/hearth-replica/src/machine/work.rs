@@ -42,7 +42,7 @@ impl Machine {
         Ok(self.run_job(&mut worker)? || self.store.sweep()?)
     }
 
-    /// Scrubs a little of what is stored, and reports damage that readers have met. Call it about
+    /// Scrubs a little of what is stored, and logs damage that has been met. Call it about
     /// once a second. An error means that the node must stop.
     pub fn upkeep(&self) -> Result<(), Error> {
         let mut worker = self.worker.lock();

@@ -27,15 +27,28 @@ fn flip(file: &dyn File, offset: u64) {
 }
 
 #[test]
-fn the_scrub_finds_a_flipped_bit_anywhere_in_the_log_and_the_shard_stops_serving() {
+fn the_scrub_finds_a_flipped_bit_anywhere_in_the_log_and_the_shard_is_rebuilt_once_it_can_be_spared()
+ {
     let size_bytes = log_file(&flushed().1).size_bytes().unwrap();
     for offset in [0, 3, 5, 100, size_bytes / 2, size_bytes - 1] {
         let (model, node) = flushed();
         let scrub = || (0..100).for_each(|_| node.machine.upkeep().unwrap());
         scrub();
-        assert_eq!(node.reports(), []);
+        let sound = &node.machine.digests()[&SHARD][..];
+        node.machine.compare(SHARD, &[sound, sound], 3);
         flip(&*log_file(&node), offset);
         scrub();
+        assert_eq!(node.machine.digests()[&SHARD], []);
+        node.machine.compare(SHARD, &[], 1);
+        node.machine.compare(SHARD, &[sound], 3);
+        node.machine.compare(SHARD, &[&[], &[]], 3);
+        assert_eq!(node.reports(), []);
+        assert!(matches!(
+            node.machine.run(SHARD, Task::Read(7)),
+            Ok(Outcome::Read(7))
+        ));
+
+        node.machine.compare(SHARD, &[sound, &[]], 3);
         assert_eq!(node.reports(), [Report::Damaged]);
         assert!(
             node.machine

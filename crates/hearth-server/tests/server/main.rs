@@ -6,6 +6,7 @@ mod bodies;
 mod calls;
 mod client;
 mod cluster;
+mod damage;
 mod feeds;
 mod founding;
 mod overload;

@@ -34,6 +34,22 @@ impl Listener for Reports {
     }
 }
 
+impl Server {
+    /// Scrubs a little. A run damages no more copies than can be spared, so any flaw is rebuilt at
+    /// once, as if two sound peers had answered.
+    fn upkeep(&self) -> anyhow::Result<()> {
+        self.machine.upkeep()?;
+        let peer = &[machine::Digest {
+            index: 0,
+            hash: hearth_core::Hash([0; 32]),
+        }][..];
+        for shard in self.machine.flushed().into_keys() {
+            self.machine.compare(shard, &[peer, peer], 3);
+        }
+        Ok(())
+    }
+}
+
 impl crate::Machine for Server {
     fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
         let tables = Arc::new(DurableTables::open(disk.folder("tables")?)?);
@@ -68,13 +84,13 @@ impl crate::Machine for Server {
         self.steps += 1;
         self.machine.work()?;
         if self.steps.is_multiple_of(UPKEEP_STEPS) {
-            self.machine.upkeep()?;
+            self.upkeep()?;
         }
         Ok(())
     }
 
     fn scrub(&mut self) -> anyhow::Result<()> {
-        (0..SCRUB_STEPS).try_for_each(|_| Ok(self.machine.upkeep()?))
+        (0..SCRUB_STEPS).try_for_each(|_| self.upkeep())
     }
 
     fn take_reports(&mut self) -> Vec<(ShardId, Report)> {

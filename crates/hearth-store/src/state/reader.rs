@@ -15,7 +15,7 @@ use hearth_core::rules::{Barred, Decided, Made};
 use hearth_core::wire::call::{EncodedPage, GetPages};
 use hearth_core::{
     Blob, Checkpoint, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
-    Standing,
+    Standing, limits,
 };
 
 use super::group::Group;
@@ -28,6 +28,9 @@ use crate::log::block::Block;
 
 /// One read of the log ends with the block that takes it past this size.
 const READ_BYTES: usize = 2 << 20;
+
+/// Pages with proofs are cut off past this size, which leaves room in a reply for one more.
+const PROVEN_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 2;
 
 /// Reads one group. One that was never founded has head 0 and empty pages.
 #[derive(Clone)]
@@ -190,15 +193,15 @@ impl GroupReader {
     /// The newest durable checkpoint.
     pub fn checkpoint(&self, epoch: u32) -> Result<Option<Checkpoint>, Error> {
         let space = &self.shard.space;
-        let row = space.guard(|| space.group(&*space.rows(), &self.id))?;
+        let row = space.read(|| space.group(&*space.rows(), &self.id))?;
         Ok(row.map(|row| row.checkpoint(self.id, epoch)))
     }
 
     /// The pages that `call` asks for, each once, as of the newest durable checkpoint. Those that no
-    /// group could have are left out.
+    /// group could have are left out, and so are the last ones if a reply could not hold them.
     pub fn proven(&self, call: &GetPages, epoch: u32) -> Result<ProvenPages, Error> {
         let space = &self.shard.space;
-        space.guard(|| {
+        space.read(|| {
             let rows = space.rows();
             let row = space.group(&*rows, &self.id)?;
             let checkpoint = row.as_ref().map(|row| row.checkpoint(self.id, epoch));
@@ -208,14 +211,18 @@ impl GroupReader {
                 stored: Stored::new(space, rows, row.number),
                 nodes: BTreeMap::new(),
             };
-            let mut pages = Vec::new();
+            let (mut pages, mut size_bytes) = (Vec::new(), 0);
             for key in asked_for(call, &witness.stored)? {
+                if size_bytes > PROVEN_BYTES {
+                    break;
+                }
                 let bytes = witness.stored.encoded_page(key)?;
                 if state::find(&mut witness, row.state_root, key)?
                     != bytes.as_deref().map(state::page_hash)
                 {
                     return Err(Error::Damaged("a page does not match the state's root"));
                 }
+                size_bytes += bytes.as_ref().map_or(0, Vec::len);
                 let bytes = bytes.map(Blob::from);
                 pages.push(EncodedPage { key, bytes });
             }
@@ -306,7 +313,7 @@ impl GroupReader {
         finish: impl FnOnce(&Stored, Seq, Option<H>) -> Result<T, Error>,
     ) -> Result<(Seq, Option<T>), Error> {
         let space = &self.shard.space;
-        space.guard(|| {
+        space.read(|| {
             let live = self.shard.live.lock();
             space.check()?;
             let group = live.groups.get(&self.id);

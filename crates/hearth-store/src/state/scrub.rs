@@ -27,7 +27,7 @@ impl Scrub {
     /// Checks about `limit_bytes` more, and says whether there was anything left to check.
     pub fn step(&mut self, limit_bytes: usize) -> Result<bool, Error> {
         let space = &self.shard.space;
-        let next = space.guard(|| {
+        let next = space.read(|| {
             self.walk
                 .next(space, &*space.rows(), &self.head, limit_bytes)
         });

@@ -69,7 +69,12 @@ impl Shard {
         self.live.lock().head
     }
 
-    /// What is wrong with this copy, if anything was found to be.
+    /// Damage that a reader or the scrub has met. The copy goes on, but should be rebuilt.
+    pub fn flaw(&self) -> Option<&'static str> {
+        self.space.flaw.get().copied()
+    }
+
+    /// Why this copy cannot go on, if it cannot.
     pub fn damage(&self) -> Option<&'static str> {
         self.space.damage.get().copied()
     }

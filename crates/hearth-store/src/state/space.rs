@@ -51,8 +51,10 @@ pub(super) struct Space {
     pub(super) file: BlockFile,
     /// Each is taken out only after the tables have it.
     pub(super) unflushed_devices: Mutex<HashMap<(GroupKeys, DeviceNo), Arc<Device>>>,
-    /// The first sign of damage. After it, nothing here is used.
+    /// Why this copy cannot go on. After it is set, nothing here is used.
     pub(super) damage: OnceLock<&'static str>,
+    /// The first damage that a read met. That read failed, but all else is as right as it was.
+    pub(super) flaw: OnceLock<&'static str>,
 }
 
 impl Space {
@@ -63,15 +65,26 @@ impl Space {
             file: BlockFile::new(commons.disk.clone(), format!("{number:08}.blocks")),
             unflushed_devices: Mutex::default(),
             damage: OnceLock::new(),
+            flaw: OnceLock::new(),
         }
     }
 
-    /// Does `work` unless the space is damaged, and remembers any damage that it meets.
+    /// Does `work` that the copy cannot go on without, unless it is damaged already.
     pub(super) fn guard<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
         self.check()?;
         let result = work();
         if let Err(Error::Damaged(why)) = result {
             self.damage.get_or_init(|| why);
+        }
+        result
+    }
+
+    /// Does `read` unless the copy is damaged, and remembers any flaw that it meets.
+    pub(super) fn read<T>(&self, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.check()?;
+        let result = read();
+        if let Err(Error::Damaged(why)) = result {
+            self.flaw.get_or_init(|| why);
         }
         result
     }

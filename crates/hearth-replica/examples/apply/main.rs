@@ -5,7 +5,8 @@
 //! A child process makes the traffic, so the CPU time and memory shown are the replica's alone,
 //! compaction included. Both are read from `/proc`.
 
-#[path = "../tests/machine/traffic.rs"]
+mod read;
+#[path = "../../tests/machine/traffic.rs"]
 mod traffic;
 
 use std::io::{self, BufWriter, Read, Write};
@@ -18,12 +19,13 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use hearth_core::Blob;
+use hearth_core::{Blob, GroupId};
 use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Budget, Command, Listener, Machine, Outcome};
 use hearth_store::disk::RealDisk;
 use hearth_store::tables::DiskTables;
+use parking_lot::Mutex;
 use rand::Rng;
 use traffic::Traffic;
 
@@ -54,15 +56,21 @@ struct Args {
     /// Where to put the data, which is removed afterwards.
     #[arg(long, default_value_os_t = env::temp_dir())]
     dir: PathBuf,
+    /// Also copy the largest group's shard to a second store.
+    #[arg(long)]
+    rebuild: bool,
     #[arg(long, hide = true)]
     generate: bool,
 }
 
-struct Deaf;
+/// The newest report.
+#[derive(Default)]
+struct Reports(Mutex<Option<Report>>);
 
-impl Listener for Deaf {
+impl Listener for Reports {
     fn report(&self, _: ShardId, report: Report) {
         assert_ne!(report, Report::Damaged);
+        *self.0.lock() = Some(report);
     }
 }
 
@@ -80,13 +88,13 @@ fn main() -> Result<()> {
         .arg("--generate")
         .stdout(Stdio::piped())
         .spawn()?;
-    let machine = open(folder.path())?;
-    let entries = apply(&args, &machine, child.stdout.take().context("no pipe")?)?;
+    let (machine, _) = open(folder.path())?;
+    let (entries, largest) = apply(&args, &machine, child.stdout.take().context("no pipe")?)?;
     child.wait()?;
     drop(machine);
 
     let start = Instant::now();
-    let _machine = open(folder.path())?;
+    let (machine, reports) = open(folder.path())?;
     println!("restart: {:.2} s", start.elapsed().as_secs_f64());
     let each = |name| anyhow::Ok(disk_bytes(&folder.path().join(name))? as f64 / entries as f64);
     let (log, tables) = (each("blocks")?, each("tables")?);
@@ -94,18 +102,22 @@ fn main() -> Result<()> {
         "disk: {:.0} bytes for each of {entries} entries ({log:.0} log, {tables:.0} tables)",
         log + tables
     );
+    read::browse(&machine, largest)?;
+    read::replay(&machine, largest)?;
+    if args.rebuild {
+        read::rebuild(&machine, &reports, &open(&folder.path().join("other"))?.0)?;
+    }
     Ok(())
 }
 
-fn open(folder: &Path) -> Result<Machine> {
+fn open(folder: &Path) -> Result<(Machine, Arc<Reports>)> {
     let tables = Arc::new(DiskTables::open(folder.join("tables"))?);
     let disk = Arc::new(RealDisk::new(folder.join("blocks"))?);
-    Ok(Machine::open(
-        tables,
-        disk,
-        Budget::default(),
-        Arc::new(Deaf),
-    )?)
+    let reports = Arc::<Reports>::default();
+    Ok((
+        Machine::open(tables, disk, Budget::default(), reports.clone())?,
+        reports,
+    ))
 }
 
 /// Writes commands, each behind its shard and length. An empty one asks for checkpoints.
@@ -150,8 +162,9 @@ fn generate(args: &Args) -> io::Result<()> {
     send(&[], true)
 }
 
-/// Applies the commands, reports on each tenth of them, and returns the number of entries.
-fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usize> {
+/// Applies the commands, reports on each tenth of them, and returns the number of entries and the
+/// largest group.
+fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<(usize, GroupId)> {
     thread::scope(|scope| {
         // Applying stays at most one checkpoint ahead of flushing.
         let (wake, woken) = sync_channel::<()>(0);
@@ -165,7 +178,7 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usiz
                     anyhow::Ok(())
                 })?;
         let (mut index, mut edits, mut entries, mut has_posts) = (0, 0, 0, false);
-        let (mut first, mut last) = (None, None);
+        let (mut first, mut last, mut largest) = (None, None, None);
         let mut header = [0; 8];
         while commands.read_exact(&mut header).is_ok() {
             let header = u64::from_le_bytes(header);
@@ -182,6 +195,7 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usiz
                         token,
                     },
                 )? {
+                    largest = largest.or(applied.groups.first().map(|group| group.0));
                     has_posts |= applied
                         .groups
                         .iter()
@@ -213,7 +227,7 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<usiz
         drop(wake);
         flusher.join().expect("the flusher does not panic")?;
         Sample::now(edits)?.report("in all", first.context("no commands")?)?;
-        Ok(entries)
+        Ok((entries, largest.context("no groups")?))
     })
 }
 

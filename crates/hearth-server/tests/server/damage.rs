@@ -1,0 +1,91 @@
+//! A node's stored state is damaged, and its peers make it whole.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use hearth_core::wire::call::{GetLog, GetPages};
+
+use crate::reader::connect;
+use crate::support::*;
+
+/// A cluster whose node 1 is stopped, and has flushed a group of twelve entries.
+async fn flushed() -> (Cluster, Group) {
+    let mut cluster = Cluster::start(3).await;
+    let owner = Member::new();
+    let group = cluster.connect(2).await.found(&owner).await;
+    cluster.connect(2).await.save(&owner.posts(group, 10)).await;
+    eventually("node 1 has a checkpoint", async || {
+        let call = GetPages {
+            group: group.id,
+            keys: vec![],
+            newest: vec![],
+        };
+        let pages = connect(cluster.configs[&1].listen)
+            .await
+            .call(call, None)
+            .await
+            .ok()?;
+        (pages.checkpoint?.unverified().ok()?.seq == 12).then_some(())
+    })
+    .await;
+    cluster.stop(1);
+    (cluster, group)
+}
+
+fn only_file(folder: &Path, extension: &str) -> PathBuf {
+    let paths = fs::read_dir(folder)
+        .unwrap()
+        .map(|item| item.unwrap().path());
+    let mut paths = paths.filter(|path| path.extension().is_some_and(|end| end == extension));
+    paths.next().expect("a file")
+}
+
+/// Starts node 1, and waits until it serves the same log as node 2.
+async fn heals(cluster: &mut Cluster, group: Group) {
+    cluster.start_node(1);
+    let log = async |node: usize| {
+        let call = GetLog {
+            group: group.id,
+            after: 0,
+            limit: None,
+            evidence: true,
+        };
+        let log = connect(cluster.configs[&node].listen)
+            .await
+            .call(call, None)
+            .await
+            .ok()?;
+        Some((log.frame?, log.evidence))
+    };
+    let expected = eventually("node 2 serves the log", async || log(2).await).await;
+    assert_eq!(
+        eventually("node 1 serves the log", async || log(1).await).await,
+        expected
+    );
+    cluster.ready().await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_an_old_block_is_found_by_the_scrub_and_mended() {
+    let (mut cluster, group) = flushed().await;
+    let file = only_file(&cluster.configs[&1].data.join("logs"), "blocks");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    cluster.start_node(1);
+    eventually("the damaged file is dropped", async || {
+        (!file.exists()).then_some(())
+    })
+    .await;
+    cluster.stop(1);
+    heals(&mut cluster, group).await;
+}
+
+#[tokio::test]
+async fn tables_that_lost_their_journal_are_filled_again() {
+    let (mut cluster, group) = flushed().await;
+    let journal = only_file(&cluster.configs[&1].data.join("tables"), "jnl");
+    fs::write(journal, b"not a journal").unwrap();
+    heals(&mut cluster, group).await;
+}
