@@ -100,8 +100,9 @@ pub(crate) enum Presence {
 /// What a storm server writes while away.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Queue {
-    pub(crate) block: BlockId,
     pub(crate) ops: Vec<Op>,
+    /// Whether it will disconnect once, with half of them sent.
+    pub(crate) cut: bool,
     /// How far to set their timestamps back.
     pub(crate) age: Micros,
 }
@@ -110,8 +111,6 @@ pub(crate) struct Queue {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Return {
     pub(crate) block: BlockId,
-    /// Whether it disconnects once, with half its queue sent.
-    pub(crate) cut: bool,
     /// The groups to get a view of, each as one of its members.
     pub(crate) views: Vec<(Group, Member)>,
 }

@@ -151,7 +151,7 @@ impl Outage {
 
     fn fill(&mut self, world: &mut World, place: usize, at: Micros) {
         let absentee = &mut self.absentees[place];
-        let (home, scheduled) = (absentee.home, absentee.returns);
+        let (home, scheduled, cut) = (absentee.home, absentee.returns, absentee.cut);
         let (queue, memberships) = (
             std::mem::take(&mut absentee.queue),
             absentee.memberships.clone(),
@@ -196,15 +196,9 @@ impl Outage {
             ops.push(op);
         }
         let age = clock::seconds(self.keys.age_s);
-        world.orders.push((
-            at,
-            home,
-            Order::Queue(Queue {
-                block: self.block,
-                ops,
-                age,
-            }),
-        ));
+        world
+            .orders
+            .push((at, home, Order::Queue(Queue { ops, age, cut })));
     }
 
     fn ordinary(&mut self, world: &mut World, home: Home, actor: Actor) -> Choice {
@@ -263,7 +257,7 @@ impl Outage {
         }
         let order = Order::Return(Return {
             block: self.block,
-            cut: absentee.cut,
+
             views,
         });
         world.orders.push((absentee.returns, absentee.home, order));

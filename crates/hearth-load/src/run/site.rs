@@ -83,11 +83,13 @@ impl Staffing {
                 .min(cores.max(1))
                 .max(clients.div_ceil(CLIENTS_PER_WORKER))
         };
-        let homes = workers(workload.population.personal_servers as usize, cores / 2);
-        Self {
-            homes,
-            readers: workers(reader_count(workload), cores - cores / 4),
-        }
+        // Few of either kind are busy all the time, so together they may outnumber the cores.
+        let readers = workers(reader_count(workload), cores - cores / 4);
+        let homes = workers(
+            workload.population.personal_servers as usize,
+            cores.saturating_sub(readers + 1).max(cores * 2 / 3),
+        );
+        Self { homes, readers }
     }
 
     /// For a given number of workers. A lone one hosts everything.
@@ -160,6 +162,8 @@ impl Office {
                     &self.listener.local_addr()?.to_string(),
                 ])
                 .env(TOKEN_VARIABLE, &self.token);
+            // Memory that was given back to the system is slow to get again, in the midst of a storm.
+            worker.command().env("MIMALLOC_PURGE_DELAY", "-1");
             worker.start()?;
             self.workers.push(worker);
         }

@@ -30,6 +30,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
 
 pub(crate) use self::dial::Servers;
+use self::home::SealedCopy;
 use self::homes::Homes;
 use self::reader::{Reader, Stage};
 use self::shared::Shared;
@@ -86,11 +87,12 @@ pub fn work(address: &str) -> Result<()> {
             .try_for_each(|bytes| writer.write_all(&bytes))
     });
 
-    let shared = Rc::new(Shared::new(*briefing, clock, to_coordinator)?);
+    let (to_carriers, copies) = tokio::sync::mpsc::unbounded_channel();
+    let shared = Rc::new(Shared::new(*briefing, clock, to_coordinator, to_carriers)?);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let served = LocalSet::new().block_on(&runtime, serve(Rc::clone(&shared), due));
+    let served = LocalSet::new().block_on(&runtime, serve(Rc::clone(&shared), due, copies));
     if let Err(error) = &served {
         shared.tell(&Notice::Unable(format!("{error:#}")));
     }
@@ -139,13 +141,24 @@ fn find_clock(reader: &mut BufReader<TcpStream>, writer: &mut TcpStream) -> Resu
     })
 }
 
-async fn serve(shared: Rc<Shared>, mut commands: UnboundedReceiver<Command>) -> Result<()> {
+async fn serve(
+    shared: Rc<Shared>,
+    mut commands: UnboundedReceiver<Command>,
+    mut copies: UnboundedReceiver<SealedCopy>,
+) -> Result<()> {
     let notifier = Rc::clone(&shared);
     spawn_local(async move { notifier.send_notices().await });
-    let mut homes = None;
+    let mut homes: Option<Homes> = None;
     let mut readers = Readers::default();
     loop {
-        match commands.recv().await.context("the coordinator has gone")? {
+        let command = tokio::select! {
+            command = commands.recv() => command.context("the coordinator has gone")?,
+            Some(copy) = copies.recv() => {
+                homes.as_mut().context("a duplicate has no server")?.hand_on(copy);
+                continue;
+            }
+        };
+        match command {
             Command::Groups(groups) => _ = shared.groups.set(groups),
             Command::Orders(orders) => {
                 let homes = homes.get_or_insert_with(|| Homes::new(&shared));

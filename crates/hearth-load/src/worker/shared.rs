@@ -9,8 +9,10 @@ use hearth_client::{Config, Connection};
 use hearth_core::GroupId;
 use rand::Rng;
 use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::dial::Servers;
+use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
 use crate::check::Record;
@@ -31,6 +33,8 @@ pub(super) struct Shared {
     relays: Option<Servers>,
     notices: RefCell<Vec<u8>>,
     has_notices: Notify,
+    /// Duplicates from storms' queues, on their way to their carriers.
+    copies: UnboundedSender<SealedCopy>,
     to_coordinator: Sender<Vec<u8>>,
 }
 
@@ -48,6 +52,7 @@ impl Shared {
         briefing: Briefing,
         clock: Clock,
         to_coordinator: Sender<Vec<u8>>,
+        copies: UnboundedSender<SealedCopy>,
     ) -> Result<Self> {
         let servers = |addresses| Servers::new(addresses, briefing.roots.as_deref());
         Ok(Self {
@@ -65,6 +70,7 @@ impl Shared {
             groups: OnceCell::new(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
+            copies,
             to_coordinator,
         })
     }
@@ -122,6 +128,11 @@ impl Shared {
             self.has_notices.notify_one();
         }
         socket::encode(notice, &mut notices);
+    }
+
+    pub(super) fn hand_on(&self, copy: SealedCopy) {
+        // This fails only once the run is over.
+        let _ = self.copies.send(copy);
     }
 
     pub(super) fn record(&self, record: Record) {

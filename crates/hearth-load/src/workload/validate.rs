@@ -122,6 +122,26 @@ fn storm(storm: &Storm, workload: &Workload) -> Result<()> {
         storm.leave_s <= storm.return_s[0],
         "return_s must not start before leave_s"
     );
+    let homes = |storm: &Storm| {
+        storm
+            .servers
+            .clip(workload.population.personal_servers as usize)
+    };
+    for other in workload
+        .storm
+        .iter()
+        .map(|block| &block.own)
+        .filter(|other| other.name != storm.name)
+    {
+        let share_servers =
+            homes(storm).start < homes(other).end && homes(other).start < homes(storm).end;
+        let share_time = storm.leave_s <= other.return_s[1] && other.leave_s <= storm.return_s[1];
+        ensure!(
+            !(share_servers && share_time),
+            "some of its servers are away for {:?} at the same time",
+            other.name
+        );
+    }
     size("queue", storm.queue)?;
     number("age_s", storm.age_s)?;
     share("conflict_share", storm.conflict_share)?;

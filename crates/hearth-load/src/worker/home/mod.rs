@@ -1,0 +1,182 @@
+//! One simulated personal server: a real client connection and outbox, with no database behind it.
+//!
+//! This file decides when it is connected. `edits` writes operations and takes their answers, and
+//! `storm` has its absence and return.
+
+mod edits;
+mod storm;
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use foldhash::HashMap;
+use hearth_client::{Connection, Event};
+use hearth_core::wire::Want;
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::{Device, Did, EditId};
+use tokio::time::{Instant, Sleep};
+
+use self::edits::Awaited;
+pub(super) use self::edits::SealedCopy;
+use self::storm::Storm;
+use super::shared::{Caller, Shared};
+use crate::clock::{self, Micros, SECOND};
+use crate::control::{Notice, Presence};
+use crate::population::{Home, Member, People};
+
+/// A server that need not stay connected leaves after this long with nothing to do.
+const IDLE: Micros = 5 * SECOND;
+
+pub(super) struct PersonalServer {
+    shared: Rc<Shared>,
+    people: Rc<People>,
+    /// Absent for a porter: one of the tool's own connections, which writes for anyone.
+    home: Option<Home>,
+    connection: Connection,
+    presence: Presence,
+    /// Whether the client has been told to be connected.
+    linked: bool,
+    /// Whether `timer` is counting idle time. Otherwise it may be counting a storm's cut.
+    idle: bool,
+    timer: Pin<Box<Sleep>>,
+    /// The members whose bodies it offers, and whether each forbids caching.
+    held: HashMap<Did, bool>,
+    awaited: HashMap<EditId, Awaited>,
+    storm: Storm,
+}
+
+impl PersonalServer {
+    /// Makes a server, and the task that drives it for the rest of the run.
+    pub(super) fn start(
+        shared: &Rc<Shared>,
+        people: &Rc<People>,
+        caller: Caller,
+    ) -> Rc<RefCell<Self>> {
+        let home = match caller {
+            Caller::Home(home) => Some(home),
+            Caller::Porter(_) | Caller::Reader(..) => None,
+        };
+        let mut server = Self {
+            shared: Rc::clone(shared),
+            people: Rc::clone(people),
+            home,
+            connection: shared.connection(caller),
+            presence: Presence::OnDemand,
+            linked: false,
+            idle: false,
+            timer: Box::pin(tokio::time::sleep_until(Instant::now())),
+            held: HashMap::default(),
+            awaited: HashMap::default(),
+            storm: Storm::default(),
+        };
+        for &member in home.map_or(&[][..], |home| people.residents(home)) {
+            if let Some(device) = shared.records.borrow().known_device(member) {
+                server.hold(member, device);
+            }
+        }
+        let server = Rc::new(RefCell::new(server));
+        let driven = Rc::clone(&server);
+        tokio::task::spawn_local(poll_fn(move |cx| driven.borrow_mut().poll(cx)));
+        server
+    }
+
+    /// Whether it is connected, if it should be.
+    pub(super) fn is_ready(&self) -> bool {
+        self.presence != Presence::Connected || self.connection.peek().is_connected()
+    }
+
+    pub(super) fn set_presence(&mut self, presence: Presence) {
+        self.presence = presence;
+        self.tend_link();
+    }
+
+    fn hold(&mut self, member: Member, device: &Device) {
+        let uncached = self.people.forbids_caching(member);
+        if self.home.is_some() && self.held.insert(device.author, uncached).is_none() {
+            self.connection.client().hold(device.clone());
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        !self.awaited.is_empty() || self.storm.is_catching_up()
+    }
+
+    /// Connects, disconnects or starts to count idle time, as presence and work demand.
+    fn tend_link(&mut self) {
+        match self.presence {
+            _ if self.storm.keeps_away() => self.link(false),
+            _ if self.has_work() => self.link(true),
+            Presence::Connected => self.link(true),
+            Presence::Offline => self.link(false),
+            Presence::OnDemand if self.linked && !self.idle => {
+                self.idle = true;
+                self.set_timer(IDLE);
+            }
+            Presence::OnDemand => {}
+        }
+    }
+
+    fn link(&mut self, linked: bool) {
+        self.idle = false;
+        match (std::mem::replace(&mut self.linked, linked), linked) {
+            (false, true) => self.connection.client().connect(),
+            (true, false) => self.connection.client().disconnect(),
+            _ => {}
+        }
+    }
+
+    fn set_timer(&mut self, span: Micros) {
+        let due = Instant::now() + clock::duration(span);
+        self.timer.as_mut().reset(due);
+        // Reaching for the client wakes this server's task, which then watches the timer.
+        self.connection.client();
+    }
+
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        while let Poll::Ready(event) = self.connection.poll_event(cx) {
+            self.on_event(event);
+        }
+        if let Err(error) = self.tend_cut(cx) {
+            self.shared.tell(&Notice::Unable(format!("{error:#}")));
+        }
+        if self.idle && self.timer.as_mut().poll(cx).is_ready() {
+            self.link(false);
+        }
+        Poll::Pending
+    }
+
+    fn on_event(&mut self, event: Event) {
+        match event {
+            Event::Answers {
+                group,
+                author,
+                answers,
+            } => self.on_answers(group, &author, answers),
+            Event::Refused { edits, problem, .. } => self.on_refusal(edits, &problem),
+            Event::Want(want) => self.supply(want),
+            Event::Fault { invalid, .. } => {
+                let what = format!("a returning server was sent bad data: {invalid}");
+                self.shared.tell(&Notice::Violation(what));
+            }
+            event => self.catch_up(&event),
+        }
+        self.tend_link();
+    }
+
+    fn supply(&mut self, want: Want) {
+        let records = self.shared.records.borrow();
+        let find = |&BodyRef { uri, cid }: &BodyRef| {
+            let (uncached, bytes) = (*self.held.get(&uri.owner)?, records.body(cid)?);
+            Some(Body {
+                uri,
+                uncached,
+                bytes,
+            })
+        };
+        let bodies = want.refs.iter().filter_map(find).collect();
+        self.connection.client().supply(want.token, bodies);
+    }
+}
