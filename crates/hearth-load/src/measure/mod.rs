@@ -19,7 +19,7 @@ use crate::control::{BodyWait, Presence, ReaderPlan, ShownIn, Trace};
 use crate::keys;
 use crate::plan::{Schedule, World};
 use crate::population::Home;
-use crate::workload::{BlockId, Metric};
+use crate::workload::{BlockId, Metric, Mode};
 
 /// No body may stay unavailable for this long while a holder is reachable.
 pub(crate) const BODY_LIMIT: Micros = 5 * SECOND;
@@ -95,6 +95,9 @@ impl<'a> Outcome<'a> {
                 board.add_span(Metric::JoinMs, plan.block, plan.start, joined);
             }
             let mut pages = trace.pages.clone();
+            if plan.mode == Mode::Browse && trace.joined == Some(NEVER) {
+                pages.push((plan.start, NEVER));
+            }
             for wait in &trace.waits {
                 if let ShownIn::Page(place) = wait.shown_in {
                     let (asked, complete) = &mut pages[place];

@@ -7,13 +7,11 @@ mod dial;
 mod first_view;
 mod home;
 mod homes;
-mod missing;
 mod pacer;
 mod reader;
 mod records;
 mod shape;
 mod shared;
-mod witness;
 
 use std::io::{BufReader, ErrorKind, Write};
 use std::net::TcpStream;

@@ -6,10 +6,10 @@ use hearth_client::{Applied, Client};
 use hearth_core::wire::PostView;
 use hearth_core::{ChannelNo, Effect, GroupId, Hash, Seq, cbor};
 
-use super::shared::Shared;
 use crate::check::{Record, ShownPost, Trail, View};
 use crate::clock::{Micros, NEVER, SECOND};
 use crate::control::ReaderPlan;
+use crate::worker::shared::Shared;
 
 /// How many of its channel's newest posts a look takes in.
 const LOOK_POSTS: u32 = 10;

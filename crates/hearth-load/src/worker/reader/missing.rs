@@ -38,6 +38,12 @@ impl MissingBodies {
         }
     }
 
+    pub(super) fn end_all(&mut self, now: Micros) {
+        for place in self.open.drain().flat_map(|(_, places)| places) {
+            self.waits[place].until = now;
+        }
+    }
+
     /// When the newest open wait began.
     pub(super) fn newest(&self) -> Option<Micros> {
         self.open
