@@ -11,7 +11,8 @@ use crate::workload::Mode;
 impl Reader {
     /// Asks for the pages that are due before `until`. Returns when the next one is.
     pub(super) fn browse(&mut self, now: Micros, until: Micros) -> Micros {
-        let (Mode::Browse, Some(joined @ ..NEVER)) = (self.plan.mode, self.trace.joined) else {
+        let joined = self.trace.joined.filter(|&joined| joined != NEVER);
+        let (Mode::Browse, Some(joined)) = (self.plan.mode, joined) else {
             return NEVER;
         };
         loop {

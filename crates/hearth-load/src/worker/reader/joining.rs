@@ -52,7 +52,7 @@ impl Reader {
             let event = self.connection.next().await;
             self.on_event(event);
         }
-        self.trace.joined = None;
+        (self.trace.joined, self.trace.received_bytes) = (None, 0);
     }
 
     pub(super) fn start(&mut self) {
