@@ -80,8 +80,8 @@ messages! {
         /// Shows the operator's pass. The sender is a relay or a node, which has checked the passes
         /// that it sends from then on.
         Vouch(Box<Pass>) = "#vouch",
-        /// From a relay or a node: asks for longer frames, because it has many readers.
-        Pace(Pace) = "#pace",
+        /// From a relay or a node: says how many read a group through it.
+        Audience(Audience) = "#audience",
     }
 }
 
@@ -162,14 +162,13 @@ pub struct Unfollow {
     pub group: GroupId,
 }
 
-/// How often a relay can afford to send a followed group's frames to its readers.
+/// The size of a followed group's audience. The host makes frames longer for a large one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Pace {
+pub struct Audience {
     /// The group.
     pub group: GroupId,
-    /// The least time between frames, in microseconds.
-    pub interval_us: u32,
+    /// The most readers that the sender, or any one relay behind it, sends the group to.
+    pub readers: u32,
 }
 
 /// A question about a followed group's head.

@@ -67,7 +67,7 @@ impl Observer for Feeds {
 impl Feeds {
     /// Each followed group, with the most readers that it has here or on any one relay downstream.
     pub(crate) fn audiences(&self) -> Vec<(GroupId, usize)> {
-        let audience = |feed: &Arc<Feed>| (feed.group, pace::readers_for(feed.interval()));
+        let audience = |feed: &Arc<Feed>| (feed.group, feed.audience());
         self.open.read().values().map(audience).collect()
     }
 
@@ -104,7 +104,7 @@ pub(crate) struct Feed {
     /// cost nearly as much as their send.
     crowd_bell: watch::Sender<()>,
     readers: AtomicUsize,
-    wish: Mutex<pace::Wish>,
+    downstream: Mutex<pace::Downstream>,
     /// Wakes the pump.
     news: Notify,
     /// Whether the replica may have a checkpoint that the feed lacks.
@@ -134,7 +134,7 @@ impl Feed {
             bell: watch::Sender::new(()),
             crowd_bell: watch::Sender::new(()),
             readers: AtomicUsize::new(0),
-            wish: Mutex::default(),
+            downstream: Mutex::default(),
             news: Notify::new(),
             checkpoint_due: AtomicBool::new(true),
             supplier: watch::Sender::new(None),
@@ -170,15 +170,20 @@ impl Feed {
         }
     }
 
-    /// Takes a relay's wish for longer frames.
-    pub(crate) fn wish(&self, interval: Duration) {
-        self.wish.lock().make(interval, Instant::now());
+    /// Takes a relay's word for how many readers it has.
+    pub(crate) fn report_audience(&self, readers: usize) {
+        self.downstream.lock().report(readers, Instant::now());
     }
 
-    /// The least time between frames, for the readers here and those of any relay downstream.
+    /// The most readers here, or on any one relay downstream.
+    fn audience(&self) -> usize {
+        let downstream = self.downstream.lock().readers(Instant::now());
+        self.readers.load(Relaxed).max(downstream)
+    }
+
+    /// The least time between frames.
     fn interval(&self) -> Duration {
-        let wished = self.wish.lock().interval(Instant::now());
-        pace::interval_for(self.readers.load(Relaxed)).max(wished)
+        pace::interval_for(self.audience())
     }
 
     fn look_again(&self) {

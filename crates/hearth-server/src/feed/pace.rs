@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 /// The longest that a frame waits, whatever the audience.
 const MOST: Duration = Duration::from_millis(200);
-/// A relay repeats its wish every second, so one that is this old is no longer meant.
-const WISH_LASTS: Duration = Duration::from_secs(3);
+/// A relay reports its audience every second, so a report that is this old no longer holds.
+const REPORT_LASTS: Duration = Duration::from_secs(3);
 
 /// The least time between frames that one process sends to `readers` sockets.
 ///
@@ -20,27 +20,22 @@ pub(super) fn interval_for(readers: usize) -> Duration {
     Duration::from_micros(interval_us as u64).min(MOST)
 }
 
-/// About how many readers a process has, if it sends frames this far apart.
-pub(super) fn readers_for(interval: Duration) -> usize {
-    (interval.as_micros() as f64 / 250.0).powf(1.5).round() as usize + 1
-}
-
-/// The longest interval that any relay downstream has lately asked for. Relays cannot sign, so
-/// they cannot join frames themselves.
+/// The largest audience that any relay downstream has lately reported. Relays cannot sign, so they
+/// cannot join frames themselves.
 #[derive(Default)]
-pub(super) struct Wish(Option<(Duration, Instant)>);
+pub(super) struct Downstream(Option<(usize, Instant)>);
 
-impl Wish {
-    pub(super) fn make(&mut self, interval: Duration, now: Instant) {
-        if interval >= self.interval(now) {
-            self.0 = Some((interval.min(MOST), now));
+impl Downstream {
+    pub(super) fn report(&mut self, readers: usize, now: Instant) {
+        if readers >= self.readers(now) {
+            self.0 = Some((readers, now));
         }
     }
 
-    pub(super) fn interval(&self, now: Instant) -> Duration {
+    pub(super) fn readers(&self, now: Instant) -> usize {
         self.0
-            .filter(|(_, made)| now.duration_since(*made) < WISH_LASTS)
-            .map_or(Duration::ZERO, |(interval, _)| interval)
+            .filter(|(_, heard)| now.duration_since(*heard) < REPORT_LASTS)
+            .map_or(0, |(readers, _)| readers)
     }
 }
 
@@ -53,17 +48,15 @@ mod tests {
         assert_eq!(interval_for(1), Duration::ZERO);
         assert!(interval_for(100) < interval_for(1000));
         assert_eq!(interval_for(1_000_000), MOST);
-        assert_eq!(readers_for(interval_for(2500)), 2500);
     }
 
     #[test]
-    fn the_longest_wish_counts_until_it_is_no_longer_repeated() {
-        let (start, mut wish) = (Instant::now(), Wish::default());
-        let (long, short) = (Duration::from_millis(40), Duration::from_millis(5));
-        wish.make(long, start);
-        wish.make(short, start);
-        assert_eq!(wish.interval(start), long);
-        wish.make(short, start + WISH_LASTS);
-        assert_eq!(wish.interval(start + WISH_LASTS), short);
+    fn the_largest_audience_counts_until_it_is_no_longer_reported() {
+        let (start, mut relays) = (Instant::now(), Downstream::default());
+        relays.report(2500, start);
+        relays.report(10, start);
+        assert_eq!(relays.readers(start), 2500);
+        relays.report(10, start + REPORT_LASTS);
+        assert_eq!(relays.readers(start + REPORT_LASTS), 10);
     }
 }

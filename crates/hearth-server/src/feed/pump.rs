@@ -226,7 +226,7 @@ impl Pump<'_> {
                         return Ok(());
                     }
                     if feed.interval() >= TIMER_STEP {
-                        link.pace(group, feed.interval())?;
+                        link.report_audience(group, feed.audience())?;
                     }
                 }
             }

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll};
 use hearth_core::wire::{
-    ClientMessage, Ended, Follow, Head, Pace, Probe, Problem, ProblemCode, Reply, Request,
+    Audience, ClientMessage, Ended, Follow, Head, Probe, Problem, ProblemCode, Reply, Request,
     Response, ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
@@ -149,12 +149,11 @@ impl Session {
         self.calls.spawn_on(answer, &self.caller.reads.runtime);
     }
 
-    fn pace(&self, Pace { group, interval_us }: Pace) {
+    fn report_audience(&self, Audience { group, readers }: Audience) {
         if let Some(followed) = self.followed.get(&group)
             && self.caller.is_vouched()
         {
-            let interval = Duration::from_micros(interval_us.into());
-            followed.feed.wish(interval);
+            followed.feed.report_audience(readers as usize);
         }
     }
 
@@ -180,7 +179,7 @@ impl Part for Session {
             ClientMessage::Unfollow(order) => self.unfollow(&order.group),
             ClientMessage::Probe(probe) => self.probe(probe),
             ClientMessage::Call(request) => self.call(*request),
-            ClientMessage::Pace(pace) => self.pace(pace),
+            ClientMessage::Audience(audience) => self.report_audience(audience),
             ClientMessage::Vouch(pass) => match self.caller.vouch(*pass) {
                 Ok(true) => self.room.add_permits(UNSENT_BYTES * (RELAY_SHARE - 1)),
                 Ok(false) => {}

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::WebSocket;
 use hearth_core::wire::{
-    Beat, Call, ClientMessage, Follow, Pace, Pass, Probe, Problem, ProblemCode, Reply, Request,
+    Audience, Beat, Call, ClientMessage, Follow, Pass, Probe, Problem, ProblemCode, Reply, Request,
     ServerMessage, Unfollow,
 };
 use hearth_core::{GroupId, Seq};
@@ -116,10 +116,9 @@ impl Link {
         })
     }
 
-    /// Asks for frames of a followed group to be at least `interval` apart.
-    pub(crate) fn pace(&self, group: GroupId, interval: Duration) -> Result<(), Problem> {
-        let interval_us = interval.as_micros().try_into().unwrap_or(u32::MAX);
-        self.send(ClientMessage::Pace(Pace { group, interval_us }))
+    pub(crate) fn report_audience(&self, group: GroupId, readers: usize) -> Result<(), Problem> {
+        let readers = readers.try_into().unwrap_or(u32::MAX);
+        self.send(ClientMessage::Audience(Audience { group, readers }))
     }
 
     fn send(&self, message: ClientMessage) -> Result<(), Problem> {

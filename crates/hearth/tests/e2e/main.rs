@@ -8,3 +8,4 @@ mod harness;
 mod offline;
 mod outages;
 mod private;
+mod reads;

@@ -222,3 +222,6 @@ impl Buffer {
         Some(&self.frames[next].frame)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,159 @@
+use std::ops::RangeInclusive;
+
+use hearth_core::log::entry::Posted;
+use hearth_core::log::frame::Outgoing;
+use hearth_core::wire::ServerMessage;
+use hearth_core::{Cid, Entry, GroupId, PostAt, PublicKey, SecretKey, cbor};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::*;
+use crate::feed::shared::Filter;
+
+const BODY: &[u8] = b"hello";
+const AT: PostAt = PostAt {
+    channel: 0,
+    index: 0,
+};
+
+fn id(seq: Seq) -> EditId {
+    EditId([seq as u8; 28])
+}
+
+fn did(number: u8) -> Did {
+    Did::of(&PublicKey([number; 32]))
+}
+
+fn post() -> Effect {
+    Effect::Post(Posted {
+        at: AT,
+        cid: Cid::of(BODY),
+        size: BODY.len() as u32,
+        parent: None,
+    })
+}
+
+fn retraction(of: Seq) -> Effect {
+    let (post, at) = (id(of), Some(AT));
+    Effect::Retract { post, at }
+}
+
+fn ban(number: u8) -> Effect {
+    Effect::Standing {
+        member: number.into(),
+        did: did(number),
+        from: Some(Standing::Active),
+        to: Standing::Banned,
+        invite: None,
+    }
+}
+
+/// Pushes the frame of `range`, with every post's body. Entry 1 is the first of `log`.
+fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Result<(), Invalid> {
+    let entry = |seq: Seq| Entry {
+        seq,
+        time_ms: 0,
+        id: id(seq),
+        author: did(0),
+        effect: log[seq as usize - 1].clone(),
+    };
+    let entries: Vec<_> = range.map(entry).map(|it| (cbor::encode(&it), it)).collect();
+    let outgoing = entries.iter().map(|(bytes, entry)| Outgoing {
+        seq: entry.seq,
+        section: entry.section(),
+        bytes,
+        body: entry.content().map(|_| BODY),
+    });
+    let host = SecretKey::from_seed(&[1; 32]);
+    let frame = Frame::seal(GroupId([1; 20]), 1, outgoing, &host).unwrap();
+    let header = frame.header.unverified()?;
+    let entries = frame.entries(&header, None)?;
+    buffer.push(&frame, &header, &entries, Instant::now())
+}
+
+/// The numbers of the bodies that a reader at `cursor` is sent, up to the head.
+fn bodies_after(buffer: &Buffer, mut cursor: Seq) -> Vec<Seq> {
+    let mut numbers = Vec::new();
+    while let Some(shared) = buffer.after(cursor) {
+        let message = ServerMessage::decode(&shared.message(&Filter::new(None, true)));
+        let Ok(Some(ServerMessage::Frame(frame))) = message else {
+            panic!("not a frame");
+        };
+        let header = frame.header.unverified().unwrap();
+        assert!((header.first..=header.last).contains(&(cursor + 1)));
+        let entries = frame.entries(&header, None).unwrap().into_iter();
+        numbers.extend(entries.filter_map(|it| it.body.map(|_| it.entry.seq)));
+        cursor = header.last;
+    }
+    assert_eq!(cursor, buffer.head());
+    numbers
+}
+
+#[test]
+fn readers_with_the_same_filter_get_the_same_memory() {
+    let mut buffer = Buffer::new(0, true);
+    push(&mut buffer, &[post()], 1..=1).unwrap();
+    let frame = buffer.after(0).unwrap();
+    let memory = |channels: &[u16]| frame.message(&Filter::new(Some(channels.into()), true));
+    assert_eq!(memory(&[0, 3]).as_ptr(), memory(&[3, 0, 0]).as_ptr());
+    assert!(memory(&[3]).len() < memory(&[0]).len());
+}
+
+#[test]
+fn a_frame_that_leaves_a_gap_is_refused() {
+    let mut buffer = Buffer::new(0, true);
+    assert!(push(&mut buffer, &[post(), post()], 2..=2).is_err());
+    assert_eq!(buffer.head(), 0);
+}
+
+#[test]
+fn a_retraction_of_a_post_that_is_not_the_signers_drops_nothing() {
+    let (mut buffer, post_id) = (Buffer::new(0, true), id(1));
+    let idle = Effect::Retract {
+        post: post_id,
+        at: None,
+    };
+    push(&mut buffer, &[post(), idle], 1..=2).unwrap();
+    assert_eq!(bodies_after(&buffer, 0), [1]);
+}
+
+#[test]
+fn however_frames_overlap_each_live_body_is_sent_once_and_no_retracted_one() {
+    for seed in 0..50 {
+        let (mut random, mut buffer) = (SmallRng::seed_from_u64(seed), Buffer::new(0, true));
+        let (mut log, mut live) = (Vec::new(), Vec::new());
+        while log.len() < 60 {
+            let first = random.random_range(log.len().saturating_sub(4)..=log.len()) as Seq + 1;
+            for _ in 0..random.random_range(1..5) {
+                if live.is_empty() || random.random_bool(0.7) {
+                    log.push(post());
+                    live.push(log.len() as Seq);
+                } else {
+                    log.push(retraction(live.remove(random.random_range(0..live.len()))));
+                }
+            }
+            push(&mut buffer, &log, first..=log.len() as Seq).unwrap();
+            buffer.trim(random.random_range(2_000..20_000), Instant::now());
+            let held = live.iter().copied().filter(|seq| *seq > buffer.base());
+            assert_eq!(bodies_after(&buffer, buffer.base()), Vec::from_iter(held));
+        }
+        buffer.trim(usize::MAX, Instant::now() + KEEP);
+        assert_eq!((buffer.size_bytes(), buffer.bodies.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_reader_who_slept_through_a_ban_is_checked_again_even_after_it_is_forgotten() {
+    let mut buffer = Buffer::new(0, false);
+    push(&mut buffer, &[post(), ban(7), post()], 1..=3).unwrap();
+    let (seq, member) = (2, Some(did(7)));
+    let named = Admittance::InDoubt(Some(Exclusion { seq, member }));
+    assert_eq!(buffer.admittance(1, Some(&did(7))), named);
+    assert_eq!(buffer.admittance(1, Some(&did(8))), Admittance::Holds);
+
+    buffer.trim(0, Instant::now() + KEEP);
+    assert_eq!(
+        buffer.admittance(1, Some(&did(7))),
+        Admittance::InDoubt(None)
+    );
+    assert_eq!(buffer.admittance(2, Some(&did(8))), Admittance::Holds);
+}
