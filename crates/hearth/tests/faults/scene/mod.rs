@@ -318,11 +318,11 @@ fn unsettled(node: &Node) -> Vec<String> {
         Err(error) => return vec![format!("no status: {error}")],
     };
     let is_normal = |shard: &&serde_json::Value| {
-        let replica = &shard["replica"];
+        let (replica, holders) = (&shard["replica"], shard["replicas"].as_array().unwrap());
         let votes = [&shard["answers"], &replica["votes"], &replica["settled"]]
             .iter()
             .all(|it| **it == true);
-        !shard["leader"].is_null() && (replica.is_null() || votes)
+        !shard["leader"].is_null() && (votes || !holders.contains(&status["node"]))
     };
     let shards = status["shards"].as_array().unwrap().iter();
     shards
