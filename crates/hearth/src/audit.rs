@@ -104,12 +104,20 @@ impl Origin {
         log: &str,
         depth: Depth,
     ) -> Result<(Box<dyn Source>, Option<bool>)> {
-        if log.parse::<GroupId>().is_err() && Path::new(log).is_file() {
+        let is_id = log.parse::<GroupId>().is_ok();
+        if !is_id && Path::new(log).is_file() {
             let file = File::open(log).and_then(|file| ExportFile::open(BufReader::new(file)));
             let file = file.with_context(|| format!("cannot read {log}"))?;
             return Ok((Box::new(file), None));
         }
-        let download = self.download(options, log, depth)?;
+        let download = self
+            .download(options, log, depth)
+            .map_err(|error| match is_id {
+                true => error,
+                false => error.context(format!(
+                    "{log} is not a file, and cannot be read as a group"
+                )),
+            })?;
         let stale = download.is_stale();
         Ok((Box::new(download), Some(stale)))
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hearth_core::proof::{Proven, check_pages};
 use hearth_core::wire::call::{GetLog, GetPages, Method};
-use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::wire::{Problem, ProblemCode, Reply};
 use hearth_core::{Device, GroupId, Invalid, PageKey, PublicKey, Seq};
 use tokio::runtime::Runtime;
 
@@ -17,6 +17,10 @@ use crate::{Config, Connection, Event, Network, View, now_ms};
 
 const STRETCH_ENTRIES: u64 = 16_384;
 const CONNECTIONS: u64 = 9;
+/// How many parts each connection fetches ahead: together, about as many as are checked at a time.
+const PARTS_AHEAD: usize = 4;
+/// How long every server may refuse to connect.
+const CONNECT_MS: u64 = 2_000;
 /// How long the servers may stay unavailable, or behind.
 const PATIENCE_MS: u64 = 10_000;
 const PAUSE: Duration = Duration::from_millis(100);
@@ -75,7 +79,7 @@ impl Download {
         for turn in 0..count {
             let other = || Fetcher::new(request.clone(), Some(turn as usize));
             let fetcher = first.take().map_or_else(other, Ok)?;
-            let (sender, receiver) = sync_channel(2);
+            let (sender, receiver) = sync_channel(PARTS_AHEAD);
             let starts = (turn * STRETCH_ENTRIES..last).step_by((count * STRETCH_ENTRIES) as usize);
             std::thread::Builder::new().spawn(move || fetcher.run(starts, last, &sender))?;
             fetchers.push(receiver);
@@ -215,30 +219,32 @@ impl Fetcher {
     /// Makes a call, and makes it again while the servers are unavailable.
     fn call<M: Method + Clone>(&mut self, input: &M) -> Result<M::Output, Problem> {
         let until_ms = now_ms() + PATIENCE_MS;
-        let mut trouble = None;
         loop {
             let (call, member) = (input.clone().into_call(), self.request.member.as_ref());
             self.connection.client().call(call, member);
-            let reply = self.runtime.block_on(async {
-                loop {
-                    match self.connection.next().await {
-                        Event::Reply { reply, .. } => return reply,
-                        Event::Disconnected { why } => trouble = Some(why),
-                        Event::Connected { .. } => trouble = None,
-                        _ => {}
-                    }
-                }
-            });
-            match M::output(reply) {
-                Err(problem) if problem.error != ProblemCode::Unavailable => return Err(problem),
-                Err(_) if now_ms() < until_ms => std::thread::sleep(PAUSE),
-                Err(problem) => {
-                    return Err(
-                        trouble.map_or(problem, |why| ProblemCode::Unavailable.because(why))
-                    );
+            match M::output(self.runtime.block_on(reply(&mut self.connection))?) {
+                Err(it) if it.error == ProblemCode::Unavailable && now_ms() < until_ms => {
+                    std::thread::sleep(PAUSE);
                 }
                 output => return output,
             }
+        }
+    }
+}
+
+/// The reply to the one call that is out.
+async fn reply(connection: &mut Connection) -> Result<Reply, Problem> {
+    let mut lost_ms = None;
+    loop {
+        match connection.next().await {
+            Event::Reply { reply, .. } => return Ok(reply),
+            Event::Connected { .. } => lost_ms = None,
+            Event::Disconnected { why }
+                if *lost_ms.get_or_insert(now_ms()) + CONNECT_MS < now_ms() =>
+            {
+                return Err(ProblemCode::Unavailable.because(why));
+            }
+            _ => {}
         }
     }
 }

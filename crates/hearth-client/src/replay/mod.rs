@@ -32,7 +32,7 @@ use self::state::{Routes, State};
 use crate::follow::founds;
 
 /// About how many bytes are checked in one step. Two steps are in memory at a time.
-const STEP_BYTES: usize = 64 << 20;
+const STEP_BYTES: usize = 48 << 20;
 
 /// What a log is checked against.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,10 +86,16 @@ pub enum Failure {
     },
     /// The servers would not or could not send it.
     #[error("the log could not be fetched: {0}")]
-    Refused(#[from] Problem),
+    Refused(Problem),
     /// A file could not be read or written.
     #[error(transparent)]
     File(#[from] io::Error),
+}
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        Self::Refused(problem)
+    }
 }
 
 impl Failure {
