@@ -13,10 +13,15 @@ use rand::{Rng, rngs::SmallRng};
 
 /// Quiet time before a ping, while an answer is due.
 const PING_BUSY_MS: u64 = 300;
+/// Quiet time before a ping, while only backlog is unanswered. In a storm that is thousands of
+/// connections for seconds, and their pings must not become a load of their own.
+const PING_BACKLOG_MS: u64 = 3_000;
 /// Quiet time before a ping, while nothing is due.
 const PING_IDLE_MS: u64 = 15_000;
 /// How long a ping may go unanswered, beyond the time that the handshake took.
 const SILENCE_MS: u64 = 500;
+/// The same, while no member waits for an answer.
+const SILENCE_IDLE_MS: u64 = 2_000;
 /// How long a server may get nothing done. It allows for an election.
 const STALL_MS: u64 = 1_100;
 /// The same, for a server that was just moved to and says that it has no majority either.
@@ -57,7 +62,9 @@ pub enum Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owed {
     Nothing,
-    /// Answers that may take long, so only a sign of life.
+    /// Answers to backlog, which no member waits for.
+    Backlog,
+    /// Replies that may take long, so only a sign of life.
     Life,
     /// Answers that a working majority gives at once.
     Progress,
@@ -222,7 +229,7 @@ impl Link {
     /// Pings, dials and gives up on attempts, as the time demands.
     pub(crate) fn watch(&mut self, now_ms: u64, owed: Owed, rng: &mut SmallRng) {
         if let Some(current) = &mut self.current {
-            if current.owed == Owed::Nothing && owed > Owed::Nothing {
+            if current.owed < owed.min(Owed::Life) {
                 current.quiet_ms = now_ms;
             }
             if current.owed < Owed::Progress {
@@ -280,7 +287,11 @@ impl Link {
             return if self.wanted { 0 } else { u64::MAX };
         };
         let patience = |base_ms: u64| current.handshake_ms + (base_ms << self.strikes);
-        let silent_ms = current.pinged_ms.map(|at_ms| at_ms + patience(SILENCE_MS));
+        let silence_ms = match current.owed {
+            Owed::Nothing | Owed::Backlog => SILENCE_IDLE_MS,
+            _ => SILENCE_MS,
+        };
+        let silent_ms = current.pinged_ms.map(|at_ms| at_ms + patience(silence_ms));
         let faulty_ms = current
             .faulty
             .then(|| current.began_ms + patience(STALL_MS));
@@ -316,6 +327,7 @@ impl Current {
     fn ping_ms(&self) -> Option<u64> {
         let quiet_ms = match self.owed {
             Owed::Nothing => PING_IDLE_MS,
+            Owed::Backlog => PING_BACKLOG_MS,
             _ => PING_BUSY_MS,
         };
         self.pinged_ms.is_none().then_some(self.quiet_ms + quiet_ms)

@@ -68,7 +68,7 @@ impl Outbox {
         } else if self.flights.is_empty() {
             Owed::Nothing
         } else {
-            Owed::Life
+            Owed::Backlog
         }
     }
 

@@ -69,6 +69,17 @@ fn servers_that_are_busy_or_slow_are_not_left() {
 }
 
 #[test]
+fn a_backlog_that_waits_its_turn_pings_rarely_and_still_leaves_a_frozen_server() {
+    let mut world = World::online();
+    world.health[0] = Health::Frozen;
+    let (writing, backlog) = (world.writing("old"), true);
+    world.send("ann", Writing { backlog, ..writing });
+    world.run(2500);
+    assert_eq!((world.sent.len(), world.dials), (1, 1));
+    assert!(world.drain() < 3000);
+}
+
+#[test]
 fn a_cluster_that_is_down_is_not_hammered_and_is_found_when_it_returns() {
     for (health, most_dials) in [(Health::Dead, 120), (Health::CutOff, 20)] {
         let mut world = World::online();
