@@ -137,6 +137,12 @@ impl Link {
         self.wanted = self.servers > 0;
     }
 
+    pub(crate) fn hurry(&mut self) {
+        if self.current.is_none() && self.attempts.is_empty() {
+            self.next_dial_ms = 0;
+        }
+    }
+
     pub(crate) fn stop(&mut self) {
         self.drop_attempts();
         if let Some(Current { socket, server, .. }) = self.current.take() {

@@ -19,7 +19,7 @@ pub(crate) struct Home {
     pub(crate) db: Database,
     pub(crate) keys: KeyFiles,
     pub(crate) members: RwLock<Members>,
-    /// Held while a member is added.
+    /// Held while the first member is added, or one gets a new device.
     pub(crate) admitting: tokio::sync::Mutex<()>,
     /// Never held across a wait, nor together with `members`.
     pub(crate) link: Mutex<Link>,

@@ -115,7 +115,13 @@ impl Home {
     }
 
     pub(crate) async fn add_member(&self, request: AddMember) -> Result<Identity, Error> {
-        let _admitting = self.admitting.lock().await;
+        // New members can share a sync. But one must be first, and a member has one device here.
+        let alone = !matches!(request.origin, Origin::New) || self.members.read().all.is_empty();
+        let _admitting = if alone {
+            Some(self.admitting.lock().await)
+        } else {
+            None
+        };
         let member = self.admit(request.name, request.origin).await?;
         Ok(self.identity(&member))
     }
@@ -175,9 +181,7 @@ impl Home {
             )));
         }
         if members.get(&name).is_some() {
-            return Err(Error::Invalid(format!(
-                "another member here is called {name}; choose another name"
-            )));
+            return Err(members::name_taken(&name));
         }
         Ok(name)
     }

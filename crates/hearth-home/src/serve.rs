@@ -17,6 +17,9 @@ use crate::keys::KeyFiles;
 use crate::store::Database;
 use crate::store::settings::{self, Host};
 
+/// Requests share one connection and one database, so more threads would only wait.
+const THREADS: usize = 4;
+
 /// What `hearth home` takes.
 #[derive(Debug, clap::Args)]
 pub struct HomeArgs {
@@ -47,7 +50,9 @@ impl HomeArgs {
         let cannot = || format!("cannot use the folder {}", path.display());
         let _lock = folder.claim().with_context(cannot)?;
         let db = Database::open(&folder.database()).with_context(cannot)?;
-        tokio::runtime::Runtime::new()?.block_on(self.serve(&folder, db))
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
+        runtime.block_on(self.serve(&folder, db))
     }
 
     async fn serve(self, folder: &Folder, db: Database) -> Result<()> {

@@ -53,6 +53,11 @@ impl Client {
         self.session.link.start();
     }
 
+    /// Cuts short the pause before the next attempt to connect, because someone is waiting.
+    pub fn hurry(&mut self) {
+        self.session.link.hurry();
+    }
+
     /// Drops the connection until [`Client::connect`]. Nothing else is forgotten.
     pub fn disconnect(&mut self) {
         self.session.link.stop();

@@ -103,6 +103,10 @@ pub struct DeviceGrant {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDevices {}
 
+/// Searches the logs of the member's groups for devices that this server does not know of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDevices {}
+
 /// A member's devices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Devices {

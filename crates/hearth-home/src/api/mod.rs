@@ -53,6 +53,7 @@ methods! {
     "request-device" RequestDevice -> DeviceRequest,
     "grant-device" GrantDevice -> DeviceGrant,
     "list-devices" ListDevices -> Devices,
+    "find-devices" FindDevices -> Devices,
     "revoke-device" RevokeDevice -> Outbox,
     "write" Write -> Written,
     "resend" Resend -> Written,

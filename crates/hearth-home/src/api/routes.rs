@@ -33,6 +33,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             })
             .member(|home, me, it: GrantDevice| async move { home.grant_device(&me, it).await })
             .member(|home, me, _: ListDevices| async move { home.devices(&me).await })
+            .member(|home, me, _: FindDevices| async move { home.find_devices(&me).await })
             .member(|home, me, it: RevokeDevice| async move { home.revoke_device(&me, it).await })
             .member(|home, me, it: Write| async move { home.write(&me, it).await })
             .member(|home, me, it: Resend| async move { home.resend(&me, it).await })

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 
 use hearth_client::{Applied, Event};
 use hearth_core::wire::Want;
@@ -17,37 +17,42 @@ use crate::home::Home;
 use crate::store::edits::Fate;
 use crate::store::records;
 
-/// Events that are handled before requests get the link again.
-const EVENT_BATCH: usize = 64;
+/// What an event calls for that cannot be done while the link is locked.
+enum Chore {
+    Supply(Want),
+    CheckStandings(GroupId),
+}
 
 impl Home {
     /// Keeps the connection going, for ever.
     pub(crate) async fn run_link(self: Arc<Self>) {
         loop {
-            let wants = poll_fn(|cx| {
-                let mut link = self.link.lock();
-                let (mut wants, mut handled) = (Vec::new(), 0);
-                while handled < EVENT_BATCH
-                    && let Poll::Ready(event) = link.connection.poll_event(cx)
-                {
-                    wants.extend(link.handle(event));
-                    handled += 1;
+            for chore in poll_fn(|cx| self.poll_link(cx)).await {
+                match chore {
+                    Chore::Supply(want) => self.supply(want).await,
+                    Chore::CheckStandings(group) => {
+                        tokio::spawn(self.clone().check_standings(group));
+                    }
                 }
-                if !link.notes.is_empty() {
-                    self.unsaved.notify_one();
-                }
-                if handled == 0 {
-                    Poll::Pending
-                } else {
-                    Poll::Ready(wants)
-                }
-            });
-            for want in wants.await {
-                self.supply(want).await;
             }
             self.changed.notify_waiters();
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Handles events. It never stops while the client holds one, so a request sees no view that is
+    /// ahead of what was learnt from it, such as a ban.
+    fn poll_link(&self, cx: &mut Context) -> Poll<Vec<Chore>> {
+        let (mut link, mut chores) = (self.link.lock(), Vec::new());
+        let mut next = Some(ready!(link.connection.poll_event(cx)));
+        while let Some(event) = next {
+            chores.extend(link.handle(event));
+            next = link.client().poll_event();
+        }
+        if !link.notes.is_empty() {
+            self.unsaved.notify_one();
+        }
+        Poll::Ready(chores)
     }
 
     /// Answers the host's request for records.
@@ -66,10 +71,9 @@ impl Home {
 }
 
 impl Link {
-    /// Handles an event, or hands back one that needs the disk.
-    fn handle(&mut self, event: Event) -> Option<Want> {
+    fn handle(&mut self, event: Event) -> Option<Chore> {
         match event {
-            Event::Want(want) => return Some(want),
+            Event::Want(want) => return Some(Chore::Supply(want)),
             Event::Connected { server } => self.connected(server),
             Event::Disconnected { why } => {
                 if self.offline.is_none() {
@@ -112,15 +116,10 @@ impl Link {
                 entries,
                 ..
             } => self.advanced(group, last, entries),
-            Event::Reset { group, .. } => {
-                let followed = self.followed(group)?;
-                followed
-                    .seats
-                    .values_mut()
-                    .for_each(|seat| seat.checked = false);
-                (followed.unsaved, followed.warming, followed.problem) = (true, true, None);
-                followed.tell(News::Changed);
+            Event::Reset { group, seq, .. } => {
+                self.followed(group)?.reset(seq);
                 self.warm(group);
+                return Some(Chore::CheckStandings(group));
             }
             Event::Loaded { group } | Event::Bodies { group, .. } | Event::Erase { group, .. } => {
                 self.followed(group)?.unsaved = true;
@@ -196,13 +195,21 @@ impl Link {
                 }
                 Effect::RevokeKey { key } if self.is_home_of(&author) => {
                     self.notes.push(Note::Revoked(author, key));
-                    self.keep_seat(group, author).checked = false;
+                    if self.devices[&author].key.public() == key {
+                        self.refuse(group, author);
+                    }
                 }
                 _ => {}
             }
         }
         if let Some(followed) = self.followed(group) {
             (followed.unsaved, followed.problem) = (true, None);
+            followed.reshaped |= entries.iter().any(|applied| {
+                matches!(
+                    applied.entry.effect,
+                    Effect::Channel { .. } | Effect::Role { .. }
+                )
+            });
             followed.tell(News::Entries(entries.into(), last));
         }
         self.warm(group);

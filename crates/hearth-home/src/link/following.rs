@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hearth_client::{Applied, Following, Start, View};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{ChannelNo, Did, GroupId, Seq, Standing};
+use hearth_core::{ChannelNo, Device, Did, GroupId, Seq, Standing};
 use tokio::sync::broadcast;
 
 use super::{Link, Note};
@@ -33,14 +33,25 @@ pub(crate) enum News {
     Changed,
 }
 
+/// How sure the server is of a member's standing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Certainty {
+    /// The host confirmed it, and the view has seen every entry since.
+    Checked,
+    /// It is the last that was heard, and the view shows nothing newer.
+    #[default]
+    Assumed,
+    /// The view skipped entries on another member's pass, and one of them may have been a ban.
+    Doubtful,
+}
+
 /// One member's tie to a group.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Seat {
     pub(crate) standing: Option<Standing>,
     /// The entry that set the standing.
     pub(crate) since: Seq,
-    /// Whether no change of standing can have been missed.
-    pub(crate) checked: bool,
+    pub(crate) certainty: Certainty,
     /// Whether the host refused this member's pass.
     pub(crate) refused: bool,
     /// Whether it is on disk. One that is not lasts only for a read that may yet fail.
@@ -59,6 +70,8 @@ pub(crate) struct Followed {
     pub(crate) current: u64,
     /// Whether the view differs from the one on disk.
     pub(super) unsaved: bool,
+    /// Whether it differs in its channels or roles, which edits made offline will need to name.
+    pub(super) reshaped: bool,
     /// Whether the newest posts are still being fetched.
     pub(super) warming: bool,
     news: Option<broadcast::Sender<News>>,
@@ -75,6 +88,21 @@ impl Followed {
 
     pub(super) fn tell(&mut self, news: News) {
         self.news.take_if(|listeners| listeners.send(news).is_err());
+    }
+
+    /// The view began anew at the entry `seq`.
+    pub(super) fn reset(&mut self, seq: Seq) {
+        for (did, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.since < seq) {
+            let vouched = self.reader == Some(*did) || seat.standing != Some(Standing::Active);
+            seat.certainty = if vouched {
+                Certainty::Assumed
+            } else {
+                Certainty::Doubtful
+            };
+        }
+        (self.unsaved, self.reshaped) = (true, true);
+        (self.warming, self.problem) = (true, None);
+        self.tell(News::Changed);
     }
 
     /// The member whose pass is most likely to be taken: the present reader, if none is likelier.
@@ -120,8 +148,26 @@ impl Link {
     pub(crate) fn view_for(&mut self, group: GroupId, member: &Did) -> Option<&View> {
         let seat = *self.seat(group, member)?;
         let view = self.client().view(group)?;
-        let inside = seat.standing == Some(Standing::Active) && !seat.refused;
+        let inside = seat.standing == Some(Standing::Active)
+            && !seat.refused
+            && seat.certainty != Certainty::Doubtful;
         (view.core()?.profile.public || inside).then_some(view)
+    }
+
+    /// The members who are not shown a private group until their standing is checked.
+    pub(crate) fn doubtful(&mut self, group: GroupId) -> Vec<Device> {
+        let core = self.client().view(group).and_then(View::core);
+        let private = core.is_none_or(|core| !core.profile.public);
+        let seats = self
+            .groups
+            .get(&group)
+            .filter(|_| private)
+            .into_iter()
+            .flat_map(|it| &it.seats);
+        let doubtful = seats.filter(|(_, seat)| seat.certainty == Certainty::Doubtful);
+        doubtful
+            .filter_map(|(did, _)| self.devices.get(did).cloned())
+            .collect()
     }
 
     /// Takes up a membership from the disk.
@@ -175,10 +221,13 @@ impl Link {
 
     /// Learns where a member here stands as of the entry `since`, unless later news came first.
     pub(crate) fn learn_standing(&mut self, group: GroupId, member: Did, to: Standing, since: Seq) {
-        let seat = self.keep_seat(group, member);
-        if seat.since >= since {
+        if self.keep_seat(group, member).since >= since {
             return;
         }
+        if to != Standing::Active {
+            self.note_last_channels(group, member);
+        }
+        let seat = self.keep_seat(group, member);
         (seat.standing, seat.since, seat.refused) = (Some(to), since, false);
         let standing = Some(to);
         self.notes.push(Note::Membership(Membership {
@@ -207,6 +256,7 @@ impl Link {
             seat.refused = false;
             self.follow(group, None);
         }
+        self.hurry();
         self.client().sync(group)
     }
 
@@ -244,7 +294,7 @@ impl Link {
     pub(super) fn renew_passes(&mut self, member: &Did) {
         for Membership { group, .. } in self.memberships(member) {
             let seat = self.keep_seat(group, *member);
-            (seat.refused, seat.checked) = (false, false);
+            seat.refused = false;
             self.follow(group, None);
         }
     }
@@ -256,10 +306,26 @@ impl Link {
         };
         let forbidden = problem.error == ProblemCode::Forbidden;
         followed.problem = Some(problem);
-        let reader = followed.reader.and_then(|did| followed.seats.get_mut(&did));
-        if let Some(seat) = reader.filter(|_| forbidden) {
-            (seat.refused, seat.checked) = (true, false);
+        if let Some(reader) = followed.reader.filter(|_| forbidden) {
+            self.refuse(group, reader);
             self.follow(group, None);
+        }
+    }
+
+    /// The host does not take a member's pass.
+    pub(crate) fn refuse(&mut self, group: GroupId, member: Did) {
+        self.note_last_channels(group, member);
+        if let Some(seat) = self.seat(group, &member) {
+            seat.refused = true;
+        }
+    }
+
+    /// A member who is shut out can still address a post, and so hear why it is rejected.
+    fn note_last_channels(&mut self, group: GroupId, member: Did) {
+        let core = self.view_for(group, &member).and_then(View::core);
+        if let Some(core) = core.filter(|core| !core.profile.public) {
+            let channels = core.channels.clone();
+            self.notes.push(Note::LastChannels(group, member, channels));
         }
     }
 

@@ -18,7 +18,7 @@ use hearth_core::{Action, Device, Did, EditId, GroupId, PublicKey, Retry, Standi
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-pub(crate) use self::following::{Followed, News, VIEW_BODY_BYTES};
+pub(crate) use self::following::{Certainty, Followed, News, Seat, VIEW_BODY_BYTES};
 pub(crate) use self::saving::Note;
 use crate::Error;
 use crate::home::Home;
@@ -27,12 +27,16 @@ use crate::store::settings::Host;
 
 /// How long a call may take.
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
+/// How often members' requests may cut short the pause between attempts to connect.
+const HURRY_PERIOD: Duration = Duration::from_millis(250);
 
 pub(crate) struct Link {
     connection: Connection,
     host: Host,
     /// Since when there has been no connection, and the last reason why.
     offline: Option<(Instant, String)>,
+    /// When a request last hurried the connection.
+    hurried: Instant,
     /// What signs for each member here.
     devices: HashMap<Did, Device>,
     groups: HashMap<GroupId, Followed>,
@@ -62,6 +66,7 @@ impl Link {
             connection,
             host,
             offline: Some((Instant::now(), why.into())),
+            hurried: Instant::now(),
             devices: HashMap::new(),
             groups: HashMap::new(),
             retries: HashMap::new(),
@@ -91,6 +96,14 @@ impl Link {
     pub(crate) fn trouble(&self) -> Option<(Duration, &str)> {
         let (since, why) = self.offline.as_ref()?;
         Some((since.elapsed(), why))
+    }
+
+    /// Tries to connect at once, for a member who is waiting.
+    pub(crate) fn hurry(&mut self) {
+        if self.offline.is_some() && self.hurried.elapsed() > HURRY_PERIOD {
+            self.hurried = Instant::now();
+            self.client().hurry();
+        }
     }
 
     /// What the host last said of a pending edit.

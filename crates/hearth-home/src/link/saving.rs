@@ -1,13 +1,15 @@
 //! Writing what the link learns to disk.
 //!
-//! Verdicts, standings and erasures are written at once, and views every second. Nothing here is
-//! the only copy: an edit whose verdict is lost in a crash is sent again and gets the same one, and
-//! a view goes on from wherever it was saved. A read has its view written before it is shown, so
-//! what a member saw never goes back, and a post that they saw retracted is off the disk.
+//! Verdicts, standings and erasures are written at once, and with them any view that has new
+//! channels or roles; other views are written every second. Nothing here is the only copy: an edit
+//! whose verdict is lost in a crash is sent again and gets the same one, and a view goes on from
+//! wherever it was saved. A read has its view written before it is shown, so what a member saw
+//! never goes back, and a post that they saw retracted is off the disk.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hearth_core::page::Channel;
 use hearth_core::{Did, EditId, GroupId, PostUri, PublicKey, Reason, Verdict};
 use rusqlite::Connection;
 
@@ -31,6 +33,8 @@ pub(crate) enum Note {
     Membership(Membership),
     /// A member has no more to do with a group.
     Forgotten(GroupId, Did),
+    /// A member loses sight of a group that has these channels.
+    LastChannels(GroupId, Did, Vec<Channel>),
     /// No member here may see a group any more.
     ViewLost(GroupId),
     Retracted(GroupId, PostUri),
@@ -100,10 +104,10 @@ impl Link {
         let mut views = Vec::new();
         for (&group, followed) in &mut self.groups {
             if followed.unsaved
-                && wanted(group)
+                && (followed.reshaped || wanted(group))
                 && let Some(view) = self.connection.client().view(group)
             {
-                followed.unsaved = false;
+                (followed.unsaved, followed.reshaped) = (false, false);
                 views.push((group, view.save()));
             }
         }
@@ -131,6 +135,9 @@ impl Batch {
                 Note::Settled(id, fate) => settle(db, *id, fate)?,
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Forgotten(group, member) => groups::drop_membership(db, *group, member)?,
+                Note::LastChannels(group, member, channels) => {
+                    groups::put_last_channels(db, *group, member, channels)?;
+                }
                 Note::ViewLost(group) => groups::erase_view(db, *group)?,
                 Note::Retracted(group, uri) => records::retract(db, *group, uri)?,
                 Note::Revoked(member, key) => {

@@ -4,11 +4,13 @@
 //! and can carry those that are still pending without the key that signed them.
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, FORMAT_VERSION, Invalid, PostUri, Run};
+use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri, Run};
 use rusqlite::Connection;
 
 use crate::Error;
-use crate::api::{Archive, Import, Imported, Item, ListRecords, OwnRecord, PAGE_ITEMS, Records};
+use crate::api::{
+    Archive, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS, Records,
+};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
@@ -136,8 +138,8 @@ fn exported((stored, record): (Stored, Option<Body>)) -> Item {
 /// Part of an export whose every edit is the member's own, with the record that it pins.
 #[derive(Default)]
 struct Checked {
-    devices: Vec<crate::api::KnownDevice>,
-    tombstones: Vec<(hearth_core::GroupId, PostUri)>,
+    devices: Vec<KnownDevice>,
+    tombstones: Vec<(GroupId, PostUri)>,
     memberships: Vec<Membership>,
     edits: Vec<Prepared>,
 }

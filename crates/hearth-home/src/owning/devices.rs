@@ -6,8 +6,10 @@
 use std::collections::HashSet;
 
 use hearth_core::format::run::grant_claim;
+use hearth_core::wire::ProblemCode;
 use hearth_core::{Action, Device, Did, GroupId, Invalid, PublicKey, Signature, limits};
 
+use super::search::Traces;
 use crate::Error;
 use crate::api::{
     DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Outbox, Phrase,
@@ -107,6 +109,30 @@ impl Home {
         let (did, this) = (member.did, member.device.key.public());
         let devices = self.db.read(move |db| members::devices(db, &did)).await?;
         Ok(Devices { this, devices })
+    }
+
+    /// Learns of the member's other devices, lost ones included, from what they signed.
+    pub(crate) async fn find_devices(&self, member: &Member) -> Result<Devices, Error> {
+        let (did, mut traces, mut searched) = (member.did, Traces::default(), Ok(()));
+        let memberships = self.link.lock().memberships(&did);
+        for membership in memberships {
+            let group = membership.group;
+            if let Err(problem) = self.search(member, group, true, &mut traces).await
+                && problem.error == ProblemCode::Unavailable
+            {
+                searched = Err(Error::Unavailable(format!(
+                    "{group} could not be searched ({problem}); try again later"
+                )));
+            }
+        }
+        let noted = self.db.write(move |db| {
+            traces.devices.union(&traces.revoked).try_for_each(|&key| {
+                let (name, revoked) = (String::new(), traces.revoked.contains(&key));
+                members::note_device(db, &did, &KnownDevice { key, name, revoked })
+            })
+        });
+        noted.await.and(searched)?;
+        self.devices(member).await
     }
 
     pub(crate) async fn revoke_device(

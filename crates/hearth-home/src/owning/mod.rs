@@ -4,3 +4,4 @@
 mod archive;
 mod devices;
 mod retract_all;
+mod search;

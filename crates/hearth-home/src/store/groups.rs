@@ -1,6 +1,7 @@
 //! The groups that the members here have to do with, and the saved views of them.
 
-use hearth_core::{Did, GroupId, Seq, Standing};
+use hearth_core::page::Channel;
+use hearth_core::{Did, GroupId, Seq, Standing, cbor};
 use rusqlite::{Connection, Row};
 
 use super::{damaged, did, execute, rows, slots};
@@ -24,7 +25,7 @@ pub(crate) fn memberships(db: &Connection) -> Result<Vec<Membership>, Error> {
 
 /// Stores a membership, unless a later standing is known.
 pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result<(), Error> {
-    let sql = "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4)
+    let sql = "INSERT INTO memberships (grp, member, standing, since) VALUES (?1, ?2, ?3, ?4)
                ON CONFLICT DO UPDATE SET standing = ?3, since = ?4 WHERE since < ?4";
     let standing = (membership.standing)
         .map(|standing| serde_json::to_string(&standing).expect("a plain name"));
@@ -36,6 +37,31 @@ pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result
 pub(crate) fn drop_membership(db: &Connection, group: GroupId, member: &Did) -> Result<(), Error> {
     let sql = "DELETE FROM memberships WHERE grp = ? AND member = ?";
     execute(db, sql, (group.0, member.as_str())).map(drop)
+}
+
+/// Remembers the channels that a member saw last, before they lost sight of a group.
+pub(crate) fn put_last_channels(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+    channels: &[Channel],
+) -> Result<(), Error> {
+    let sql = "UPDATE memberships SET last_channels = ? WHERE grp = ? AND member = ?";
+    execute(db, sql, (cbor::encode(&channels), group.0, member.as_str())).map(drop)
+}
+
+/// What [`put_last_channels`] stored.
+pub(crate) fn last_channels(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+) -> Result<Vec<Channel>, Error> {
+    let sql = "SELECT last_channels FROM memberships
+               WHERE grp = ? AND member = ? AND last_channels IS NOT NULL";
+    let mut found = rows(db, sql, (group.0, member.as_str()), |row| {
+        cbor::decode(&row.get::<_, Vec<u8>>(0)?).map_err(damaged)
+    })?;
+    Ok(found.pop().unwrap_or_default())
 }
 
 /// A group's saved view.

@@ -34,19 +34,30 @@ pub(crate) fn all(db: &Connection) -> Result<Vec<Row>, Error> {
 /// Adds a member, or gives one who is here already a new device key.
 pub(crate) fn put(db: &Connection, member: &Row) -> Result<(), Error> {
     let sql = "INSERT INTO members VALUES (?1, ?2, ?3, ?4)
-               ON CONFLICT (did) DO UPDATE SET device = ?3, device_grant = ?4";
+               ON CONFLICT (did) DO UPDATE SET device = ?3, device_grant = ?4
+               ON CONFLICT (name) DO NOTHING";
     let did = member.did.as_str();
-    execute(
+    if execute(
         db,
         sql,
         (did, &member.name, member.device.0, member.grant.0),
-    )?;
+    )? == 0
+    {
+        return Err(name_taken(&member.name));
+    }
     let device = KnownDevice {
         key: member.device,
         name: String::new(),
         revoked: false,
     };
     note_device(db, &member.did, &device)
+}
+
+/// The refusal for a second member of one name.
+pub(crate) fn name_taken(name: &str) -> Error {
+    Error::Invalid(format!(
+        "another member here is called {name}; choose another name"
+    ))
 }
 
 /// Remembers a device. A revocation is never undone, and a name is never blanked.

@@ -72,6 +72,8 @@ CREATE TABLE memberships (
     member TEXT NOT NULL,
     standing TEXT,
     since INTEGER NOT NULL DEFAULT 0,
+    -- The channels as the member last saw them, once they may see the group no more.
+    last_channels BLOB,
     PRIMARY KEY (grp, member)
 ) WITHOUT ROWID;
 

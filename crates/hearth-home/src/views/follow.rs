@@ -93,7 +93,7 @@ impl Listener {
         };
         let (member, group) = (&*self.member, self.group);
         if matches!(news, News::Changed) {
-            self.home.check_standing(member, group).await;
+            self.home.check_standing(&member.device, group).await;
         }
         let mut link = self.home.link.lock();
         let (view, now) = Visit {

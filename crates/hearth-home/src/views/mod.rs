@@ -6,26 +6,29 @@
 
 mod follow;
 mod groups;
+mod locate;
 mod posts;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use hearth_client::View;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetMembers;
-use hearth_core::{GroupId, PageKey};
+use hearth_core::{Device, Did, GroupId, PageKey};
 use tokio::time::Instant;
 
 pub(crate) use self::posts::text_of;
 use crate::Error;
 use crate::api::AsOf;
 use crate::home::Home;
-use crate::link::Link;
+use crate::link::{Certainty, Link, Seat};
 use crate::members::Member;
 
 /// How long a read waits for its confirmation. It outlasts an election.
 pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
-/// The same when no server has been reachable for longer than that.
+/// How long it waits for a connection, if there has been none for longer than that.
 const OFFLINE_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a confirmed read waits for pages and bodies.
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
@@ -58,7 +61,7 @@ impl Visit<'_> {
             .status(group)
             .is_some_and(|status| status.fresh);
         if link.view_for(group, did).is_none() {
-            return Err(why_unseen(link, group));
+            return Err(why_unseen(link, group, did));
         }
         let view = link.view_for(group, did).expect("just seen");
         let (seq, stale) = (view.seq(), !(self.confirmed && fresh));
@@ -75,15 +78,19 @@ impl Home {
         group: GroupId,
         patience: Duration,
     ) -> Result<Visit<'a>, Error> {
-        let (ticket, patience) = {
-            let mut link = self.link.lock();
+        let began = Instant::now();
+        let ticket = self.link.lock().ask(group, member.did);
+        let hopeful = |link: &mut Link| {
             let offline = link
                 .trouble()
                 .is_some_and(|(since, _)| since > CONFIRM_PATIENCE);
-            let most = if offline { OFFLINE_PATIENCE } else { patience };
-            (link.ask(group, member.did), patience.min(most))
+            (!offline).then_some(patience)
         };
-        let confirmed = self.until(Instant::now() + patience, |link| {
+        let patience = self
+            .until(began + OFFLINE_PATIENCE, hopeful)
+            .await
+            .unwrap_or_default();
+        let confirmed = self.until(began + patience, |link| {
             let Some(followed) = link.followed(group) else {
                 return Some(false);
             };
@@ -99,7 +106,7 @@ impl Home {
             confirmed,
         };
         if confirmed {
-            self.check_standing(member, group).await;
+            self.check_standing(&member.device, group).await;
         }
 
         let mut link = self.link.lock();
@@ -114,16 +121,22 @@ impl Home {
         Ok(visit)
     }
 
+    /// Settles the doubts that a jump of the view left, so that those members can read offline.
+    pub(crate) async fn check_standings(self: Arc<Self>, group: GroupId) {
+        const CALLS_AT_ONCE: usize = 16;
+        let doubtful = self.link.lock().doubtful(group);
+        let check = |device| self.check_standing(device, group);
+        stream::iter(&doubtful)
+            .for_each_concurrent(CALLS_AT_ONCE, check)
+            .await;
+    }
+
     /// Asks where a member stands, if the view may have missed a change: it began from a
     /// checkpoint, or the member is new to this server.
-    async fn check_standing(&self, member: &Member, group: GroupId) {
-        let did = member.did;
-        if self
-            .link
-            .lock()
-            .seat(group, &did)
-            .is_none_or(|seat| seat.checked)
-        {
+    async fn check_standing(&self, device: &Device, group: GroupId) {
+        let did = device.author;
+        let known = |seat: &mut Seat| seat.certainty == Certainty::Checked && !seat.refused;
+        if self.link.lock().seat(group, &did).is_none_or(known) {
             return;
         }
         let request = GetMembers {
@@ -132,20 +145,26 @@ impl Home {
             from: 0,
             limit: Some(1),
         };
-        let reply = self.call(&member.device, request).await;
+        let reply = self.call(device, request).await;
         let mut link = self.link.lock();
         let Some(seat) = link.seat(group, &did) else {
             return;
         };
         match reply {
-            Ok(reply) => {
-                (seat.checked, seat.refused) = (!reply.stale, false);
+            Ok(reply) if !reply.stale => {
+                (seat.certainty, seat.refused) = (Certainty::Checked, false);
                 if let Some(found) = reply.members.iter().find(|found| found.did == did) {
                     link.learn_standing(group, did, found.standing, found.since);
                 }
             }
-            Err(problem) => seat.refused |= problem.error == ProblemCode::Forbidden,
+            Err(problem) if problem.error == ProblemCode::Forbidden => link.refuse(group, did),
+            _ => {}
         }
+    }
+
+    /// Why a visit shows nothing.
+    pub(crate) fn unseen(&self, visit: Visit) -> Error {
+        why_unseen(&mut self.link.lock(), visit.group, &visit.member.did)
     }
 
     /// Fetches pages into the view, if that can be done in time.
@@ -156,8 +175,10 @@ impl Home {
 }
 
 /// Why a member has no view of a group.
-fn why_unseen(link: &mut Link, group: GroupId) -> Error {
-    let held = link.client().view(group).and_then(View::core).is_some();
+fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
+    let seat = link.seat(group, did);
+    let doubtful = seat.is_some_and(|seat| seat.certainty == Certainty::Doubtful && !seat.refused);
+    let held = !doubtful && link.client().view(group).and_then(View::core).is_some();
     let problem = link
         .followed(group)
         .and_then(|followed| followed.problem.clone());

@@ -1,22 +1,21 @@
-//! Reading posts: a channel's timeline, the pinned lists, and single posts by their address.
+//! Reading posts: a channel's timeline, and the pinned lists.
 
-use futures_util::future::join_all;
+use std::collections::HashSet;
+
 use hearth_client::{View, Window};
-use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{BodyRef, GetLog, GetVerdicts};
+use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{PostStatus, PostView};
-use hearth_core::{
-    Action, ChannelNo, EditId, Effect, GroupId, Page, PageKey, PostAt, PostUri, Record, Seq,
-    Verdict, cbor, limits,
-};
+use hearth_core::{Action, ChannelNo, Did, GroupId, PostAt, Record, cbor, limits};
+use rusqlite::Connection;
 
-use super::{CONFIRM_PATIENCE, Visit};
+use super::CONFIRM_PATIENCE;
 use crate::Error;
 use crate::api::{AsOf, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline};
 use crate::home::Home;
 use crate::link::{Link, Note, VIEW_BODY_BYTES};
 use crate::members::Member;
-use crate::store::{edits, records};
+use crate::store::edits::{self, Stored};
+use crate::store::records;
 use crate::writes::channel_in;
 
 /// The text of a record, unless it is of some other kind.
@@ -29,6 +28,12 @@ impl Home {
         let Read { before, limit, .. } = request;
         let limit = limit.min(PAGE_ITEMS as u32);
         let group = self.group_named(member, &request.group).await?;
+        // The outbox is read first, so a post that is saved meanwhile is in one list or the other.
+        let did = member.did;
+        let mut own = self
+            .db
+            .read(move |db| pending_posts(db, &did, group))
+            .await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
         let Some(outlook) = self.outlook(member, group).await? else {
             return Err(self.unseen(visit));
@@ -71,8 +76,18 @@ impl Home {
             }
         }
         let posts = self.shown(group, posts).await?;
-        let mut pending = self.pending_posts(member, group, channel).await?;
-        pending.retain(|own| !posts.iter().any(|post| Some(post.uri) == own.edit.uri));
+        let shown: HashSet<_> = posts.iter().map(|post| post.uri.post).collect();
+        own.retain(|(stored, _)| {
+            let here =
+                matches!(stored.edit.action, Action::Post { channel: to, .. } if to == channel);
+            here && !shown.contains(&stored.id())
+        });
+        let newest = own.drain(own.len().saturating_sub(limit as usize)..);
+        let pending = newest.map(|(stored, text)| PendingPost {
+            edit: self.link.lock().state_of(&stored),
+            text,
+        });
+        let pending = pending.collect();
         self.save_view(group).await;
         let before = posts
             .first()
@@ -139,97 +154,6 @@ impl Home {
         Ok(Pins { as_of, lists })
     }
 
-    /// Which of a member's groups a post is in: by what this server holds, or else by asking.
-    pub(crate) async fn group_of(&self, member: &Member, uri: PostUri) -> Result<GroupId, Error> {
-        if uri.owner == member.did
-            && let Some(made) = self
-                .db
-                .read(move |db| edits::of_post(db, &uri))
-                .await?
-                .first()
-        {
-            return Ok(made.group);
-        }
-        let memberships = self.link.lock().memberships(&member.did);
-        let groups = || memberships.iter().map(|membership| membership.group);
-        let holds = |&group: &GroupId| {
-            let mut link = self.link.lock();
-            link.view_for(group, &member.did)
-                .and_then(|view| place_in(view, uri.post))
-                .is_some()
-        };
-        if let Some(group) = groups().find(holds) {
-            return Ok(group);
-        }
-        let asked = join_all(groups().map(|group| self.seq_of(member, group, uri.post))).await;
-        let found = groups().zip(asked).find(|(_, seq)| seq.is_some());
-        found.map(|(group, _)| group).ok_or_else(|| {
-            Error::NotFound(format!(
-                "the post {uri} is in none of your groups that can be read now; check the \
-                 address, or name its group with --group"
-            ))
-        })
-    }
-
-    /// A post's current version and the number of that version's entry, if they can be had.
-    pub(crate) async fn version_of(&self, visit: Visit<'_>, post: EditId) -> Option<(EditId, Seq)> {
-        let held = place_in(visit.view(&mut self.link.lock()).ok()?.0, post);
-        let at = match held {
-            None if visit.confirmed => self.locate(visit, post).await?,
-            held => held?,
-        };
-        self.load(visit, &[PageKey::timeline(at), PageKey::marks(at)])
-            .await;
-        let mut link = self.link.lock();
-        let view = visit.view(&mut link).ok()?.0;
-        let wrapper = view.page(PageKey::timeline(at))?.wrapper(at)?;
-        let mark = view.page(PageKey::marks(at))?.mark(at);
-        let revised = mark.and_then(|mark| mark.revision.as_ref()?.history.last());
-        Some((wrapper.current(mark).0, *revised.unwrap_or(&wrapper.seq)))
-    }
-
-    /// Why a visit shows nothing.
-    pub(crate) fn unseen(&self, visit: Visit) -> Error {
-        super::why_unseen(&mut self.link.lock(), visit.group)
-    }
-
-    /// Asks the host where a post is. The answer is only a hint, for loading pages with proofs.
-    async fn locate(&self, visit: Visit<'_>, post: EditId) -> Option<PostAt> {
-        let Visit { member, group, .. } = visit;
-        let after = self.seq_of(member, group, post).await?.checked_sub(1)?;
-        let request = GetLog {
-            group,
-            after,
-            limit: Some(1),
-            evidence: false,
-        };
-        let frame = self.call(&member.device, request).await.ok()?.frame?;
-        let entries = frame.entries(&frame.header.unverified().ok()?, None).ok()?;
-        entries.iter().find_map(|found| match found.entry.effect {
-            Effect::Post(posted) if found.entry.id == post => Some(posted.at),
-            _ => None,
-        })
-    }
-
-    async fn seq_of(&self, member: &Member, group: GroupId, edit: EditId) -> Option<Seq> {
-        let request = GetVerdicts {
-            group,
-            ids: vec![edit],
-            runs: Vec::new(),
-        };
-        match self
-            .call(&member.device, request)
-            .await
-            .ok()?
-            .verdicts
-            .first()?
-            .verdict
-        {
-            Verdict::Saved(seq) => Some(seq),
-            Verdict::Rejected(_) => None,
-        }
-    }
-
     /// Posts as they are shown. Those of the members here are filled in from their records; and if
     /// one turns out to be retracted, by an entry that the view skipped, its records are erased.
     async fn shown(&self, group: GroupId, mut posts: Vec<PostView>) -> Result<Vec<Post>, Error> {
@@ -265,43 +189,27 @@ impl Home {
         }
         Ok(posts.into_iter().map(post).collect())
     }
+}
 
-    /// The member's posts to a channel that have no verdict, each with its newest text.
-    async fn pending_posts(
-        &self,
-        member: &Member,
-        group: GroupId,
-        to: EditId,
-    ) -> Result<Vec<PendingPost>, Error> {
-        let did = member.did;
-        let found = self.db.read(move |db| {
-            let mut found = Vec::new();
-            for stored in edits::pending_in(db, &did, group)? {
-                if matches!(stored.edit.action, Action::Post { channel, .. } if channel == to) {
-                    let uri = stored.uri().expect("a post has an address");
-                    let newest = edits::of_post(db, &uri)?
-                        .into_iter()
-                        .rfind(edits::Stored::stands);
-                    let record = newest
-                        .map(|newest| newest.record(db))
-                        .transpose()?
-                        .flatten();
-                    found.extend(
-                        record
-                            .and_then(|it| text_of(&it.bytes))
-                            .map(|text| (stored, text)),
-                    );
-                }
-            }
-            Ok(found)
-        });
-        let (found, link) = (found.await?, self.link.lock());
-        let shown = |(stored, text)| PendingPost {
-            edit: link.state_of(&stored),
-            text,
-        };
-        Ok(found.into_iter().map(shown).collect())
+/// A member's posts to a group that have no verdict, each with its newest text.
+fn pending_posts(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+) -> Result<Vec<(Stored, String)>, Error> {
+    let mut found = Vec::new();
+    for stored in edits::pending_in(db, author, group)? {
+        if let (Action::Post { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
+            let newest = edits::of_post(db, &uri)?.into_iter().rfind(Stored::stands);
+            let record = newest
+                .map(|newest| newest.record(db))
+                .transpose()?
+                .flatten();
+            let text = record.and_then(|record| text_of(&record.bytes));
+            found.extend(text.map(|text| (stored, text)));
+        }
     }
+    Ok(found)
 }
 
 /// Up to `limit` posts, as far as they are held. What is missing is asked for, newest first.
@@ -344,17 +252,6 @@ fn window(
             return Window { posts, settled };
         }
     }
-}
-
-/// Where a post is, if the view holds its page.
-fn place_in(view: &View, post: EditId) -> Option<PostAt> {
-    view.pages().find_map(|page| {
-        let (PageKey::Timeline(channel, number), Page::Timeline(rows)) = page else {
-            return None;
-        };
-        let index = number * PAGE_ROWS + rows.iter().position(|row| row.id == post)? as u32;
-        Some(PostAt { channel, index })
-    })
 }
 
 fn post(view: PostView) -> Post {

@@ -2,28 +2,19 @@
 //!
 //! No rule is checked here: whether the member may do it is for the group to decide.
 
-use std::time::Duration;
-
-use hearth_client::Writing;
 use hearth_core::page::Core;
-use hearth_core::{
-    Action, Blob, Content, EditId, GroupId, Invalid, PostUri, Profile, Record, RoleSpec, Salt,
-    limits,
-};
+use hearth_core::{Action, GroupId, PostUri, Profile, RoleSpec};
 
 use super::invite::InviteCode;
 use super::outlook::{channel_in, role_in};
-use super::writing;
+use super::texts::with_record;
+use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{Change, Resend, Write, Written};
+use crate::api::{Change, Write, Written};
 use crate::home::{Home, now_us};
 use crate::keys::Seed;
 use crate::members::Member;
-use crate::store::edits::{self, Fate, Stored};
-use crate::views::{CONFIRM_PATIENCE, text_of};
 
-/// How long a change waits to learn the newest version of what it replaces.
-const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
 
@@ -87,57 +78,7 @@ impl Home {
         Ok(Written { edits, code })
     }
 
-    /// Sends a rejected edit again, built on what is current now.
-    pub(crate) async fn resend(&self, member: &Member, request: Resend) -> Result<Written, Error> {
-        let _turn = member.turn.lock().await;
-        let stored = self.own_edit(member, request.edit).await?;
-        if stored.stands() {
-            return Err(Error::Invalid(
-                "this edit is saved or still pending; only a rejected one can be sent again".into(),
-            ));
-        }
-        let (group, again) = (stored.group, stored.clone());
-        let record = self.db.read(move |db| again.record(db)).await?;
-        let uncached = record.as_ref().is_some_and(|record| record.uncached);
-        let text = record.and_then(|record| text_of(&record.bytes));
-        let text = text.ok_or_else(retracted);
-        let writing = match stored.edit.action {
-            Action::Post {
-                channel, parent, ..
-            } => {
-                let (channel, parent) = match &request.channel {
-                    Some(name) => (self.channel_id(member, group, name).await?, None),
-                    None => (channel, parent),
-                };
-                with_record(text?, uncached, |content| Action::Post {
-                    channel,
-                    content,
-                    parent,
-                })?
-            }
-            Action::Revise { post, .. } => {
-                let uri = PostUri {
-                    owner: member.did,
-                    post,
-                };
-                self.revision(member, group, uri, text?).await?
-            }
-            Action::Found { profile, .. } => return self.found(member, profile).await,
-            Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
-                return Err(Error::Invalid(
-                    "this kind of edit cannot be sent again; repeat its command instead".into(),
-                ));
-            }
-            action => writing(action),
-        };
-        let prepared = self.prepare(&member.device, Some(group), writing)?;
-        Ok(Written {
-            edits: self.accept(vec![prepared]).await?,
-            code: None,
-        })
-    }
-
-    async fn found(&self, member: &Member, profile: Profile) -> Result<Written, Error> {
+    pub(super) async fn found(&self, member: &Member, profile: Profile) -> Result<Written, Error> {
         let deadline = tokio::time::Instant::now() + REFRESH_PATIENCE;
         let host = self
             .until(deadline, |link| link.host_key())
@@ -293,108 +234,8 @@ impl Home {
             | Change::Revise { .. } => unreachable!("these are written by the caller"),
         })
     }
-
-    /// A post does not wait for the host if its channel is known to be open.
-    async fn channel_id(
-        &self,
-        member: &Member,
-        group: GroupId,
-        name: &str,
-    ) -> Result<EditId, Error> {
-        if let Some(core) = self.outlook(member, group).await?
-            && let Ok(channel) = channel_in(&core, name)
-            && channel.closed.is_none()
-        {
-            return Ok(channel.id);
-        }
-        let core = self
-            .current_outlook(member, group, CONFIRM_PATIENCE)
-            .await?;
-        Ok(channel_in(&core, name)?.id)
-    }
-
-    async fn current_outlook(
-        &self,
-        member: &Member,
-        group: GroupId,
-        patience: Duration,
-    ) -> Result<Core, Error> {
-        let visit = self.visit(member, group, patience).await?;
-        self.outlook(member, group)
-            .await?
-            .ok_or_else(|| self.unseen(visit))
-    }
-
-    /// A revision replaces the member's pending one, or else the newest version that is known.
-    async fn revision(
-        &self,
-        member: &Member,
-        group: GroupId,
-        uri: PostUri,
-        text: String,
-    ) -> Result<Writing, Error> {
-        let (post, own) = (
-            uri.post,
-            PostUri {
-                owner: member.did,
-                ..uri
-            },
-        );
-        let known = self.db.read(move |db| {
-            let mut versions = edits::of_post(db, &own)?;
-            versions
-                .retain(|stored| stored.group == group && stored.edit.action.content().is_some());
-            let first = versions
-                .first()
-                .map(|first| first.record(db))
-                .transpose()?
-                .flatten();
-            let uncached = first.is_some_and(|record| record.uncached);
-            Ok((versions, uncached))
-        });
-        let (versions, uncached) = known.await?;
-        let replaces = match versions.iter().rfind(|stored| stored.fate == Fate::Pending) {
-            Some(pending) => pending.id(),
-            None => {
-                let shown = match self.visit(member, group, REFRESH_PATIENCE).await {
-                    Ok(visit) => self.version_of(visit, post).await,
-                    Err(_) => None,
-                };
-                let saved = |stored: &Stored| Some((stored.id(), stored.seq()?));
-                let newest = versions.iter().filter_map(saved).chain(shown);
-                newest
-                    .max_by_key(|(_, seq)| *seq)
-                    .map_or(post, |(id, _)| id)
-            }
-        };
-        with_record(text, uncached, |content| Action::Revise {
-            post,
-            replaces,
-            content,
-        })
-    }
-}
-
-/// An edit that pins a new record of `text`.
-fn with_record(
-    text: String,
-    uncached: bool,
-    action: impl FnOnce(Content) -> Action,
-) -> Result<Writing, Error> {
-    let body = Blob::of(&Record::post(text, Salt(rand::random())));
-    Invalid::within("the post's size in bytes", body.len(), limits::BODY_BYTES)
-        .map_err(|large| Error::Invalid(format!("{large}; shorten it, or split it in two")))?;
-    Ok(Writing {
-        uncached,
-        body: Some(body.clone()),
-        ..writing(action(Content::of(&body)))
-    })
 }
 
 fn from_now(lasts_ms: u64) -> u64 {
     (now_us() / 1000).saturating_add(lasts_ms)
-}
-
-fn retracted() -> Error {
-    Error::NotFound("the post is retracted, so its text is gone; write a new one".into())
 }

@@ -7,6 +7,9 @@ mod changes;
 mod invite;
 mod outbox;
 mod outlook;
+mod texts;
+
+use std::time::Duration;
 
 use hearth_client::Writing;
 use hearth_core::wire::call::Body;
@@ -20,6 +23,9 @@ use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::records;
+
+/// How long a change waits to learn the newest version of what it replaces.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A signed edit with its record, not yet accepted.
 pub(crate) struct Prepared {
@@ -91,6 +97,7 @@ impl Home {
             Ok(prepared)
         });
         let (stored, mut link) = (stored.await?, self.link.lock());
+        link.hurry();
         let send = |edit: Prepared| {
             link.send(&edit.stored, edit.record, edit.backlog)?;
             Ok(link.state_of(&edit.stored))

@@ -4,6 +4,8 @@
 //! name the ones before it, which no view shows yet. Their *outlook* is the view's core as it will
 //! be if all their own edits are saved. It is used only to find ids, and is never shown as a view.
 
+use std::time::Duration;
+
 use hearth_core::page::{Channel, Core, Role};
 use hearth_core::{Action, Effect, Entry, GroupId, Page, PageKey, Seq};
 
@@ -13,6 +15,19 @@ use crate::members::Member;
 use crate::store::edits::{self, Stored};
 
 impl Home {
+    /// A member's outlook, after waiting up to `patience` for the view to be confirmed.
+    pub(super) async fn current_outlook(
+        &self,
+        member: &Member,
+        group: GroupId,
+        patience: Duration,
+    ) -> Result<Core, Error> {
+        let visit = self.visit(member, group, patience).await?;
+        self.outlook(member, group)
+            .await?
+            .ok_or_else(|| self.unseen(visit))
+    }
+
     /// A member's outlook on a group, if they have a view of it or are founding it.
     pub(crate) async fn outlook(
         &self,

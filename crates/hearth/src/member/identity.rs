@@ -8,8 +8,8 @@ use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::PublicKey;
 use hearth_home::api::{
-    AddMember, Devices, GrantDevice, Identity, ListDevices, ListResidents, Origin, RemoveRootKey,
-    RequestDevice, RevokeDevice, ShowPhrase, WhoAmI,
+    AddMember, Devices, FindDevices, GrantDevice, Identity, ListDevices, ListResidents, Origin,
+    RemoveRootKey, RequestDevice, RevokeDevice, ShowPhrase, WhoAmI,
 };
 
 use super::Session;
@@ -71,6 +71,8 @@ pub(crate) enum Device {
     },
     /// List your devices that this server knows of
     List,
+    /// Search your groups for devices that signed for you, such as a lost one
+    Find,
     /// Revoke a device in all your groups, for good
     Revoke { key: PublicKey },
 }
@@ -116,6 +118,7 @@ impl Command {
             }
             Self::Device(Device::Accept { grant, name }) => add(name, Origin::Grant(grant)),
             Self::Device(Device::List) => session.show(&home.call(&ListDevices {})?, show_devices),
+            Self::Device(Device::Find) => session.show(&home.call(&FindDevices {})?, show_devices),
             Self::Device(Device::Revoke { key }) => {
                 let phrase = phrase_if_needed(session)?;
                 session.report_all(home.call(&RevokeDevice { key, phrase })?.edits)

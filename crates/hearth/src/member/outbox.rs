@@ -8,7 +8,8 @@ use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::EditId;
 use hearth_home::api::{
-    Change, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, Status, Write, Written,
+    Change, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, ShowGroup, Status, Write,
+    Written,
 };
 use serde::Serialize;
 
@@ -91,6 +92,11 @@ impl Session {
         let mut edits = self.settle(edits, |_| {});
         let unsaved = edits.iter().position(|edit| edit.status != Status::Saved);
         let edit = edits.swap_remove(unsaved.unwrap_or(0));
+        if edit.status == Status::Saved && (founds || edit.action == "join") {
+            // Loading the group now lets the member go offline next. The edit is saved regardless.
+            let group = edit.group.to_string();
+            let _ = self.home.call(&ShowGroup { group });
+        }
         let exit = exit_code(edit.status);
         self.show(&Report { edit, code }, |Report { edit, code }| {
             output::line(describe(edit))?;

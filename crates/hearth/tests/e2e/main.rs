@@ -3,9 +3,12 @@
 mod audit;
 mod commands;
 mod dev;
+mod durability;
 mod erasure;
 mod harness;
+mod keys;
 mod offline;
 mod outages;
+mod ownership;
 mod private;
 mod reads;

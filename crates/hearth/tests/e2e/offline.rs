@@ -53,7 +53,6 @@ fn a_late_edit_is_rejected_with_its_reason_and_its_text_is_kept() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
-    b.texts(group);
     dev.go_offline("home-b");
     let late = b.queue(&["post", group, "general", "written on the train"]);
     let ban = a.ok(&["ban", group, &b.did()]);

@@ -70,6 +70,10 @@ fn a_shared_view_lasts_until_the_last_member_here_is_gone() {
     });
     assert!(c.fails(&["read", group]).contains("private"));
     assert_eq!(
+        c.rejected(&["post", group, "general", "hello?"]),
+        "not_member"
+    );
+    assert_eq!(
         b.ok(&["records", "--group", group])
             .column("records", "text"),
         [own]

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
-pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED};
+pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -166,12 +166,16 @@ impl Dev {
 
     /// Sends a signal to one process, such as `STOP` and `CONT`.
     pub(crate) fn signal(&self, name: &str, signal: Signal) {
-        let pid = match &self.running[name] {
+        // It may have ended by itself.
+        let _ = kill_process(self.pid(name), signal);
+    }
+
+    /// The id of a running process.
+    pub(crate) fn pid(&self, name: &str) -> Pid {
+        match &self.running[name] {
             Running::Listed(pid) => *pid,
             Running::Restarted(child) => Pid::from_child(child),
-        };
-        // It may have ended by itself.
-        let _ = kill_process(pid, signal);
+        }
     }
 
     /// Starts a process with its `command` from `dev.json`.

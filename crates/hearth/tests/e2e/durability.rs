@@ -1,0 +1,181 @@
+//! The outbox loses nothing that it accepted.
+
+use std::thread;
+
+use hearth_home::api::{AddMember, Change, ListOutbox, Origin, Status, Write};
+
+use crate::harness::{Dev, Fields, eventually, post};
+use crate::keys::add_device;
+
+#[test]
+fn a_crash_at_any_moment_loses_no_edit_that_was_accepted() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let mut accepted = Vec::new();
+    for round in 0..10 {
+        let (api, (progress, written)) = (a.api(), std::sync::mpsc::channel());
+        thread::scope(|scope| {
+            for writer in 0..3 {
+                let (api, progress) = (&api, progress.clone());
+                let texts = (0..).map(move |number| format!("{round}.{writer}.{number}"));
+                let sent = texts.take_while(move |text| api.call(&post(group, text)).is_ok());
+                scope.spawn(move || sent.for_each(|text| progress.send(text).unwrap()));
+            }
+            drop(progress);
+            accepted.extend(written.iter().take(1 + 7 * round));
+            dev.kill("home-a");
+        });
+        accepted.extend(written);
+        dev.restart("home-a");
+    }
+
+    a.ok(&["flush"]);
+    let mut shown = b.texts(group);
+    assert!(accepted.iter().all(|text| shown.contains(text)));
+    let count = shown.len();
+    shown.sort();
+    shown.dedup();
+    assert_eq!(shown.len(), count);
+}
+
+/// A limit on the size of its files stands in for the full disk.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_refuses_edits_clearly_and_loses_none() {
+    use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.kill("home-a");
+    let ignoring = ["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"].map(String::from);
+    dev.run(
+        "home-a",
+        [&ignoring[..], &dev.process("home-a").command].concat(),
+    );
+    let limit = |current| {
+        let limit = Rlimit {
+            current,
+            ..getrlimit(Resource::Fsize)
+        };
+        prlimit(Some(dev.pid("home-a")), Resource::Fsize, limit).unwrap();
+    };
+    let size = std::fs::metadata(a.home.join("home.db")).unwrap().len();
+    limit(Some(size + 500_000));
+
+    let (api, mut accepted, mut refusals) = (a.api(), Vec::new(), Vec::new());
+    for number in 0..200 {
+        let text = format!("{number} {}", "x".repeat(5000));
+        match api.call(&post(group, &text)) {
+            Ok(_) => accepted.push(text),
+            Err(error) => refusals.push(error.to_string()),
+        }
+    }
+    assert!(!accepted.is_empty() && !refusals.is_empty());
+    assert!(
+        refusals.iter().all(|it| it.contains("free some space")),
+        "{refusals:?}"
+    );
+    eventually("what was accepted is sent, and can be read", || {
+        a.texts(group) == accepted
+    });
+
+    limit(getrlimit(Resource::Fsize).current);
+    a.post(group, "room again");
+    accepted.push("room again".into());
+    dev.go_online("home-a");
+    a.ok(&["flush"]);
+    assert_eq!(b.texts(group), accepted);
+    assert_eq!(
+        a.ok(&["records", "--group", group])
+            .column("records", "text"),
+        accepted
+    );
+}
+
+#[test]
+fn an_edit_that_waits_for_a_lost_one_says_so_and_can_be_abandoned() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let laptop = dev.add_home("laptop");
+    add_device(&a, &laptop);
+    laptop.texts(group);
+    dev.go_offline("laptop");
+    let lost = laptop.queue(&["post", group, "general", "lost with the laptop"]);
+    dev.kill("laptop");
+
+    let reply = a.queue(&[
+        "post",
+        group,
+        "general",
+        "a reply",
+        "--reply-to",
+        &lost.text("uri"),
+    ]);
+    eventually("it says why", || a.edit(&reply)["why"] == "waiting");
+    assert!(a.edit(&reply).text("message").contains(&lost.text("id")));
+    a.ok(&["abandon", &reply.text("id")]);
+    assert_eq!(a.verdict(&reply)["reason"], "abandoned");
+    a.ok(&["resend", &reply.text("id"), "--channel", "general"]);
+    assert_eq!(a.texts(group), ["a reply"]);
+}
+
+#[test]
+fn one_personal_server_hosts_5000_members() {
+    const MEMBERS: usize = 5000;
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.ok(&["group", "create", "Town", "--open"]).text("group");
+    b.ok(&["join", group]);
+    let names: Vec<_> = (0..MEMBERS)
+        .map(|number| format!("member-{number}"))
+        .collect();
+    let each = |act: &(dyn Fn(hearth_home::api::Client, &str) + Sync)| {
+        thread::scope(|scope| {
+            for names in names.chunks(MEMBERS / 20) {
+                let api = b.api();
+                scope.spawn(move || {
+                    names
+                        .iter()
+                        .for_each(|name| act(api.clone().acting_as(Some(name.clone())), name))
+                });
+            }
+        });
+    };
+    each(&|api, name| {
+        api.call(&AddMember {
+            name: name.into(),
+            origin: Origin::New,
+        })
+        .unwrap();
+        api.call(&Write {
+            group: Some(group.clone()),
+            change: Change::Join {},
+        })
+        .unwrap();
+    });
+    eventually("all have joined", || {
+        a.fresh(&["group", "show", group])["members"] == MEMBERS + 2
+    });
+
+    dev.go_online("home-b");
+    each(&|api, name| eventually("they may post", || api.call(&post(group, name)).is_ok()));
+    each(&|api, _| {
+        let saved = ListOutbox {
+            status: Some(Status::Saved),
+            limit: None,
+        };
+        eventually("both edits are saved", || {
+            api.call(&saved).unwrap().edits.len() == 2
+        });
+    });
+    let mut expected = names.clone();
+    expected.sort();
+    eventually("every post is there once", || {
+        let mut texts = a.texts(group);
+        texts.sort();
+        texts == expected
+    });
+}

@@ -1,0 +1,216 @@
+//! Root keys, devices and the local credential.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, eventually};
+
+/// Makes `new` another device of the member on `old`, and returns its key.
+pub(crate) fn add_device(old: &Cli, new: &Cli) -> String {
+    let key = new.ok(&["device", "request"]).text("key");
+    let grant = old
+        .ok(&["device", "grant", &key, "--name", "laptop"])
+        .text("grant");
+    assert_eq!(new.ok(&["device", "accept", &grant]).text("did"), old.did());
+    key
+}
+
+#[test]
+fn the_root_key_can_be_kept_away_as_a_phrase() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let phrase = a.ok(&["key", "phrase"]).text("phrase");
+    assert_eq!(phrase.split(' ').count(), 24);
+    let other = b.ok(&["key", "phrase"]).text("phrase");
+    assert!(
+        a.typing(&other)
+            .fails(&["key", "remove"])
+            .contains("not that of")
+    );
+    assert!(
+        a.typing("one two")
+            .fails(&["key", "remove"])
+            .contains("24 words")
+    );
+
+    assert_eq!(
+        a.typing(&phrase).ok(&["key", "remove"])["root_key_here"],
+        false
+    );
+    assert_eq!(fs::read_dir(a.home.join("keys")).unwrap().count(), 1);
+    assert!(a.fails(&["key", "phrase"]).contains("not on this server"));
+    dev.go_online("home-a");
+    a.post("Fireside", "the device key is enough to write");
+
+    let laptop = dev.add_home("laptop");
+    let key = add_device(&a.typing(&phrase), &laptop);
+    assert!(a.fails(&["device", "revoke", &key]).contains("24 words"));
+    a.typing(&phrase).ok(&["device", "revoke", &key]);
+    assert!(dev.files_holding("", &phrase).is_empty());
+}
+
+#[test]
+fn a_second_device_acts_as_the_member() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.ok(&["group", "create", "Back room"]).text("group");
+    let uri = &a.post(group, "from the desk");
+    let laptop = dev.add_home("laptop");
+    let key = add_device(&a, &laptop);
+    let grant = &a.ok(&["device", "grant", &key]).text("grant");
+    assert!(
+        b.fails(&["device", "accept", grant])
+            .contains("another server's key")
+    );
+    assert!(
+        laptop
+            .fails(&["device", "accept", &grant[1..]])
+            .contains("not a grant")
+    );
+
+    assert_eq!(laptop.texts(group), ["from the desk"]);
+    laptop.ok(&["revise", uri, "from the laptop"]);
+    a.ok(&["revise", uri, "from the desk again"]);
+    assert_eq!(laptop.texts(group), ["from the desk again"]);
+    laptop.ok(&["retract", uri]);
+    eventually("both devices erase it", || {
+        dev.files_holding("", "from the desk").is_empty()
+    });
+}
+
+#[test]
+fn a_revoked_devices_queued_edits_are_rejected_in_every_group() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (public, private) = (
+        &b.found_with(&[&a]),
+        &a.ok(&["group", "create", "Back room"]).text("group"),
+    );
+    let laptop = dev.add_home("laptop");
+    let key = &add_device(&a, &laptop);
+    let old = &a.post(public, "before");
+    a.post(private, "between us");
+    assert_eq!(
+        [laptop.texts(public), laptop.texts(private)],
+        [["before"], ["between us"]]
+    );
+    dev.go_offline("laptop");
+    let queued = [
+        laptop.queue(&["post", public, "general", "stolen"]),
+        laptop.queue(&["post", private, "general", "stolen"]),
+        laptop.queue(&["retract", old]),
+    ];
+
+    a.ok(&["leave", public]);
+    assert_eq!(
+        a.ok(&["device", "revoke", key]).column("edits", "status"),
+        ["saved"; 3]
+    );
+    assert_eq!(
+        a.ok(&["device", "list"]).column("devices", "revoked"),
+        [false, true]
+    );
+    dev.go_online("laptop");
+    for edit in &queued {
+        assert_eq!(laptop.verdict(edit)["reason"], "key_revoked");
+    }
+    assert_eq!(b.texts(public), ["before"]);
+    eventually("it loses the private group", || {
+        dev.files_holding("laptop", "between us").is_empty()
+    });
+    assert!(laptop.fails(&["read", private]).contains("revoked"));
+
+    let later = &b.found_with(&[&a]);
+    a.run(&["flush", "--wait", "90"]);
+    assert_eq!(
+        laptop.rejected(&["post", later, "general", "stolen"]),
+        "key_revoked"
+    );
+}
+
+#[test]
+fn a_member_who_lost_every_device_retracts_old_posts_and_revokes_the_device() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let (phrase, lost) = (b.ok(&["key", "phrase"]).text("phrase"), b.ok(&["whoami"]));
+    let [first, ..] = &["one", "two", "three"].map(|text| b.post(group, text));
+    a.post(group, "not theirs");
+    a.ok(&["ban", group, &b.did()]);
+    dev.kill("home-b");
+
+    let new = dev.add_home("new").typing(&phrase);
+    assert_eq!(new.ok(&["account", "recover"])["did"], lost["did"]);
+    new.ok(&["retract", first, "--group", group]);
+    assert_eq!(
+        new.ok(&["retract-all", group]).column("edits", "status"),
+        ["saved"; 2]
+    );
+    assert_eq!(
+        a.texts(group),
+        ["(retracted)", "(retracted)", "(retracted)", "not theirs"]
+    );
+
+    assert!(
+        new.ok(&["device", "find"])
+            .column("devices", "key")
+            .contains(&lost["device"])
+    );
+    new.ok(&["device", "revoke", &lost.text("device")]);
+    dev.restart("home-b");
+    assert_eq!(b.rejected(&["join", group]), "key_revoked");
+}
+
+#[test]
+fn keys_and_records_are_private_to_their_owner() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let folders = [a.home.clone(), a.home.join("keys")];
+    let files = folders
+        .iter()
+        .flat_map(|folder| fs::read_dir(folder).unwrap());
+    for path in files
+        .map(|file| file.unwrap().path())
+        .chain(folders.clone())
+    {
+        let mode = fs::metadata(&path).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{}", path.display());
+    }
+
+    let key = a
+        .home
+        .join(format!("keys/{}.key", a.ok(&["whoami"]).text("device")));
+    dev.kill("home-a");
+    fs::set_permissions(key, fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(a.fails(&["home"]).contains("chmod 600"));
+}
+
+#[test]
+fn the_local_api_needs_its_credential_and_survives_bad_requests() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let contact: Value =
+        serde_json::from_slice(&fs::read(a.home.join("api.json")).unwrap()).unwrap();
+    let config = ureq::Agent::config_builder()
+        .proxy(None)
+        .http_status_as_error(false);
+    let agent: ureq::Agent = config.max_idle_connections(0).build().into();
+    let status = |method: &str, token: &str, body: &str| {
+        let request = agent.post(format!("http://{}/api/{method}", contact.text("address")));
+        let response = request
+            .header("authorization", format!("Bearer {token}"))
+            .send(body);
+        response.unwrap().status().as_u16()
+    };
+    let token = &contact.text("token");
+    for wrong in ["", "guess", &token[1..]] {
+        assert_eq!(status("show-phrase", wrong, "{}"), 401);
+        assert_eq!(status("follow", wrong, "{}"), 401);
+    }
+    assert_eq!(status("write", token, "{\"change\": 1}"), 400);
+    assert_eq!(status("write", token, &"[".repeat(100_000)), 400);
+    assert_eq!(status("nothing", token, "{}"), 404);
+    assert_eq!(status("whoami", token, "{}"), 200);
+}

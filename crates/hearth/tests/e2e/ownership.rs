@@ -1,0 +1,129 @@
+//! A member's records are theirs to keep, move and take back.
+
+use std::fs;
+
+use crate::harness::{Dev, Fields, eventually};
+use crate::keys::add_device;
+
+#[test]
+fn a_member_moves_to_another_personal_server_with_everything() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let uri = &b
+        .ok(&["post", group, "general", "first", "--no-cache"])
+        .text("uri");
+    b.ok(&["revise", uri, "only its owner has this"]);
+    b.ok(&["retract", &b.post(group, "taken back")]);
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    b.rejected(&["post", group, "general", "never shown"]);
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    dev.go_offline("home-b");
+    let queued =
+        ["queued one", "queued two"].map(|text| b.queue(&["post", group, "general", text]));
+
+    let file = dev.dir().join("export.jsonl");
+    let path = file.to_str().unwrap();
+    b.ok(&["export-records", path]);
+    assert!(b.fails(&["export-records", path]).contains("new file"));
+    let export = fs::read_to_string(&file).unwrap();
+    assert!(export.contains("never shown") && !export.contains("taken back"));
+    let new = dev.add_home("new");
+    add_device(&b, &new);
+    let (records, edits) = (b.ok(&["records"]), b.ok(&["outbox"]).column("edits", "id"));
+    dev.kill("home-b");
+
+    assert_eq!(new.ok(&["import-records", path])["pending"], 2);
+    assert_eq!(new.verdict(&queued[1])["status"], "saved");
+    assert_eq!(new.ok(&["import-records", path])["edits"], 0);
+    assert_eq!(
+        new.ok(&["records"]).column("records", "text"),
+        records.column("records", "text")
+    );
+    assert_eq!(new.ok(&["outbox"]).column("edits", "id"), edits);
+    let all = [
+        "only its owner has this",
+        "(retracted)",
+        "queued one",
+        "queued two",
+    ];
+    eventually("the new server supplies the bodies", || {
+        a.texts(group) == all
+    });
+    new.ok(&["revise", uri, "moved"]);
+
+    dev.restart("home-b");
+    assert_eq!(b.verdict(&queued[1])["seq"], new.edit(&queued[1])["seq"]);
+    assert_eq!(a.texts(group).len(), all.len());
+}
+
+#[test]
+fn an_import_revives_nothing_and_takes_nothing_forged() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let uri = &a.post("Fireside", "soon regretted");
+    let file = dev.dir().join("export.jsonl");
+    let path = file.to_str().unwrap();
+    a.ok(&["export-records", path]);
+    a.ok(&["retract", uri]);
+    a.ok(&["import-records", path]);
+    assert!(!a.run(&["records"]).out.contains("soon regretted"));
+    eventually("it is erased", || {
+        dev.files_holding("home-a", "soon regretted").is_empty()
+    });
+
+    assert!(
+        b.fails(&["import-records", path])
+            .contains("is an export of")
+    );
+    let export = fs::read_to_string(&file).unwrap();
+    fs::write(&file, export.replace(&a.did(), &b.did())).unwrap();
+    assert!(
+        b.fails(&["import-records", path])
+            .contains("does not match")
+    );
+    fs::write(&file, "hello\n").unwrap();
+    assert!(b.fails(&["import-records", path]).contains("line 1"));
+}
+
+#[test]
+fn everything_is_retracted_in_one_group_and_then_everywhere() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let open = &a.found_with(&[&b]);
+    let closed = &a
+        .ok(&["group", "create", "Back room", "--open"])
+        .text("group");
+    b.ok(&["join", closed]);
+    b.queue_posts(open, 300);
+    b.ok(&["flush"]);
+    a.post(open, "not theirs");
+    b.post(closed, "post in private");
+    a.ok(&["ban", closed, &b.did()]);
+    b.rejected(&["post", closed, "general", "post after the ban"]);
+
+    let ran = b.run(&["retract-all", open, "--wait", "90"]);
+    assert_eq!(
+        (ran.code, ran.out.trim()),
+        (0, "300 saved, 0 pending, 0 rejected")
+    );
+    assert!(ran.err.contains("300 of 300"), "{ran:?}");
+    let mut texts = a.texts(open);
+    texts.dedup();
+    assert_eq!(texts, ["(retracted)", "not theirs"]);
+    assert_eq!(b.ok(&["records"]).column("records", "text").len(), 3);
+
+    assert_eq!(b.run(&["retract-all"]).code, 2);
+    assert_eq!(
+        b.ok(&["retract-all", "--everywhere"])
+            .column("edits", "status"),
+        ["saved"; 2]
+    );
+    assert_eq!(a.texts(closed), ["(retracted)"]);
+    assert!(b.ok(&["records"]).column("records", "text").is_empty());
+    for text in ["post 299", "post in private", "post after the ban"] {
+        eventually("it is on no disk", || {
+            dev.files_holding("", text).is_empty()
+        });
+    }
+}

@@ -1,0 +1,65 @@
+# The personal server
+
+## Erasing from SQLite
+
+A retracted text must not be found in the personal server's raw files. The first plan was
+`PRAGMA secure_delete` and a journal that keeps nothing. `experiments/sqlite/erasure.py` stores 20,000
+marked bodies, erases 14,000 in random order and searches the files (SQLite 3.40.1, `secure_delete`
+on, five seeds):
+
+| Journal | How a body is erased | Erased bodies found |
+|---|---|---|
+| write-ahead log | delete the row | 615–685 |
+| write-ahead log | overwrite it in place | 451–470 |
+| rollback, truncated | delete the row | 14–45 |
+| rollback, truncated | overwrite it in place | 0 |
+
+The third row was the surprise. A first, gentler trial (steady churn over 2,000 live rows) found none
+for it, and would have let the plan through. The likely cause is rebalancing: rows move between pages,
+and `secure_delete` clears freed cells but not the copies left in a page's unused space.
+
+So texts live in `slots`, a table whose rows never move: it grows only at its end, and a slot is
+overwritten in place and reused by size. The store's tests repeat the search on the bundled SQLite.
+The price is that the file never shrinks.
+
+## Rollback journal, not a write-ahead log
+
+A write-ahead log commits faster: a median of 0.80 ms against 2.30 ms
+(`experiments/sqlite/commit_time.py`, on a machine with a load average of 100). It could be made clean
+by a truncating checkpoint after each erasure, and again after a crash or a failed checkpoint. We did
+not build that. The rollback journal is clean after every commit with no further step to get wrong,
+a person does not notice 1.5 ms, and writes that queue up share a commit. One member's edits do not
+share one, since each may build on the last, so a script that writes as one member pays it each time.
+
+## When a read is stale
+
+The freshness rule lets a view call itself fresh for ten seconds after a confirmed probe. That is too
+weak for a command line: a script posts on one server and reads on another at once. So every read
+sends its own probe, and is stale unless that one is answered. It costs a round trip for each read,
+and up to three seconds without a majority, which was chosen to outlast an election. Lists of groups
+and `follow` use the ten-second rule.
+
+A read also writes its view to disk before answering, if that has changed. Otherwise a crash could
+take a member back to a lower number, and to a post that they had seen retracted.
+
+Other changes to a view are written every second. A test that joined, posted, was killed and came back
+offline found that too slow: the server had no channel to post to. A view with new channels or roles is
+now written along with the next verdict, and `join` loads the group before it returns.
+
+## One view for many members
+
+Sharing a view makes the personal server an access path of its own. Reading the code for that found
+two ways for a banned member to see more through a housemate's subscription: a request between a frame
+being applied and its events being handled, and a jump to a checkpoint past the ban. Events are now
+handled before the lock is let go, and after a jump a member is not shown a private group until the
+host has confirmed their standing.
+
+An end-to-end test found the opposite fault. With the view erased, a banned member's `post` could not
+find its channel and failed with an error, so it got no verdict and its text was not kept. The server
+now remembers the channels that each member last saw.
+
+## Ports for `hearth dev`
+
+Ports come from below the ephemeral range, so that an outgoing connection cannot take a killed node's
+port. Finding a free port and then letting it go for the child failed in the first run of 25 tests at
+once: a node found its port in use. Each `dev` now holds the UDP port of the same number as a mark.
