@@ -34,6 +34,8 @@ pub(crate) struct Device {
 /// Finds a group's devices.
 pub(crate) trait Devices {
     fn device(&self, number: DeviceNo) -> Result<Arc<Device>, Error>;
+    /// Just its author, which is quicker.
+    fn author(&self, number: DeviceNo) -> Result<Did, Error>;
 }
 
 /// An encoded block.
@@ -166,7 +168,7 @@ impl Block {
                 {
                     let author = match known {
                         Some(author) => author,
-                        None => *known.insert(devices.device(device)?.author),
+                        None => *known.insert(devices.author(device)?),
                     };
                     take(Entry {
                         seq: cursor.seq,

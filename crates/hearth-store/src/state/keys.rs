@@ -34,8 +34,8 @@ pub(super) const SPACE_BYTES: usize = size_of::<SpaceNo>();
 
 /// The key that is `parts`, one after another, in `space`.
 pub(super) fn key(space: SpaceNo, parts: &[&[u8]]) -> Key {
-    let mut key = Key::from_iter(space.to_be_bytes());
-    for part in parts {
+    let mut key = Key::new();
+    for part in [&space.to_be_bytes()[..]].iter().chain(parts) {
         key.try_extend_from_slice(part).expect("keys are short");
     }
     key

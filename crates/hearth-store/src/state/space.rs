@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicIsize;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use hearth_core::{GroupId, Page, PageKey};
+use hearth_core::{Did, GroupId, Page, PageKey};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
@@ -17,8 +17,11 @@ use crate::log::file::BlockFile;
 use crate::tables::{Snapshot, Table, Tables};
 use crate::{Error, codec};
 
+/// Devices' authors are cached in shelves, so that the few look-ups for shelves stay in the
+/// processor's cache during a replay.
+const SHELF_DEVICES: usize = 64;
 /// About 40 MB.
-const CACHED_DEVICES: usize = 150_000;
+const CACHED_SHELVES: usize = 8_000;
 /// About 20 MB.
 const CACHED_TIMELINES: usize = 2_000;
 
@@ -29,7 +32,7 @@ pub(super) struct Commons {
     /// About how much memory the young generations of all groups' caches take.
     pub(super) young_bytes: AtomicIsize,
     pub(super) timelines: Cache<(GroupKeys, PageKey, usize), Arc<Page>>,
-    devices: Cache<(GroupKeys, DeviceNo), Arc<Device>>,
+    authors: Cache<(GroupKeys, usize), Arc<[OnceLock<Did>; SHELF_DEVICES]>>,
 }
 
 impl Commons {
@@ -39,7 +42,7 @@ impl Commons {
             disk,
             young_bytes: AtomicIsize::new(0),
             timelines: Cache::new(CACHED_TIMELINES),
-            devices: Cache::new(CACHED_DEVICES),
+            authors: Cache::new(CACHED_SHELVES),
         }
     }
 }
@@ -120,22 +123,38 @@ impl Space {
     }
 }
 
+/// This finds unflushed devices too.
 impl Devices for Stored<'_> {
-    /// This finds unflushed devices too.
     fn device(&self, number: DeviceNo) -> Result<Arc<Device>, Error> {
-        let (space, key) = (self.space, (self.keys, number));
-        if let Some(device) = space.commons.devices.get(&key) {
-            return Ok(device);
+        if let Some(device) = self
+            .space
+            .unflushed_devices
+            .lock()
+            .get(&(self.keys, number))
+        {
+            return Ok(device.clone());
         }
-        let unflushed = space.unflushed_devices.lock().get(&key).cloned();
-        let device = match unflushed {
-            Some(device) => device,
-            None => {
-                let row = space.rows().get(Table::Groups, &self.keys.device(number))?;
-                codec::decode(&row.ok_or(Error::Damaged("a device is missing"))?)?
-            }
-        };
-        space.commons.devices.insert(key, Arc::clone(&device));
-        Ok(device)
+        let row = self
+            .space
+            .rows()
+            .get(Table::Groups, &self.keys.device(number))?;
+        codec::decode(&row.ok_or(Error::Damaged("a device is missing"))?)
+    }
+
+    fn author(&self, number: DeviceNo) -> Result<Did, Error> {
+        let shelves = &self.space.commons.authors;
+        let name = (self.keys, number as usize / SHELF_DEVICES);
+        let shelf = shelves.get(&name).unwrap_or_else(|| {
+            let shelf = Arc::new([const { OnceLock::new() }; SHELF_DEVICES]);
+            shelves.insert(name, shelf.clone());
+            shelf
+        });
+        let place = &shelf[number as usize % SHELF_DEVICES];
+        match place.get() {
+            Some(author) => Ok(*author),
+            None => self
+                .device(number)
+                .map(|device| *place.get_or_init(|| device.author)),
+        }
     }
 }
