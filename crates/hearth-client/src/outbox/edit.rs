@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hearth_core::{Action, Blob, Draft, EditId, GroupId, Nonce};
+use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce};
 
 /// What a member wants to write.
 #[derive(Clone, Debug)]
@@ -65,7 +65,7 @@ pub(super) enum State {
 }
 
 /// What an edit means for the edits around it. Subjects are 64-bit digests: a collision can only
-/// order two of one author's edits needlessly, or leave one of their bodies to be fetched later.
+/// order two of one author's edits needlessly, or leave a body to be fetched later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Topic {
     /// Founds the group, so it travels alone.
@@ -82,13 +82,13 @@ pub(super) enum Topic {
 }
 
 impl Topic {
-    pub(super) fn of(id: EditId, action: &Action) -> Self {
+    pub(super) fn of(author: &Did, id: EditId, action: &Action) -> Self {
         match action {
             Action::Found { .. } => Self::Founding,
             Action::Join { .. } | Action::Leave {} => Self::Membership,
-            Action::Post { .. } => Self::Body(subject(id)),
-            Action::Revise { post, .. } => Self::Body(subject(post)),
-            Action::Retract { post } => Self::Retraction(subject(post)),
+            Action::Post { .. } => Self::Body(subject((author, &id))),
+            Action::Revise { post, .. } => Self::Body(subject((author, post))),
+            Action::Retract { post } => Self::Retraction(subject((author, post))),
             _ => Self::switch(action).unwrap_or(Self::Other),
         }
     }

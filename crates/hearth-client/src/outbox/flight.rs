@@ -26,6 +26,8 @@ pub(super) struct Flight {
     queue: QueueId,
     ordinals: Range<usize>,
     sent_ms: u64,
+    /// Whether the server was told that it may wait behind live edits.
+    backlog: bool,
 }
 
 impl Outbox {
@@ -34,7 +36,7 @@ impl Outbox {
     pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
         (self.offline_ms, self.credit) = (None, credit as usize);
         self.flights.clear();
-        (self.unanswered, self.cut_off) = ([0; 4], false);
+        (self.unanswered, self.live_flights, self.cut_off) = ([0; 4], 0, false);
         let numbers: Vec<_> = self.lanes.keys().copied().collect();
         for number in numbers {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");
@@ -60,10 +62,9 @@ impl Outbox {
     }
 
     pub(crate) fn owed(&self) -> Owed {
-        let urgent = self.unanswered[..Kind::Backlog as usize] != [0; 3];
         if self.cut_off && self.pending > 0 {
             Owed::Majority
-        } else if urgent {
+        } else if self.live_flights > 0 {
             Owed::Progress
         } else if self.flights.is_empty() {
             Owed::Nothing
@@ -81,11 +82,10 @@ impl Outbox {
 
     /// Makes ready what has waited long enough.
     pub(crate) fn expire(&mut self, now_ms: u64) {
-        while let Some(oldest) = self.flights.first_entry()
-            && oldest.get().sent_ms + RESEND_MS <= now_ms
+        while let Some((&token, oldest)) = self.flights.first_key_value()
+            && oldest.sent_ms + RESEND_MS <= now_ms
         {
-            let flight = oldest.remove();
-            self.unanswered[flight.queue.1 as usize] -= flight.ordinals.len();
+            let flight = self.land(token);
             self.cut_off = true;
             if let Some(lane) = self.lanes.get_mut(&flight.queue.0) {
                 let queue = lane.queue(flight.queue.1);
@@ -123,14 +123,16 @@ impl Outbox {
                 let (run, ordinals) = lane.seal(kind, self.serial, max_edits);
                 bytes += run.run.len();
                 bytes += run.bodies.iter().map(|it| it.bytes.len()).sum::<usize>();
-                runs.push(run);
+                self.live_flights += usize::from(!run.backlog);
                 self.unanswered[kind as usize] += ordinals.len();
                 self.sent += ordinals.len() as u64;
                 let flight = Flight {
                     queue: (number, kind),
                     ordinals,
                     sent_ms: now_ms,
+                    backlog: run.backlog,
                 };
+                runs.push(run);
                 self.flights.insert(self.serial, flight);
                 self.list((number, kind));
             }
@@ -150,6 +152,13 @@ impl Outbox {
         (room >= self.run_edits.min(allowance.div_ceil(2))).then_some(room)
     }
 
+    fn land(&mut self, token: u64) -> Flight {
+        let flight = self.flights.remove(&token).expect("a run in flight");
+        self.unanswered[flight.queue.1 as usize] -= flight.ordinals.len();
+        self.live_flights -= usize::from(!flight.backlog);
+        flight
+    }
+
     /// Takes in one run's outcome. Returns whether it shows that the server is working.
     pub(crate) fn answered(
         &mut self,
@@ -164,9 +173,8 @@ impl Outbox {
         if matches!(&outcome, Outcome::Answers(all) if all.len() != flight.ordinals.len()) {
             return false;
         }
-        let flight = self.flights.remove(&token).expect("just seen");
+        let flight = self.land(token);
         let (number, kind) = flight.queue;
-        self.unanswered[kind as usize] -= flight.ordinals.len();
         let Some(lane) = self.lanes.get_mut(&number) else {
             return true;
         };
@@ -191,6 +199,9 @@ impl Outbox {
                 edit.state = State::Parked;
             } else {
                 (edit.state, edit.body) = (State::Done, None);
+                if let Topic::Retraction(post) = edit.topic {
+                    self.retracting.remove(&post);
+                }
                 founded |= edit.topic == Topic::Founding;
                 (queue.moved_ms, queue.waits) = (now_ms, 0);
                 self.pending -= 1;

@@ -166,15 +166,10 @@ impl Lane {
         (live.tail().filter(|_| !stuck).or_else(standing), false)
     }
 
-    /// Whether a retraction of the post that `topic` gives a body is queued here.
-    pub(super) fn retracts(&self, topic: Topic) -> bool {
-        let withdrawals = &self.queues[Kind::Withdrawal as usize];
-        matches!(topic, Topic::Body(post) if withdrawals.newest(Topic::Retraction(post)).is_some())
-    }
-
     pub(super) fn erase(&mut self, post: EditId) {
-        let topic = Topic::Body(subject(post));
-        let edits = self.queues.iter_mut().flat_map(|queue| &mut queue.edits);
+        let topic = Topic::Body(subject((&self.key.author, &post)));
+        let ordinary = &mut self.queues[Kind::Live as usize..];
+        let edits = ordinary.iter_mut().flat_map(|queue| &mut queue.edits);
         for edit in edits.filter(|edit| edit.topic == topic) {
             edit.body = None;
         }

@@ -48,6 +48,10 @@ pub(crate) struct Outbox {
     flights: BTreeMap<u64, Flight>,
     /// For each kind, the edits in those runs.
     unanswered: [usize; 4],
+    /// How many of those runs are not backlog.
+    live_flights: usize,
+    /// The subjects of the queued retractions.
+    retracting: BTreeSet<u64>,
     /// Whether the server's last word was that it has no majority, or it let a run time out.
     cut_off: bool,
     /// When the connection was lost; `None` while there is one.
@@ -192,6 +196,9 @@ impl Outbox {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");
             let edits = lane.queues.iter_mut().flat_map(|queue| &mut queue.edits);
             for edit in edits.filter(|edit| edit.draft.id == id && edit.is_open()) {
+                if let Topic::Retraction(post) = edit.topic {
+                    self.retracting.remove(&post);
+                }
                 edit.state = State::Done;
                 self.pending -= 1;
             }
@@ -238,11 +245,13 @@ impl Outbox {
             let owner = author;
             self.erase(group, PostUri { owner, post });
         }
-        let topic = Topic::of(queued.draft.id, action);
-        let body = queued.body.filter(|_| {
-            let lanes = self.lanes_of(group, author);
-            !lanes.iter().any(|lane| self.lanes[lane].retracts(topic))
-        });
+        let topic = Topic::of(&author, queued.draft.id, action);
+        let mut body = queued.body;
+        match topic {
+            Topic::Retraction(post) => drop(self.retracting.insert(post)),
+            Topic::Body(post) if self.retracting.contains(&post) => body = None,
+            _ => {}
+        }
         let queue = self.lanes.get_mut(&id.0).expect("just added").queue(id.1);
         if queue.edits.is_empty() {
             (queue.moved_ms, queue.waits) = (now_ms, 0);
