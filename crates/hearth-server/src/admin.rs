@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
-use axum::routing::get;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use hearth_core::GroupId;
 use hearth_core::wire::{Problem, ProblemCode};
@@ -27,6 +27,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>, admission: Arc
     let router = Router::new()
         .route("/ready", get(ready))
         .route("/status", get(status))
+        .route("/epoch", post(epoch))
         .route("/groups/{group}", get(group))
         .with_state(Admin { node, admission });
     if let Err(error) = axum::serve(listener, router).await {
@@ -54,12 +55,30 @@ async fn status(State(Admin { node, admission }): State<Admin>) -> Json<Value> {
         "node": node.id(),
         "ready": status.ready,
         "epoch": node.epoch(),
+        "halted": catalog.halted(),
         "host": node.host_key().public(),
         "linked": node.peers().linked(),
         "groups": catalog.groups().len(),
         "shards": shards.collect::<Value>(),
         "admission": admission.load(),
     }))
+}
+
+async fn epoch(
+    State(Admin { node, .. }): State<Admin>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Failure> {
+    // A web page that is open on this machine can reach a loopback port too.
+    if headers.contains_key(header::ORIGIN) {
+        return Err(ProblemCode::Forbidden
+            .because("a browser cannot start an epoch; use curl")
+            .into());
+    }
+    let absent =
+        "no epoch has begun; start every node, on an empty data folder if need be, and try again";
+    let epoch = crate::loss::start_epoch(&node).await;
+    let epoch = epoch.ok_or_else(|| ProblemCode::Unavailable.because(absent))?;
+    Ok(Json(json!({ "epoch": epoch })))
 }
 
 async fn group(

@@ -12,6 +12,7 @@ pub mod cluster;
 mod config;
 mod credentials;
 mod feed;
+mod loss;
 pub mod node;
 mod read;
 pub mod relay;

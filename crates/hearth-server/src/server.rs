@@ -15,6 +15,7 @@ use crate::admission::Admission;
 use crate::api::{self, Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::feed::SendThreads;
+use crate::loss::Lookout;
 use crate::node::{Dialer, Node, Observer, Opened, Threads};
 use crate::read::{self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source};
 use crate::{Config, admin};
@@ -42,6 +43,7 @@ struct Host {
     admission: Arc<Admission>,
     bodies: Arc<Bodies>,
     reads: Arc<Reads>,
+    lookout: Lookout,
 }
 
 impl Service for Host {
@@ -55,6 +57,7 @@ impl Service for Host {
         vec![
             Box::new(self.admission.submitter()),
             Box::new(Session::new(caller.clone())),
+            Box::new(self.lookout.clone()),
             Box::new(holders.supplier(move |pass| caller.verify(pass).is_ok())),
         ]
     }
@@ -86,6 +89,7 @@ impl Running {
         let admin_listener = api::bind(config.admin_listen)?;
         let bodies = Bodies::start(&node, config)?;
         let send_threads = SendThreads::start()?;
+        let lookout = Lookout::start(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer);
         let reads = Reads::new(
@@ -106,6 +110,7 @@ impl Running {
             admission,
             bodies,
             reads,
+            lookout,
         });
         runtime.spawn(admin::serve(
             admin_listener,

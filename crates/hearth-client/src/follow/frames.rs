@@ -96,6 +96,7 @@ impl Follower {
             self.view.bodies.trim(self.options.max_body_bytes);
         }
         (self.view.seq, self.view.epoch) = (last, Some(header.epoch));
+        self.view.seen = frame.map(|frame| frame.header);
         session.link.progressed(session.now_ms);
         let posts = self.track_bodies(session, &mut entries);
         session.events.push_back(Event::Advanced {

@@ -273,6 +273,9 @@ impl Follower {
                 bodies: self.options.bodies,
                 pass: self.pass(session),
             };
+            if let Some(header) = &self.view.seen {
+                session.send(ClientMessage::Seen(header.clone()));
+            }
             session.send(ClientMessage::Follow(follow));
             (self.subscribed, self.fence) = (true, Some(session.token()));
             self.freshness.restart();

@@ -12,7 +12,8 @@ use hearth_core::page::{Core, PAGE_ROWS};
 use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::{
-    Blob, ChannelNo, Effect, GroupId, Hash, Page, PageKey, PostAt, PublicKey, Seq, limits,
+    Blob, ChannelNo, Effect, FrameHeader, GroupId, Hash, Page, PageKey, PostAt, PublicKey, Seq,
+    Signed, limits,
 };
 
 pub(crate) use self::bodies::Bodies;
@@ -29,6 +30,8 @@ pub struct View {
     pub(crate) host: Option<PublicKey>,
     /// The epoch of the frames and checkpoints so far.
     pub(crate) epoch: Option<u32>,
+    /// The header of the newest frame, which proves that the host had these entries.
+    pub(crate) seen: Option<Signed<FrameHeader>>,
     pub(crate) seq: Seq,
     /// The channels that are followed; all, if `None`.
     pub(crate) channels: Option<Vec<ChannelNo>>,
@@ -45,6 +48,7 @@ impl View {
             group,
             host: None,
             epoch: None,
+            seen: None,
             seq: 0,
             channels: None,
             history: Some(History::default()),

@@ -2,8 +2,8 @@
 
 use hearth_core::proof::LogTree;
 use hearth_core::{
-    Blob, ChannelNo, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, Page, PageKey, PublicKey, Seq,
-    cbor,
+    Blob, ChannelNo, EditId, FORMAT_VERSION, FrameHeader, GroupId, Hash, Invalid, Page, PageKey,
+    PublicKey, Seq, Signed, cbor,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ struct Saved {
     group: GroupId,
     host: Option<PublicKey>,
     epoch: Option<u32>,
+    seen: Option<Signed<FrameHeader>>,
     seq: Seq,
     channels: Option<Vec<ChannelNo>>,
     log: Option<LogTree>,
@@ -34,6 +35,7 @@ impl View {
             group: self.group,
             host: self.host,
             epoch: self.epoch,
+            seen: self.seen.clone(),
             seq: self.seq,
             channels: self.channels.clone(),
             log: self.history.as_ref().map(History::tree),
@@ -53,6 +55,7 @@ impl View {
         let mut view = Self {
             host: saved.host,
             epoch: saved.epoch,
+            seen: saved.seen,
             seq: saved.seq,
             channels: saved.channels,
             history: saved.log.map(History::new),

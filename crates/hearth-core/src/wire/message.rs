@@ -82,6 +82,9 @@ messages! {
         Vouch(Box<Pass>) = "#vouch",
         /// From a relay or a node: says how many read a group through it.
         Audience(Audience) = "#audience",
+        /// The header of the newest frame that a reader holds of a group, sent on reconnecting. If
+        /// the host has lost those entries, it stops the group's writes.
+        Seen(Signed<crate::FrameHeader>) = "#seen",
     }
 }
 

@@ -8,7 +8,7 @@ mod plan;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use hearth_core::GroupId;
@@ -55,7 +55,9 @@ pub enum Change {
     SetNode(NodeId, NodeInfo),
     /// Moves a shard to as many known nodes as hold it now. The version must be the next.
     Place(ShardId, Placement),
-    /// Raises the epoch to this number.
+    /// Stops the writes of a group that has lost entries, if the epoch is still this one.
+    HaltGroup(GroupId, u64),
+    /// Raises the epoch to this number, and lets halted groups go on.
     StartEpoch(u64),
 }
 
@@ -66,6 +68,7 @@ pub struct Catalog {
     nodes: BTreeMap<NodeId, NodeInfo>,
     placements: BTreeMap<ShardId, Placement>,
     groups: BTreeMap<GroupId, ShardId>,
+    halted: BTreeSet<GroupId>,
     /// How many groups each data shard has.
     group_counts: Vec<u64>,
 }
@@ -96,6 +99,11 @@ impl Catalog {
         &self.groups
     }
 
+    /// The groups that have lost entries in this epoch, and take no writes.
+    pub fn halted(&self) -> &BTreeSet<GroupId> {
+        &self.halted
+    }
+
     /// The shard that holds `group`.
     pub fn shard_of(&self, group: &GroupId) -> Option<ShardId> {
         self.groups.get(group).copied()
@@ -114,6 +122,7 @@ impl Catalog {
                     && new.nodes.len() == old.nodes.len()
                     && new.nodes.len() == self.nodes.keys().filter(is_named).count()
             }),
+            Change::HaltGroup(group, epoch) => *epoch == self.epoch && !self.halted.contains(group),
             Change::StartEpoch(epoch) => *epoch > self.epoch,
         }
     }
@@ -139,7 +148,8 @@ impl Catalog {
             }
             Change::SetNode(node, info) => drop(self.nodes.insert(node, info)),
             Change::Place(shard, placement) => drop(self.placements.insert(shard, placement)),
-            Change::StartEpoch(epoch) => self.epoch = epoch,
+            Change::HaltGroup(group, _) => drop(self.halted.insert(group)),
+            Change::StartEpoch(epoch) => (self.epoch, self.halted) = (epoch, BTreeSet::new()),
         }
     }
 }

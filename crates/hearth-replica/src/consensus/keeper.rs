@@ -10,8 +10,6 @@ use super::writer::{encode, key};
 use super::{Event, Report, Task};
 use crate::catalog::{Catalog, Change};
 
-/// A change is asked for during this long.
-const WISH_MS: u64 = 5_000;
 /// It is asked for again this often.
 const ASK_AGAIN_MS: u64 = 300;
 /// The most changes that wait on one node.
@@ -127,11 +125,11 @@ impl Keeper {
         }
     }
 
-    pub(super) fn wish(&mut self, change: Change, now_ms: u64) {
+    pub(super) fn wish(&mut self, change: Change, until_ms: u64) {
         if self.wishes.len() < MAX_WISHES {
             self.wishes.push(Wish {
                 change,
-                until_ms: now_ms + WISH_MS,
+                until_ms,
                 next_ask_ms: 0,
             });
         }

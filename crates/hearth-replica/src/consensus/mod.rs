@@ -44,6 +44,9 @@ use replica::Replica;
 use crate::NodeId;
 use crate::catalog::{self, Catalog, Plan};
 
+/// A change to the catalog is asked for during this long.
+const WISH_MS: u64 = 5_000;
+
 /// A node's part in all its shards. Call any inputs, then [`Consensus::poll`].
 pub struct Consensus {
     host: Host,
@@ -134,7 +137,7 @@ impl Consensus {
     /// Asks, from any node, for a change to the catalog, and keeps asking for five seconds. Success
     /// shows in [`Event::Catalog`].
     pub fn change_catalog(&mut self, change: catalog::Change) {
-        self.keeper.wish(change, self.host.now_ms);
+        self.keeper.wish(change, self.host.now_ms + WISH_MS);
     }
 
     /// Takes a report from the machine.

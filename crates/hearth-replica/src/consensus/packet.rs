@@ -149,7 +149,10 @@ pub(super) struct Claim {
     pub(super) last: (u64, u64),
     /// The earlier identities whose data it still holds.
     pub(super) former: Vec<ReplicaId>,
-    pub(super) accepts_loss: bool,
+    /// The epoch in its node's catalog.
+    pub(super) epoch: u64,
+    /// The epoch that the operator has just asked its node for.
+    pub(super) new_epoch: Option<u64>,
 }
 
 /// One of Raft's own messages. The fields mean what they do in the `raft` crate.

@@ -31,6 +31,9 @@ const QUEUE_WAIT: Duration = Duration::from_secs(6);
 /// How often the queue is searched for such runs.
 const EXPIRY_PERIOD: Duration = Duration::from_millis(500);
 
+/// How long the writers of a group that has lost data are told to wait.
+const HALTED_RETRY_MS: u32 = 2_000;
+
 /// What other threads have for one gate.
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -177,6 +180,11 @@ impl<'a> Gate<'a> {
             if ticket.submission.backlog && ticket.sender.is_gone() {
                 // It is still in its outbox, and will come again.
                 self.courier.answer(ticket, busy());
+                return None;
+            }
+            if catalog.halted().contains(&ticket.group) {
+                self.courier
+                    .answer(ticket, retry(Wait::NoMajority, HALTED_RETRY_MS));
                 return None;
             }
             if ticket.class == Class::Backlog && !ticket.short {

@@ -30,6 +30,7 @@ pub(super) enum Input {
     Propose(NodeId, Proposals),
     Read(ShardId, oneshot::Sender<Result<(), Refusal>>),
     ChangeCatalog(Change),
+    StartEpoch(u32),
     Synced(wal::Done),
     Report(ShardId, Report),
     Status(oneshot::Sender<Status>),
@@ -113,6 +114,7 @@ impl Driver {
                 self.consensus.read(shard, token);
             }
             Input::ChangeCatalog(change) => self.consensus.change_catalog(change),
+            Input::StartEpoch(epoch) => self.consensus.start_epoch(epoch.into()),
             Input::Synced(done) => self.consensus.job_done(done),
             Input::Report(shard, report) => self.consensus.report(shard, report),
             Input::Status(asker) => {

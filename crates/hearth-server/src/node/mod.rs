@@ -174,6 +174,11 @@ impl Node {
         self.tell(Input::ChangeCatalog(change));
     }
 
+    /// Gives the operator's word that lost data is lost for good, and asks for this new epoch.
+    pub fn start_epoch(&self, epoch: u32) {
+        self.tell(Input::StartEpoch(epoch));
+    }
+
     /// How the node's replicas stand.
     pub async fn status(&self) -> Status {
         let (sender, status) = oneshot::channel();

@@ -9,6 +9,7 @@ mod cluster;
 mod damage;
 mod feeds;
 mod founding;
+mod loss;
 mod overload;
 mod reader;
 mod relay;

@@ -291,13 +291,13 @@ impl<M: Machine> Cluster<M> {
         self.oracle.outcomes.get(&token).copied()
     }
 
-    /// Has the operator accept, on `id`, the loss of all that `id` has not applied.
-    pub fn accept_loss(&mut self, id: NodeId) {
+    /// Has the operator start epoch 2 on `id`, and accept the loss of all that `id` has not applied.
+    pub fn start_epoch(&mut self, id: NodeId) {
         let heads: BTreeMap<_, _> = self.shards().map(|s| (s, self.applied(id, s))).collect();
         self.oracle.forget_after(|shard| heads[&shard]);
         self.consensus(id)
             .expect("the node is running")
-            .accept_loss();
+            .start_epoch(2);
     }
 
     /// A running node's consensus, to give input to.

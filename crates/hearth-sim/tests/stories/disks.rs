@@ -156,8 +156,13 @@ fn after_a_majority_is_lost_only_the_operator_can_go_on() {
     cluster.swap_disk(B, MemoryDisk::default());
     cluster.heal();
     assert_stopped(&mut cluster, &[A, B, C]);
-    cluster.accept_loss(C);
+    cluster.start_epoch(C);
     write(&mut cluster, A);
+    assert!(
+        [A, B, C]
+            .iter()
+            .all(|id| cluster.view(*id).unwrap().catalog().epoch() == 2)
+    );
     converge(&mut cluster);
 }
 

@@ -176,7 +176,8 @@ impl Replica {
             vote: self.raft.vote,
             last: (self.raft.raft_log.last_term(), self.log().last()),
             former: self.former.clone(),
-            accepts_loss: host.accepts_loss,
+            epoch: host.catalog.epoch(),
+            new_epoch: host.new_epoch,
         }
     }
 
@@ -235,10 +236,13 @@ impl Replica {
         let has_kept = |half: &[ReplicaId]| half.iter().filter(has_lost).count() * 2 <= half.len();
         // What this log lacks could only have been committed by a half of its newest membership.
         let newest = self.possible_members().last();
-        if newest.is_some_and(|m| has_kept(&m.voters) && has_kept(&m.outgoing))
-            || claims.values().any(|claim| claim.accepts_loss)
-        {
+        if newest.is_some_and(|m| has_kept(&m.voters) && has_kept(&m.outgoing)) {
             return true;
+        }
+        if let Some(epoch) = claims.values().filter_map(|claim| claim.new_epoch).max() {
+            // Numbers may now be given again, so no node may sign them under the old epoch.
+            return self.shard == ShardId::CATALOG
+                || claims.values().all(|claim| claim.epoch >= epoch);
         }
         if !std::mem::replace(&mut self.survey.warned, true) {
             tracing::error!(
