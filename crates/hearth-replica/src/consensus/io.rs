@@ -109,7 +109,7 @@ pub enum Report {
 }
 
 /// News for the rest of the node.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Event {
     /// A proposal or read will not reach the machine. Trying again is safe.
     Refused(Token, Refusal),
@@ -120,6 +120,19 @@ pub enum Event {
     Catalog(Arc<Catalog>),
     /// A shard's route changed. Each starts as the default.
     Route(ShardId, Route),
+    /// The node must stop.
+    Failed(Failure),
+}
+
+/// Why a node cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The write-ahead log cannot be read.
+    #[error(transparent)]
+    Log(#[from] wal::Error),
+    /// A shard's state is damaged, and there is no peer to rebuild it from. It is left as it is.
+    #[error("shard {0} is damaged and has no other replica; restore the data folder from a backup")]
+    OnlyCopy(ShardId),
 }
 
 /// Where a shard's requests can go. Every node knows this of every shard.

@@ -78,6 +78,11 @@ impl Members {
         holds(&self.voters) && (self.outgoing.is_empty() || holds(&self.outgoing))
     }
 
+    /// Whether the shard has no other replica to rebuild from.
+    pub(super) fn is_alone(&self) -> bool {
+        self.placement.nodes.len() == 1
+    }
+
     /// Whether the founder is still gathering the shard's first voters.
     pub(super) fn is_forming(&self) -> bool {
         self.voters.len() < self.placement.nodes.len()

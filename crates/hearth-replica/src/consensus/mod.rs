@@ -36,7 +36,7 @@ pub use config::{Config, MAX_COMMAND_BYTES, MAX_PACKET_BYTES};
 use hearth_store::{ShardId, wal};
 use host::Host;
 use inbox::Input;
-pub use io::{Event, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
+pub use io::{Event, Failure, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
 use packet::Message;
 pub use packet::Packet;
 use replica::Replica;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hearth_store::ShardId;
 use hearth_store::disk::Disk;
-use hearth_store::wal::{self, Condition, Recovered, Wal};
+use hearth_store::wal::{Condition, Recovered, Wal};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use super::replica::Replica;
 use super::upkeep::Upkeep;
 use super::witness::Witness;
 use super::writer::{encode, key};
-use super::{Config, Consensus, Leftover};
+use super::{Config, Consensus, Failure, Leftover};
 use crate::NodeId;
 use crate::catalog::{Change, Plan, PlanError};
 
@@ -37,7 +37,7 @@ impl Consensus {
         disk: Arc<dyn Disk>,
         flushed: &BTreeMap<ShardId, u64>,
         seed: u64,
-    ) -> Result<(Self, Wal), wal::Error> {
+    ) -> Result<(Self, Wal), Failure> {
         let mut host = Host::new(node, config, seed);
         let (wal, recovered) = Wal::open(disk, host.config.segment_bytes, host.rng.random())?;
         let Recovered {

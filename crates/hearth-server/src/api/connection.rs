@@ -168,7 +168,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     fn receive(&mut self, message: ClientMessage) -> Result<(), End> {
         let mut parts = self.parts.iter_mut();
         match parts.try_fold(message, |message, part| part.receive(message)) {
-            None => Ok(()),
+            // A relay has no log to check a header against.
+            None | Some(ClientMessage::Seen(_)) => Ok(()),
             Some(ClientMessage::Error(_)) => Err(End::Gone),
             Some(ClientMessage::Ping(Beat { token })) => {
                 self.unsent_pongs += 1;

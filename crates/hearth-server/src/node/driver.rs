@@ -207,6 +207,7 @@ impl Driver {
                         reader.send(Ok(())).ok();
                     }
                 }
+                Event::Failed(failure) => self.node.fail(failure),
                 Event::Catalog(catalog) => drop(self.node.catalog.send_replace(catalog)),
                 Event::Route(shard, route) => self.node.routes.send_modify(|routes| {
                     routes.insert(shard, route);

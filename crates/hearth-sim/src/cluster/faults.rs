@@ -72,12 +72,13 @@ impl<M: Machine> Cluster<M> {
         self.oracle.stop(id);
     }
 
-    /// A node stops if its disk fails, and for no other reason.
+    /// A node stops if its disk fails or its only copy of a shard is harmed, and for no other reason.
     pub(super) fn on_failure(&mut self, id: NodeId, error: &anyhow::Error) {
+        let is_alone = self.settings.replicas == 1;
         let node = self.node(id);
         let is_full = node.disk.free_bytes().is_ok_and(|free| free < 8_192);
         assert!(
-            node.is_failing || is_full,
+            node.is_failing || is_full || node.is_harmed && is_alone,
             "node {id} stopped on a sound disk: {error:#}"
         );
         tracing::info!("stopped: {error:#}");

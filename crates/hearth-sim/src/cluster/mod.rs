@@ -219,6 +219,7 @@ impl<M: Machine> Cluster<M> {
                     self.oracle.close(token, Outcome::Refused(refusal))
                 }
                 Event::CatalogRead(token) => self.oracle.close(token, Outcome::At(0)),
+                Event::Failed(failure) => return Err(failure.into()),
                 Event::Catalog(_) | Event::Route(..) => {}
             }
         }

@@ -1,5 +1,6 @@
 //! Disks that are empty, old, moved, damaged, full or failing.
 
+use hearth_replica::consensus::{Event, Report};
 use hearth_sim::Damage;
 use hearth_store::disk::MemoryDisk;
 
@@ -117,6 +118,24 @@ fn lost_state_is_rebuilt_from_peers() {
         converge(cluster);
         assert!(cluster.summary().snapshots > 0);
     });
+}
+
+#[test]
+fn a_node_with_the_only_copy_stops_rather_than_erase_it() {
+    let mut cluster = cluster(1);
+    let index = write_many(&mut cluster, A, 300);
+    cluster.wait(1_000);
+    cluster.consensus(A).unwrap().report(SHARD, Report::Damaged);
+    let output = cluster.consensus(A).unwrap().poll(0);
+    assert!(output.tasks.is_empty() && matches!(output.events[..], [Event::Failed(_)]));
+
+    let backup = cluster.disk(A).copy();
+    cluster.damage(A, "state/0", Damage::Flip);
+    cluster.start(A);
+    assert!(cluster.view(A).is_none());
+    cluster.swap_disk(A, backup);
+    cluster.start(A);
+    assert!(write(&mut cluster, A) > index);
 }
 
 #[test]

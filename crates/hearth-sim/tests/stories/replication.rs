@@ -186,3 +186,19 @@ fn altered_packets_never_stop_a_node() {
     }
     assert!(decoded > 10_000);
 }
+
+#[test]
+fn a_crash_at_any_step_of_taking_a_snapshot_costs_no_vote() {
+    for changes in 0..60 {
+        let mut cluster = Cluster::new(Settings::small(3), changes);
+        cluster.wait(200);
+        cluster.kill(C);
+        write_many(&mut cluster, A, 400);
+        cluster.start(C);
+        cluster.fail_disk_after(C, changes);
+        cluster.wait(1_000);
+        cluster.heal();
+        assert!(status(&cluster, C).votes);
+        converge(&mut cluster);
+    }
+}

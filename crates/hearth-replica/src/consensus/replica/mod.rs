@@ -34,7 +34,7 @@ use super::host::Host;
 use super::log::{self, Log};
 use super::members::{Members, ReplicaId};
 use super::packet::{Body, RaftMessage};
-use super::{ReplicaStatus, Report, Route};
+use super::{Event, Failure, ReplicaStatus, Report, Route};
 use crate::NodeId;
 use saved::Saved;
 
@@ -58,6 +58,8 @@ pub(super) struct Replica {
     caught_up: bool,
     /// The term and vote that were last queued for the disk.
     saved_vote: (u64, u64),
+    /// The commit index that was.
+    saved_commit: u64,
     must_save: bool,
     /// The job that makes that term and vote durable.
     vote_job: u64,
@@ -115,6 +117,7 @@ impl Replica {
             broken: false,
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
+            saved_commit: saved.commit,
             must_save: false,
             vote_job: 0,
             write_job: 0,
@@ -217,6 +220,10 @@ impl Replica {
                 last,
             } => self.on_exported(host, export, index, chunk, last),
             Report::Imported { accepted } => self.on_imported(host, accepted),
+            Report::Damaged if self.members.is_alone() => host
+                .output
+                .events
+                .push(Event::Failed(Failure::OnlyCopy(self.shard))),
             Report::Damaged => self.broken = true,
             Report::Discarded => {}
         }
@@ -247,6 +254,8 @@ impl Replica {
 
     /// The work of each heartbeat.
     pub(super) fn beat(&mut self, host: &mut Host) {
+        // After a restart with no majority, a replica answers from what it knows to be committed.
+        self.must_save |= self.saved_commit < self.raft.raft_log.committed;
         self.watch_leader(host);
         self.beat_as_leader(host);
         self.beat_reads(host);

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use hearth_store::ShardId;
-use hearth_store::wal::{Change, Error, Items, Load, Stub, Wal};
+use hearth_store::wal::{Change, Items, Load, Stub, Wal};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use crate::consensus::Failure;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
@@ -50,6 +51,7 @@ impl Replica {
         };
         self.write_job = host.writer.put(self.shard.0.into(), &saved);
         self.saved_vote = (saved.term, saved.vote);
+        self.saved_commit = saved.commit;
         self.must_save = false;
     }
 
@@ -76,7 +78,7 @@ impl Replica {
         value: &[u8],
         (first_index, mut stubs): (u64, Vec<Stub>),
         flushed: u64,
-    ) -> Result<Option<Self>, Error> {
+    ) -> Result<Option<Self>, Failure> {
         let Ok(mut saved) = postcard::from_bytes::<Saved>(value) else {
             return Ok(None);
         };
@@ -92,7 +94,10 @@ impl Replica {
         let (base_index, last_index) = (saved.base.index, saved.base.index + stubs.len() as u64);
         saved.commit = saved.commit.max(flushed).max(base_index);
         if flushed < saved.base.task_index || saved.commit > last_index {
-            return Ok(None);
+            return match saved.base.members.is_alone() {
+                true => Err(Failure::OnlyCopy(shard)),
+                false => Ok(None),
+            };
         }
 
         let load = |first_index, max_bytes| {
