@@ -113,6 +113,8 @@ pub(super) struct Pending {
     pub(super) draft: Draft,
     pub(super) body: Option<Blob>,
     pub(super) uncached: bool,
+    /// Whether it was queued as backlog, whichever queue its action put it in.
+    pub(super) backlog: bool,
     pub(super) topic: Topic,
     pub(super) state: State,
 }

@@ -145,8 +145,8 @@ impl Lane {
             joining.or_else(|| old.newest(Topic::Membership))
         };
         match action.class() {
-            Class::Withdrawal => return (None, false),
-            Class::Moderation => return (moderation.tail().or_else(standing), false),
+            Class::Withdrawal => return (None, backlog || offline),
+            Class::Moderation => return (moderation.tail().or_else(standing), backlog || offline),
             Class::Ordinary => {}
         }
         if backlog {
@@ -230,7 +230,8 @@ impl Lane {
             token,
             run,
             bodies,
-            backlog: kind == Kind::Backlog,
+            backlog: kind == Kind::Backlog
+                || queue.edits.range(places.clone()).all(|edit| edit.backlog),
         };
         (
             submission,

@@ -261,6 +261,7 @@ impl Outbox {
             draft: queued.draft,
             body,
             uncached: queued.uncached,
+            backlog: queued.backlog,
             topic,
             state: State::Ready,
         });

@@ -127,7 +127,8 @@ fn generate(args: &Args) -> io::Result<()> {
         for shard in 0..SHARDS {
             let own = || runs.iter().filter(|run| run.0 % SHARDS == shard);
             if own().next().is_some() {
-                let command = Command::encode(1_800_000_000_000, 0, own().map(|run| &run.1[..]));
+                let command =
+                    Command::encode(1_800_000_000_000, 0, true, own().map(|run| &run.1[..]));
                 out.write_all(
                     &[shard as u32, command.len() as u32]
                         .map(u32::to_le_bytes)

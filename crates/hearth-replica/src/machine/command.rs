@@ -6,12 +6,14 @@ use hearth_store::state::Admission;
 
 /// A batch of encoded runs whose signatures have been checked.
 ///
-/// It is the version of the rules (2 bytes), the time (8), the strangers' allowance (2), and then
-/// each run behind its length (4), all little-endian.
+/// It is the version of the rules (2 bytes), the time (8), the strangers' allowance (2), whether it
+/// is live (1), and then each run behind its length (4), all little-endian.
 #[derive(Clone, Debug)]
 pub struct Command<'a> {
     /// The leader's terms.
     pub admission: Admission,
+    /// Whether members are waiting on it. This changes no verdict, only when it is applied.
+    pub live: bool,
     runs: &'a [u8],
 }
 
@@ -21,14 +23,16 @@ impl<'a> Command<'a> {
     pub fn encode<'r>(
         time_ms: u64,
         strangers: u16,
+        live: bool,
         runs: impl IntoIterator<Item = &'r [u8]>,
     ) -> Bytes {
         let runs: Vec<_> = runs.into_iter().collect();
         let size_bytes: usize = runs.iter().map(|run| 4 + run.len()).sum();
-        let mut bytes = Vec::with_capacity(12 + size_bytes);
+        let mut bytes = Vec::with_capacity(13 + size_bytes);
         bytes.extend(RULES_VERSION.to_le_bytes());
         bytes.extend(time_ms.to_le_bytes());
         bytes.extend(strangers.to_le_bytes());
+        bytes.push(live.into());
         for run in runs {
             bytes.extend((run.len() as u32).to_le_bytes());
             bytes.extend_from_slice(run);
@@ -40,13 +44,18 @@ impl<'a> Command<'a> {
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let (rules, bytes) = bytes.split_first_chunk()?;
         let (time_ms, bytes) = bytes.split_first_chunk()?;
-        let (strangers, runs) = bytes.split_first_chunk()?;
+        let (strangers, bytes) = bytes.split_first_chunk()?;
+        let (live, runs) = bytes.split_first()?;
         let admission = Admission {
             time_ms: u64::from_le_bytes(*time_ms),
             rules: u16::from_le_bytes(*rules),
             strangers: u16::from_le_bytes(*strangers),
         };
-        Some(Self { admission, runs })
+        Some(Self {
+            admission,
+            live: *live != 0,
+            runs,
+        })
     }
 
     /// The encoded runs.

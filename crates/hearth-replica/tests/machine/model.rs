@@ -52,7 +52,7 @@ impl Model {
             rules::admit(ledger, &run, self.now_ms).unwrap()
         };
         let answers = runs.iter().map(admit).collect();
-        let command = Command::encode(time_ms, u16::MAX, runs.iter().map(|run| &run[..]));
+        let command = Command::encode(time_ms, u16::MAX, true, runs.iter().map(|run| &run[..]));
         self.commands.push((command, answers));
         self.runs.extend(runs);
     }

@@ -124,7 +124,10 @@ fn strangers_past_their_allowance_are_told_to_retry_and_get_no_verdict() {
     let model = Model::new(1);
     let (node, group) = (Node::with(&model), *model.groups.keys().next().unwrap());
     let runs = [stranger(group, 1), stranger(group, 2)];
-    let applied = node.apply(9, Command::encode(0, 1, runs.iter().map(|run| &run[..])));
+    let applied = node.apply(
+        9,
+        Command::encode(0, 1, true, runs.iter().map(|run| &run[..])),
+    );
     assert_eq!(applied.strangers, 1);
     assert!(matches!(applied.answers[0][..], [Answer::Rejected(_)]));
     assert!(matches!(applied.answers[1][..], [Answer::Retry(retry)] if retry.why == Wait::Busy));
@@ -167,7 +170,7 @@ fn bytes_that_are_no_command_or_no_run_change_nothing() {
     let node = Node::with(&model);
     assert!(node.apply(9, "junk".into()).answers.is_empty());
     assert_eq!(
-        node.apply(10, Command::encode(0, 0, [&b"junk"[..]]))
+        node.apply(10, Command::encode(0, 0, true, [&b"junk"[..]]))
             .answers,
         [[]]
     );
@@ -176,7 +179,7 @@ fn bytes_that_are_no_command_or_no_run_change_nothing() {
 
 #[test]
 fn rules_from_a_newer_program_stop_the_node() {
-    let mut command = Command::encode(0, 0, []).to_vec();
+    let mut command = Command::encode(0, 0, true, []).to_vec();
     command[0] += 1;
     let task = Task::Apply {
         index: 1,

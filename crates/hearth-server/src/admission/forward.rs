@@ -12,7 +12,7 @@ use hearth_core::Wait;
 use hearth_core::wire::Outcome;
 use hearth_replica::{NodeId, ShardId};
 
-use super::ticket::{Courier, Ticket, retry};
+use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::window::Window;
 use crate::node::Node;
 use crate::node::proposal::{Fate, Proposal, Proposals};
@@ -24,14 +24,15 @@ const LEADER_WAIT: Duration = Duration::from_millis(400);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
 /// own shards.
-const OVERDUE: Duration = Duration::from_millis(200);
+const OVERDUE: Duration = Duration::from_millis(300);
 const NO_MAJORITY_DELAY_MS: u32 = 100;
 const DISK_FULL_DELAY_MS: u32 = 2000;
 
 struct Batch {
     shard: ShardId,
     tickets: Vec<Ticket>,
-    /// Its part of `Forwarder::counted_edits`.
+    tempo: Tempo,
+    /// How much of its window it takes up.
     counted_edits: usize,
     made: Instant,
     /// The node that has it and has not answered.
@@ -53,8 +54,8 @@ pub(super) struct Forwarder<'a> {
     held: HashSet<ShardId>,
     /// Since when each shard has been found with no leader.
     leaderless: HashMap<ShardId, Instant>,
-    window: Window,
-    counted_edits: usize,
+    /// One for each tempo.
+    windows: [Window; 2],
     /// How many quick links had been opened by the last review.
     openings: u64,
 }
@@ -71,8 +72,7 @@ impl<'a> Forwarder<'a> {
             id_step: gates as u64,
             held: Default::default(),
             leaderless: Default::default(),
-            window: Window::new(Instant::now()),
-            counted_edits: 0,
+            windows: [Tempo::Live, Tempo::Backlog].map(|tempo| Window::new(tempo, Instant::now())),
             openings: 0,
         }
     }
@@ -82,18 +82,17 @@ impl<'a> Forwarder<'a> {
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
-    pub(super) fn room(&mut self) -> usize {
-        let room = self.window.edits.saturating_sub(self.counted_edits);
-        // A few large batches cost less than many small ones.
-        if room < self.window.edits / 8 {
-            self.window.note_full();
-            return 0;
-        }
-        room
+    pub(super) fn room(&mut self, tempo: Tempo) -> usize {
+        self.windows[tempo as usize].room()
     }
 
     /// Makes a batch for each shard, and sends them.
-    pub(super) fn forward(&mut self, mut tickets: Vec<(ShardId, Ticket)>, courier: &mut Courier) {
+    pub(super) fn forward(
+        &mut self,
+        tempo: Tempo,
+        mut tickets: Vec<(ShardId, Ticket)>,
+        courier: &mut Courier,
+    ) {
         let now = Instant::now();
         tickets.sort_by_key(|(shard, _)| *shard);
         let mut tickets = tickets.into_iter().peekable();
@@ -101,10 +100,11 @@ impl<'a> Forwarder<'a> {
             let same_shard = std::iter::from_fn(|| tickets.next_if(|(next, _)| *next == shard));
             let tickets: Vec<_> = same_shard.map(|(_, ticket)| ticket).collect();
             let counted_edits = tickets.iter().map(|ticket| ticket.size.edits).sum();
-            self.counted_edits += counted_edits;
+            self.windows[tempo as usize].used_edits += counted_edits;
             let batch = Batch {
                 shard,
                 tickets,
+                tempo,
                 counted_edits,
                 made: now,
                 sent_to: None,
@@ -140,7 +140,7 @@ impl<'a> Forwarder<'a> {
         match fate {
             Fate::Applied(answers) => {
                 let now = Instant::now();
-                self.window.note_answer(now - batch.made, now);
+                self.windows[batch.tempo as usize].note_answer(now - batch.made, now);
                 let mut answers = answers.into_iter();
                 self.answer(id, courier, |ticket| match answers.next() {
                     Some(answers) if answers.len() == ticket.size.edits => {
@@ -165,7 +165,8 @@ impl<'a> Forwarder<'a> {
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);
             if age > OVERDUE {
-                self.counted_edits -= std::mem::take(&mut batch.counted_edits);
+                self.windows[batch.tempo as usize].used_edits -=
+                    std::mem::take(&mut batch.counted_edits);
             }
             let leader = self.node.route(shard).leader;
             let is_lost = leader.is_none()
@@ -184,10 +185,12 @@ impl<'a> Forwarder<'a> {
                 if batch.sent_to.replace(leader) != Some(leader) {
                     let runs = batch.tickets.iter();
                     let runs = runs.map(|ticket| ticket.submission.run.clone()).collect();
-                    parcels
-                        .entry(leader)
-                        .or_default()
-                        .push(Proposal { id, shard, runs });
+                    parcels.entry(leader).or_default().push(Proposal {
+                        id,
+                        shard,
+                        live: batch.tempo == Tempo::Live,
+                        runs,
+                    });
                 }
             } else {
                 batch.sent_to = None;
@@ -237,7 +240,7 @@ impl<'a> Forwarder<'a> {
         let Some(batch) = self.batches.remove(&id) else {
             return;
         };
-        self.counted_edits -= batch.counted_edits;
+        self.windows[batch.tempo as usize].used_edits -= batch.counted_edits;
         for ticket in batch.tickets {
             let outcome = outcome(&ticket);
             courier.answer(ticket, outcome);

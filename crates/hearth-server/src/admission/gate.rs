@@ -1,5 +1,5 @@
-//! One admission thread. Each round it takes what the window has room for from the fair queue,
-//! checks it as one batch, and forwards it.
+//! One admission thread. Each round it takes what a window has room for from a fair queue, checks it
+//! as one batch, and forwards it. Live runs and backlog have rounds of their own, in turn.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use super::check::Checker;
 use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::queue::Queue;
-use super::ticket::{Class, Courier, Size, Ticket, busy, retry};
+use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
 use crate::bodies::Shipment;
 use crate::node::proposal::Fate;
 
@@ -23,6 +23,9 @@ const ROUND: Size = Size {
     edits: 1024,
     bytes: 1 << 20,
 };
+/// While backlog waits, live runs are gathered for this long, so that they share their signature
+/// checks, messages and syncs.
+const LIVE_GAP: Duration = Duration::from_millis(3);
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
 /// A run that has waited this long for its turn goes back to its outbox, so that its sender never
@@ -93,7 +96,8 @@ impl Inbox {
 pub(super) struct Gate<'a> {
     admission: &'a Admission,
     inbox: &'a Inbox,
-    queue: Queue,
+    /// One for each tempo.
+    queues: [Queue; 2],
     foundings: Foundings<'a>,
     checker: Checker,
     forwarder: Forwarder<'a>,
@@ -105,7 +109,7 @@ impl<'a> Gate<'a> {
         Self {
             admission,
             inbox: &admission.inboxes[number],
-            queue: Queue::default(),
+            queues: Default::default(),
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
@@ -114,16 +118,16 @@ impl<'a> Gate<'a> {
     }
 
     pub(super) fn run(mut self) {
-        let (mut review_at, mut expire_at) = (Instant::now(), Instant::now());
+        let start = Instant::now();
+        let (mut review_at, mut expire_at, mut live_at) = (start, start, start);
         loop {
-            let can_go_on = !self.queue.is_empty() && self.forwarder.room() > 0;
             let is_waiting = !self.forwarder.is_idle() || !self.foundings.is_empty();
-            let deadline = if can_go_on {
-                Some(Instant::now())
-            } else {
-                is_waiting.then_some(review_at)
-            };
-            let mail = self.inbox.take(deadline);
+            let deadlines = [
+                is_waiting.then_some(review_at),
+                self.can_send(Tempo::Live).then_some(live_at),
+                self.can_send(Tempo::Backlog).then_some(start),
+            ];
+            let mail = self.inbox.take(deadlines.into_iter().flatten().min());
             if mail.stop {
                 return;
             }
@@ -131,9 +135,9 @@ impl<'a> Gate<'a> {
                 self.forwarder.settle(from, id, fate, &mut self.courier);
             }
             self.courier.wake();
-            mail.tickets
-                .into_iter()
-                .for_each(|ticket| self.queue.push(ticket));
+            for ticket in mail.tickets {
+                self.queues[ticket.class.tempo() as usize].push(ticket);
+            }
 
             let now = Instant::now();
             if mail.rerouted || now >= review_at {
@@ -144,12 +148,24 @@ impl<'a> Gate<'a> {
                 expire_at = now + EXPIRY_PERIOD;
                 self.expire(now);
             }
-            if !self.queue.is_empty() {
-                let round = self.next_round();
-                self.check_and_forward(round);
+            if now >= live_at && self.can_send(Tempo::Live) {
+                self.round(Tempo::Live, now);
+                let [live, backlog] = self.queues.each_ref().map(|queue| !queue.is_empty());
+                live_at = if backlog && !live {
+                    now + LIVE_GAP
+                } else {
+                    now
+                };
+            }
+            if self.can_send(Tempo::Backlog) {
+                self.round(Tempo::Backlog, now);
             }
             self.courier.wake();
         }
+    }
+
+    fn can_send(&mut self, tempo: Tempo) -> bool {
+        !self.queues[tempo as usize].is_empty() && self.forwarder.room(tempo) > 0
     }
 
     fn review(&mut self) {
@@ -162,20 +178,22 @@ impl<'a> Gate<'a> {
             .release(&self.admission.node.catalog(), &mut self.courier);
         let mut placed = placed.into_iter().peekable();
         while placed.peek().is_some() {
-            self.check_and_forward(fill_round(ROUND.edits, &mut placed));
+            self.check_and_forward(Tempo::Live, fill_round(ROUND.edits, &mut placed));
         }
     }
 
     fn expire(&mut self, now: Instant) {
-        let limit = now.checked_sub(QUEUE_WAIT);
-        for ticket in limit.map_or(Vec::new(), |limit| self.queue.expire(limit)) {
+        let Some(limit) = now.checked_sub(QUEUE_WAIT) else {
+            return;
+        };
+        for ticket in self.queues.iter_mut().flat_map(|queue| queue.expire(limit)) {
             self.courier.answer(ticket, busy());
         }
     }
 
-    fn next_round(&mut self) -> Vec<(ShardId, Ticket)> {
-        let (catalog, now) = (self.admission.node.catalog(), Instant::now());
-        let waiting = std::iter::from_fn(|| self.queue.pop()).take(ROUND_RUNS);
+    fn round(&mut self, tempo: Tempo, now: Instant) {
+        let catalog = self.admission.node.catalog();
+        let waiting = std::iter::from_fn(|| self.queues[tempo as usize].pop()).take(ROUND_RUNS);
         let placed = waiting.filter_map(|mut ticket| {
             if ticket.submission.backlog && ticket.sender.is_gone() {
                 // It is still in its outbox, and will come again.
@@ -198,10 +216,11 @@ impl<'a> Gate<'a> {
             }
             self.foundings.place(ticket, &catalog, &mut self.courier)
         });
-        fill_round(self.forwarder.room().min(ROUND.edits), placed)
+        let round = fill_round(self.forwarder.room(tempo).min(ROUND.edits), placed);
+        self.check_and_forward(tempo, round);
     }
 
-    fn check_and_forward(&mut self, round: Vec<(ShardId, Ticket)>) {
+    fn check_and_forward(&mut self, tempo: Tempo, round: Vec<(ShardId, Ticket)>) {
         let mut opened: Vec<(ShardId, Ticket, OpenRun)> = Vec::with_capacity(round.len());
         for (shard, ticket) in round {
             match Run::open(&ticket.submission.run) {
@@ -230,7 +249,7 @@ impl<'a> Gate<'a> {
             }
         }
         self.admission.bodies.ship(shipment);
-        self.forwarder.forward(genuine, &mut self.courier);
+        self.forwarder.forward(tempo, genuine, &mut self.courier);
     }
 }
 

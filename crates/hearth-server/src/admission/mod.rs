@@ -9,7 +9,7 @@
 //! credit, and refuses what is past its allowance before any signature is checked. What it lets in
 //! waits in a queue that is fair between classes, groups and senders. A *gate*, which is one thread,
 //! takes from that queue only as fast as the replicas answer, so that the only long queue is the
-//! one in which a retraction or a live edit can overtake.
+//! one in which a retraction or a small sender can overtake. Live runs never queue with backlog.
 //!
 //! All of a connection's runs pass through one gate, and so keep their order.
 

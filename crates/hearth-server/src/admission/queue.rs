@@ -1,7 +1,7 @@
 //! The fair queue: which waiting run goes next.
 //!
-//! Classes share the gate by weight, so none starves, and one that asks for less than its share
-//! hardly waits at all. Inside a class, groups take turns, and inside a group, senders do. A
+//! Retractions and moderation go first, but leave the rest a share, so a flood of them starves
+//! nothing. Inside a class, groups take turns, and inside a group, senders do. A
 //! sender's runs for one group and class keep their order.
 
 use std::collections::VecDeque;
@@ -12,10 +12,10 @@ use std::time::Instant;
 use foldhash::HashMap;
 use hearth_core::GroupId;
 
-use super::ticket::{CLASSES, Class, Ticket};
+use super::ticket::Ticket;
 
-/// Each class's share while all are busy. Backlog is sure of a sixteenth.
-const WEIGHTS: [u64; CLASSES] = [16, 8, 6, 2];
+/// What urgent runs get for each share of the others', while both kinds wait.
+const URGENT_SHARES: i64 = 3;
 /// The cost that a group or sender may run up in one turn.
 const TURN_COST: i64 = 32;
 
@@ -115,26 +115,23 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
 
 type Groups = Turns<GroupId, Turns<u64, VecDeque<Ticket>>>;
 
-/// All the runs that wait at one gate.
+/// The runs of one tempo that wait at one gate.
 #[derive(Default)]
 pub(super) struct Queue {
-    classes: [Groups; CLASSES],
-    /// Short backlogs, which have the first call on their class's share.
+    urgent: Groups,
+    /// Short backlogs, which go before all that is `ordinary`.
     short: Groups,
-    /// For each class, the cost that it was served, over its weight. The lowest goes next.
-    served: [u64; CLASSES],
-    /// The same for the class that went last. An idle class cannot save up from before this.
-    now: u64,
+    ordinary: Groups,
+    /// While both kinds wait, how far urgent runs are past their share.
+    urgent_lead: i64,
 }
 
 impl Queue {
     pub(super) fn push(&mut self, ticket: Ticket) {
-        let class = ticket.class as usize;
-        self.served[class] = self.served[class].max(self.now);
-        let groups = if ticket.short {
-            &mut self.short
-        } else {
-            &mut self.classes[class]
+        let groups = match (ticket.class.is_urgent(), ticket.short) {
+            (true, _) => &mut self.urgent,
+            (false, true) => &mut self.short,
+            (false, false) => &mut self.ordinary,
         };
         groups
             .line(ticket.group)
@@ -143,37 +140,31 @@ impl Queue {
     }
 
     pub(super) fn pop(&mut self) -> Option<Ticket> {
-        let waiting = (0..CLASSES).filter(|class| self.has(*class));
-        let class = waiting.min_by_key(|class| self.served[*class])?;
-        let ticket = if self.has_short(class) {
-            self.short.pop()
-        } else {
-            self.classes[class].pop()
-        }?;
-        self.now = self.served[class];
-        self.served[class] += cost(&ticket) as u64 * 48 / WEIGHTS[class];
+        if self.urgent.is_empty() || self.short.is_empty() && self.ordinary.is_empty() {
+            self.urgent_lead = 0;
+        }
+        if self.urgent_lead <= 0
+            && let Some(ticket) = self.urgent.pop()
+        {
+            self.urgent_lead += cost(&ticket);
+            return Some(ticket);
+        }
+        let ticket = self.short.pop().or_else(|| self.ordinary.pop())?;
+        self.urgent_lead -= URGENT_SHARES * cost(&ticket);
         Some(ticket)
     }
 
     /// Takes out the runs that came before `limit`, with those that must follow them.
     pub(super) fn expire(&mut self, limit: Instant) -> Vec<Ticket> {
         let mut expired = Vec::new();
-        for groups in self.classes.iter_mut().chain([&mut self.short]) {
+        for groups in [&mut self.urgent, &mut self.short, &mut self.ordinary] {
             groups.expire(limit, &mut expired);
         }
         expired
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        !(0..CLASSES).any(|class| self.has(class))
-    }
-
-    fn has(&self, class: usize) -> bool {
-        !self.classes[class].is_empty() || self.has_short(class)
-    }
-
-    fn has_short(&self, class: usize) -> bool {
-        class == Class::Backlog as usize && !self.short.is_empty()
+        self.urgent.is_empty() && self.short.is_empty() && self.ordinary.is_empty()
     }
 }
 
@@ -184,7 +175,7 @@ mod tests {
     use hearth_core::wire::Submission;
 
     use super::*;
-    use crate::admission::ticket::{Sender, Size};
+    use crate::admission::ticket::{Class, Sender, Size};
 
     /// Queues `count` runs of `edits` edits, with tokens from 0.
     fn add(queue: &mut Queue, class: Class, group: u8, sender: u64, count: u64, edits: usize) {
@@ -219,38 +210,21 @@ mod tests {
     }
 
     #[test]
-    fn busy_classes_share_by_weight_so_the_backlog_is_never_starved() {
+    fn urgent_runs_get_the_larger_share_and_starve_nothing() {
         let mut queue = Queue::default();
-        let classes = [
-            Class::Urgent,
-            Class::UrgentBacklog,
-            Class::Live,
-            Class::Backlog,
-        ];
-        for (sender, class) in (0..).zip(classes) {
-            add(&mut queue, class, 1, sender, 2000, 1);
-        }
-        let served = take(&mut queue, 3200);
-        let shares = [0, 1, 2, 3].map(|sender| edits_of(&served, sender));
-        assert_eq!(shares, [1600, 800, 600, 200]);
+        add(&mut queue, Class::UrgentBacklog, 1, 1, 2000, 1);
+        add(&mut queue, Class::Backlog, 1, 2, 2000, 1);
+        let served = take(&mut queue, 1000);
+        assert_eq!([1, 2].map(|sender| edits_of(&served, sender)), [750, 250]);
     }
 
     #[test]
-    fn a_live_edit_goes_next_however_long_the_backlog_has_been_served() {
+    fn a_retraction_goes_next_however_long_others_have_been_served() {
         let mut queue = Queue::default();
         add(&mut queue, Class::Backlog, 1, 1, 1000, 50);
         take(&mut queue, 500);
-        add(&mut queue, Class::Live, 1, 2, 1, 1);
+        add(&mut queue, Class::UrgentBacklog, 1, 2, 1, 1);
         assert_eq!(edits_of(&take(&mut queue, 1), 2), 1);
-    }
-
-    #[test]
-    fn an_idle_class_saves_up_no_claim() {
-        let mut queue = Queue::default();
-        add(&mut queue, Class::Live, 1, 1, 2000, 1);
-        take(&mut queue, 1000);
-        add(&mut queue, Class::Backlog, 1, 2, 1000, 1);
-        assert_eq!(edits_of(&take(&mut queue, 100), 1), 75);
     }
 
     #[test]

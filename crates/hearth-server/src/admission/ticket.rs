@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::budget::Budget;
 use super::pace::Pacer;
 
-/// How a run is served under overload. Each class has its own budget, allowance and share.
+/// How a run is served under overload. Each class has its own budget and allowance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
     /// Retractions and moderation that a member is waiting on.
@@ -23,6 +23,26 @@ pub(super) enum Class {
     Live,
     /// Other edits that were queued while offline.
     Backlog,
+}
+
+/// Whether anyone is waiting on a run. Each tempo has a queue and a window of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Tempo {
+    Live,
+    Backlog,
+}
+
+impl Class {
+    pub(super) fn tempo(self) -> Tempo {
+        match self {
+            Self::Urgent | Self::Live => Tempo::Live,
+            Self::UrgentBacklog | Self::Backlog => Tempo::Backlog,
+        }
+    }
+
+    pub(super) fn is_urgent(self) -> bool {
+        matches!(self, Self::Urgent | Self::UrgentBacklog)
+    }
 }
 
 /// How many classes there are.

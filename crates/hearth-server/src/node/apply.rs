@@ -1,66 +1,25 @@
 //! The threads that run the machine: one applies commands, and one does its background work.
 
-use std::io;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
-use hearth_replica::ShardId;
-use hearth_replica::consensus::Report;
-use hearth_replica::machine::{Checkpointed, Listener, Outcome};
-use parking_lot::RwLock;
-use tokio::sync::mpsc::UnboundedSender;
+use hearth_replica::consensus::Task;
+use hearth_replica::machine::Outcome;
 
-use super::driver::{Input, Waiter, Work};
+use super::Node;
+use super::agenda::Agenda;
+use super::driver::{Waiter, Work};
+use super::herald::Herald;
 use super::proposal::{Fate, Replies};
 use super::strangers::Strangers;
-use super::{Node, Observer};
 
+/// While there is more to apply, answers to backlog are gathered for this long.
+const GATHER: Duration = Duration::from_millis(3);
+/// Consensus is woken to hand out more after commands of this size.
+const REPORT_BYTES: usize = 1 << 20;
 /// How often the background thread sees to the machine's upkeep.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
-
-/// Passes the machine's news on to consensus and to the observers.
-pub(super) struct Herald {
-    pub(super) inputs: UnboundedSender<Input>,
-    /// Weak, because observers hold the node, which holds this.
-    pub(super) observers: RwLock<Vec<Weak<dyn Observer>>>,
-}
-
-impl Herald {
-    fn tell(&self, news: impl Fn(&dyn Observer) -> io::Result<()>) -> io::Result<()> {
-        let observers = self.observers.read();
-        let mut observers = observers.iter().filter_map(Weak::upgrade);
-        observers.try_for_each(|observer| news(&*observer))
-    }
-
-    fn announce(&self, news: impl Fn(&dyn Observer)) {
-        let observers = self.observers.read();
-        let observers = observers.iter().filter_map(Weak::upgrade);
-        observers.for_each(|observer| news(&*observer));
-    }
-}
-
-impl Listener for Herald {
-    fn report(&self, shard: ShardId, report: Report) {
-        self.inputs.send(Input::Report(shard, report)).ok();
-    }
-
-    fn before_flush(&self, shard: ShardId) -> io::Result<()> {
-        self.tell(|observer| observer.before_flush(shard))
-    }
-
-    fn before_replace(&self, shard: ShardId) -> io::Result<()> {
-        self.tell(|observer| observer.before_replace(shard))
-    }
-
-    fn checkpointed(&self, shard: ShardId, checkpointed: &Checkpointed) {
-        self.announce(|observer| observer.checkpointed(shard, checkpointed));
-    }
-
-    fn replaced(&self, shard: ShardId) {
-        self.announce(|observer| observer.replaced(shard));
-    }
-}
 
 pub(super) struct Applier {
     pub(super) node: Arc<Node>,
@@ -73,14 +32,43 @@ pub(super) struct Applier {
 impl Applier {
     /// Does the work that consensus hands out, until consensus stops.
     pub(super) fn run(&self, work: Receiver<Vec<Work>>) -> anyhow::Result<()> {
-        let mut replies = Replies::default();
-        for batch in work {
-            for work in batch {
-                self.perform(work, &mut replies)?;
+        let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
+        let (mut replied, mut unreported_bytes) = (Instant::now(), 0);
+        loop {
+            let arrived = match agenda.is_empty() {
+                true => work.recv().map_err(TryRecvError::from),
+                false => work.try_recv(),
+            };
+            let now = Instant::now();
+            match arrived {
+                Ok(batch) => {
+                    let more = work.try_iter().flatten();
+                    batch
+                        .into_iter()
+                        .chain(more)
+                        .for_each(|work| agenda.push(work, now));
+                }
+                Err(TryRecvError::Empty) => {}
+                Err(TryRecvError::Disconnected) => return Ok(()),
             }
-            replies.send(&self.node.peers);
+            let Some((next, was_live)) = agenda.pop() else {
+                continue;
+            };
+            if let Task::Apply { command, .. } = &next.task {
+                unreported_bytes += command.len();
+            }
+            self.perform(next, &mut replies)?;
+
+            let ends_live = was_live && !agenda.is_live_next();
+            if ends_live || agenda.is_empty() || now - replied > GATHER {
+                replies.send(&self.node.peers);
+                replied = now;
+            }
+            if unreported_bytes >= REPORT_BYTES {
+                self.herald.wake_consensus();
+                unreported_bytes = 0;
+            }
         }
-        Ok(())
     }
 
     fn perform(&self, work: Work, replies: &mut Replies) -> anyhow::Result<()> {

@@ -9,13 +9,14 @@ use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
 use hearth_replica::catalog::Change;
-use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Report, Task, Token};
+use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Task, Token};
 use hearth_replica::machine::Command;
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::wal;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use super::herald::Herald;
 use super::proposal::{Origin, Proposals, Replies};
 use super::strangers::Strangers;
 use super::{Lane, Node, Status, peers};
@@ -32,7 +33,8 @@ pub(super) enum Input {
     ChangeCatalog(Change),
     StartEpoch(u32),
     Synced(wal::Done),
-    Report(ShardId, Report),
+    /// The herald has reports that should not wait.
+    Reported,
     Status(oneshot::Sender<Status>),
     HandOver(oneshot::Sender<()>),
     Stop,
@@ -56,6 +58,7 @@ pub(super) struct Driver {
     pub(super) consensus: Consensus,
     pub(super) jobs: Sender<wal::Job>,
     pub(super) work: Sender<Vec<Work>>,
+    pub(super) herald: Arc<Herald>,
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
     pub(super) has_plan: bool,
@@ -116,7 +119,6 @@ impl Driver {
             Input::ChangeCatalog(change) => self.consensus.change_catalog(change),
             Input::StartEpoch(epoch) => self.consensus.start_epoch(epoch.into()),
             Input::Synced(done) => self.consensus.job_done(done),
-            Input::Report(shard, report) => self.consensus.report(shard, report),
             Input::Status(asker) => {
                 let (ready, replicas) = (self.consensus.is_ready(), self.consensus.status());
                 asker.send(Status { ready, replicas }).ok();
@@ -125,7 +127,7 @@ impl Driver {
                 self.consensus.hand_over();
                 self.handing_over = Some(asker);
             }
-            Input::Stop => {}
+            Input::Reported | Input::Stop => {}
         }
     }
 
@@ -137,8 +139,12 @@ impl Driver {
         for proposal in proposals.0 {
             let (shard, id) = (proposal.shard, proposal.id);
             let strangers = self.strangers.allowance(shard);
-            let command =
-                Command::encode(time_ms, strangers, proposal.runs.iter().map(|run| &run[..]));
+            let command = Command::encode(
+                time_ms,
+                strangers,
+                proposal.live,
+                proposal.runs.iter().map(|run| &run[..]),
+            );
             let token = self.token_for(Waiter::Proposal(Origin { node, id }));
             self.consensus.propose(shard, command, token);
         }
@@ -151,6 +157,9 @@ impl Driver {
     }
 
     fn poll(&mut self, now_ms: u64) -> anyhow::Result<()> {
+        for (shard, report) in self.herald.take_reports() {
+            self.consensus.report(shard, report);
+        }
         let output = self.consensus.poll(now_ms);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {

@@ -12,10 +12,12 @@
 //! An error on any of them stops the node: after a failed sync, only a restart can find out what
 //! the disk holds. The rest of the server sees all this through [`Node`].
 
+mod agenda;
 mod apply;
 mod audit;
 mod driver;
 mod folder;
+mod herald;
 mod link;
 mod mesh;
 mod peers;

@@ -15,6 +15,8 @@ pub(crate) struct Proposal {
     /// The sender's name for it.
     pub(crate) id: u64,
     pub(crate) shard: ShardId,
+    /// Whether members are waiting on it, unlike backlog.
+    pub(crate) live: bool,
     pub(crate) runs: Vec<Blob>,
 }
 

@@ -15,8 +15,9 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
 
-use super::apply::{self, Applier, Herald};
+use super::apply::{self, Applier};
 use super::driver::{self, Driver, Input};
+use super::herald::Herald;
 use super::mesh::{Dialer, Mesh};
 use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, audit};
@@ -49,10 +50,7 @@ impl Opened {
         let folder = Folder::lock(&config.data)?;
         let listener = api::bind(config.peer_listen)?;
         let (sender, inputs) = unbounded_channel();
-        let herald = Arc::new(Herald {
-            inputs: sender.clone(),
-            observers: Default::default(),
-        });
+        let herald = Arc::new(Herald::new(sender.clone()));
 
         let recover = || {
             let tables = Arc::new(DiskTables::open(folder.path.join("tables"))?);
@@ -134,7 +132,7 @@ impl Opened {
         let (work, waiting_work) = mpsc::channel();
         let applier = Applier {
             node: node.clone(),
-            herald,
+            herald: herald.clone(),
             strangers: strangers.clone(),
             background,
         };
@@ -145,6 +143,7 @@ impl Opened {
             consensus: self.consensus,
             jobs,
             work,
+            herald,
             strangers,
             has_plan: self.has_plan,
             waiters: Default::default(),

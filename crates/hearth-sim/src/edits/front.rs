@@ -112,8 +112,12 @@ impl Front {
                 .route(shard)
                 .leader
                 .filter(|to| cluster.reaches(self.node, *to))?;
-            let command =
-                Command::encode(cluster.clock_ms(leader), u16::MAX, [&submission.run[..]]);
+            let command = Command::encode(
+                cluster.clock_ms(leader),
+                u16::MAX,
+                true,
+                [&submission.run[..]],
+            );
             cluster.propose(leader, shard, command)
         };
         match propose() {

@@ -1,0 +1,79 @@
+//! The machine's news, on its way to consensus and to the node's observers.
+
+use std::io;
+use std::sync::Weak;
+
+use hearth_replica::ShardId;
+use hearth_replica::consensus::Report;
+use hearth_replica::machine::{Checkpointed, Listener};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::Observer;
+use super::driver::Input;
+
+pub(super) struct Herald {
+    inputs: UnboundedSender<Input>,
+    /// Consensus takes these at each poll.
+    reports: Mutex<Vec<(ShardId, Report)>>,
+    /// Weak, because observers hold the node, which holds this.
+    pub(super) observers: RwLock<Vec<Weak<dyn Observer>>>,
+}
+
+impl Herald {
+    pub(super) fn new(inputs: UnboundedSender<Input>) -> Self {
+        Self {
+            inputs,
+            reports: Default::default(),
+            observers: Default::default(),
+        }
+    }
+
+    pub(super) fn take_reports(&self) -> Vec<(ShardId, Report)> {
+        std::mem::take(&mut self.reports.lock())
+    }
+
+    /// Has consensus take the reports now.
+    pub(super) fn wake_consensus(&self) {
+        self.inputs.send(Input::Reported).ok();
+    }
+
+    fn tell(&self, news: impl Fn(&dyn Observer) -> io::Result<()>) -> io::Result<()> {
+        let observers = self.observers.read();
+        let mut observers = observers.iter().filter_map(Weak::upgrade);
+        observers.try_for_each(|observer| news(&*observer))
+    }
+
+    pub(super) fn announce(&self, news: impl Fn(&dyn Observer)) {
+        let observers = self.observers.read();
+        let observers = observers.iter().filter_map(Weak::upgrade);
+        observers.for_each(|observer| news(&*observer));
+    }
+}
+
+impl Listener for Herald {
+    fn report(&self, shard: ShardId, report: Report) {
+        // Each command is reported, and that is seldom worth waking a thread for.
+        let can_wait = matches!(report, Report::Applied(_));
+        self.reports.lock().push((shard, report));
+        if !can_wait {
+            self.wake_consensus();
+        }
+    }
+
+    fn before_flush(&self, shard: ShardId) -> io::Result<()> {
+        self.tell(|observer| observer.before_flush(shard))
+    }
+
+    fn before_replace(&self, shard: ShardId) -> io::Result<()> {
+        self.tell(|observer| observer.before_replace(shard))
+    }
+
+    fn checkpointed(&self, shard: ShardId, checkpointed: &Checkpointed) {
+        self.announce(|observer| observer.checkpointed(shard, checkpointed));
+    }
+
+    fn replaced(&self, shard: ShardId) {
+        self.announce(|observer| observer.replaced(shard));
+    }
+}
