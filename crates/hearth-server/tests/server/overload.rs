@@ -88,10 +88,13 @@ async fn senders_who_keep_to_their_credit_are_never_refused() {
     let cluster = Cluster::start(3).await;
     let (mut first, owner) = (cluster.connect(1).await, Member::new());
     let group = first.found(&owner).await;
-    let mut senders = tokio::task::JoinSet::new();
+    let mut returning = Vec::new();
     for _ in 0..40 {
-        let mut client = cluster.connect(1).await;
         let backlog = first.join(group).await.backlog(group, 16, 64);
+        returning.push((cluster.connect(1).await, backlog));
+    }
+    let mut senders = tokio::task::JoinSet::new();
+    for (mut client, backlog) in returning {
         senders.spawn(async move {
             let (mut rest, mut least_credit) = (&backlog[..], client.credit);
             while !rest.is_empty() {
