@@ -22,7 +22,7 @@ use crate::draw;
 use crate::population::Group;
 
 /// Notices wait this long for company. They carry their own times, so no figure depends on it.
-const NOTICE_DELAY: Duration = Duration::from_millis(1);
+const NOTICE_DELAY: Duration = Duration::from_millis(4);
 
 pub(super) struct Shared {
     pub(super) briefing: Briefing,
