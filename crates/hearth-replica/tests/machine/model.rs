@@ -123,6 +123,7 @@ impl Model {
                 let decided = ids.iter().map(|id| ledger.decided(id).unwrap()).collect();
                 assert_eq!(reader.decided(&ids).unwrap(), (ledger.head(), decided));
                 let (did, key) = (&run.run.author, run.run.key);
+                assert_eq!(reader.decided(&[EditId([0xff; 28])]).unwrap().1, [None]);
                 let is_member = rules::is_member(ledger, did, key).unwrap();
                 assert_eq!(reader.is_member(did, key).unwrap().1, is_member);
             }

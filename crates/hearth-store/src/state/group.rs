@@ -16,6 +16,7 @@ use super::keys::GroupNo;
 use super::rows::{AuthorRow, GroupRow};
 use super::shard::Admission;
 use super::space::Space;
+use super::verdicts::{self, Reach};
 use crate::log::Entries;
 use crate::log::block::{Block, Device, DeviceNo, OpenBlock};
 use crate::{Error, codec};
@@ -40,6 +41,7 @@ pub(super) struct Group {
     pub(super) pages: Cache<PageKey, Slot<Arc<Page>>>,
     pub(super) authors: Cache<Did, Slot<Box<AuthorRow>>>,
     pub(super) verdicts: Cache<EditId, Decided>,
+    reach: Reach,
     pub(super) tombstones: Cache<(Did, Barred), Tombstone>,
     /// Closed blocks that no stored flush holds, oldest first.
     pub(super) unflushed: VecDeque<Block>,
@@ -91,6 +93,7 @@ impl Group {
             pages: Cache::default(),
             authors: Cache::default(),
             verdicts: Cache::default(),
+            reach: Reach::default(),
             tombstones: Cache::default(),
             unflushed: VecDeque::new(),
             open: OpenBlock::default(),
@@ -294,6 +297,7 @@ impl Ledger for Desk<'_> {
     fn decided(&mut self, id: &EditId) -> Result<Option<Decided>, Error> {
         let Group {
             verdicts,
+            reach,
             young_bytes,
             number,
             ..
@@ -301,9 +305,7 @@ impl Ledger for Desk<'_> {
         // An error of `None` says that there is no verdict, which is not worth remembering.
         let found = verdicts.get_or(*id, |old| {
             let load = || {
-                self.space
-                    .stored(*number)
-                    .decided(id)
+                verdicts::find(&self.space.stored(*number), id, reach)
                     .map_err(Some)?
                     .ok_or(None)
             };

@@ -22,6 +22,7 @@ use super::group::Group;
 use super::rows::GroupRow;
 use super::shard::Shard;
 use super::stored::Stored;
+use super::verdicts::{self, Reach};
 use crate::Error;
 use crate::log::Entries;
 use crate::log::block::Block;
@@ -92,7 +93,9 @@ impl GroupReader {
     pub fn decided(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Decided>>), Error> {
         let held = |group: &Group, id: &_| group.verdicts.peek(id).copied().map(Some);
         self.rows(ids, held, |stored, id| {
-            stored.map_or(Ok(None), |stored| stored.decided(id))
+            stored.map_or(Ok(None), |stored| {
+                verdicts::find(stored, id, &mut Reach::default())
+            })
         })
     }
 

@@ -5,13 +5,13 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use hearth_core::proof::state::{Nodes, Place};
-use hearth_core::rules::{Barred, Decided, Tombstone};
-use hearth_core::{Did, EditId, Hash, Page, PageKey, Seq};
+use hearth_core::rules::{Barred, Tombstone};
+use hearth_core::{Did, Hash, Page, PageKey, Seq};
 
 use super::keys::{GroupKeys, GroupNo, Key};
 use super::rows::AuthorRow;
 use super::space::Space;
-use super::verdicts;
+
 use crate::Error;
 use crate::codec::{self, Put, Take};
 use crate::log::block::Block;
@@ -49,10 +49,6 @@ impl<'a> Stored<'a> {
     pub(super) fn new(space: &'a Space, rows: Arc<dyn Snapshot>, group: GroupNo) -> Self {
         let keys = space.keys(group);
         Self { space, rows, keys }
-    }
-
-    pub(super) fn decided(&self, id: &EditId) -> Result<Option<Decided>, Error> {
-        verdicts::find(self, id)
     }
 
     pub(super) fn author(&self, did: &Did) -> Result<AuthorRow, Error> {

@@ -4,6 +4,8 @@
 //! *leaves*. A leaf's key is the highest id that belongs in it, and the last leaf's is the highest
 //! id there is. Ids begin with their time, so nearly all new verdicts fall into a few leaves.
 
+use std::ops::ControlFlow;
+
 use hearth_core::rules::{Decided, Made};
 use hearth_core::{EditId, PostAt, Reason, Rejection};
 
@@ -17,22 +19,51 @@ use crate::tables::{Batch, Table};
 const LEAF_VERDICTS: usize = 32;
 const HIGHEST: EditId = EditId([0xff; 28]);
 
+/// How far past an id's time its leaf's key is likely to lie, going by the last leaf that was read.
+///
+/// A scan opens every file that its range touches. One that ends soon after an old id skips all the
+/// newer files. A wrong guess costs a second scan, and changes no answer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reach {
+    span_us: Option<u64>,
+}
+
 /// The verdict on an edit.
-pub(super) fn find(stored: &Stored, id: &EditId) -> Result<Option<Decided>, Error> {
-    let mut found = None;
-    let search = |_: &[u8], leaf: &[u8], _: &[EditId]| {
-        read(leaf, |other, decided| {
-            if other == *id {
-                found = Some(decided);
-            }
-        })
-    };
-    stored.covering(
-        Table::Verdicts,
-        &[*id],
-        |id| stored.keys.verdict(id),
-        search,
-    )?;
+pub(super) fn find(
+    stored: &Stored,
+    id: &EditId,
+    reach: &mut Reach,
+) -> Result<Option<Decided>, Error> {
+    let near = reach.span_us.map(|span_us| {
+        let mut end = HIGHEST;
+        let end_us = id.created_us().saturating_add(span_us.saturating_mul(16));
+        end.0[..8].copy_from_slice(&end_us.to_be_bytes());
+        stored.keys.verdict(&end)
+    });
+    let from = stored.keys.verdict(id);
+    for to in near.into_iter().chain([stored.keys.end()]) {
+        let mut found = None;
+        let mut visit = |_: &[u8], leaf: &[u8]| {
+            found = Some(search(leaf, id, reach));
+            ControlFlow::Break(())
+        };
+        stored.rows.scan(Table::Verdicts, &from, &to, &mut visit)?;
+        if let Some(found) = found {
+            return found;
+        }
+    }
+    Ok(None)
+}
+
+fn search(leaf: &[u8], id: &EditId, reach: &mut Reach) -> Result<Option<Decided>, Error> {
+    let (mut found, mut first_us) = (None, None);
+    read(leaf, |other, decided| {
+        let time_us = other.created_us();
+        reach.span_us = time_us.checked_sub(*first_us.get_or_insert(time_us));
+        if other == *id {
+            found = Some(decided);
+        }
+    })?;
     Ok(found)
 }
 

@@ -228,9 +228,13 @@ fn options(table: Table) -> KeyspaceCreateOptions {
 fn is_damage(error: &fjall::Error) -> bool {
     use fjall::{Error, LsmError};
     match error {
+        // With its version file gone, `fjall` tries to make a new database over the old.
         Error::Io(error) | Error::Storage(LsmError::Io(error)) => matches!(
             error.kind(),
-            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound
+            ErrorKind::InvalidData
+                | ErrorKind::UnexpectedEof
+                | ErrorKind::NotFound
+                | ErrorKind::AlreadyExists
         ),
         Error::Locked | Error::Poisoned | Error::InvalidVersion(Some(_)) => false,
         _ => true,

@@ -105,3 +105,31 @@ fn tables_that_lost_a_commit_in_the_middle_are_moved_aside() {
     assert!(keys(&*rows, Table::Groups).unwrap().is_empty());
     assert!(folder.path().join("tables.damaged").exists());
 }
+
+#[test]
+fn tables_with_any_one_file_missing_open_whole_or_empty() {
+    fn files(path: &Path) -> Vec<PathBuf> {
+        let Ok(items) = fs::read_dir(path) else {
+            return vec![path.into()];
+        };
+        let mut all: Vec<_> = items
+            .flat_map(|item| files(&item.unwrap().path()))
+            .collect();
+        all.sort();
+        all
+    }
+    for place in 0.. {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("tables");
+        commit(&DiskTables::open(&path).unwrap(), 1);
+        let Some(file) = files(&path).into_iter().nth(place) else {
+            break;
+        };
+        fs::remove_file(&file).unwrap();
+        let rows = DiskTables::open(&path)
+            .expect(file.to_str().unwrap())
+            .snapshot();
+        let found = Table::ALL.map(|table| keys(&*rows, table).unwrap());
+        assert!(found.iter().all(|keys| *keys == found[0]), "{file:?}");
+    }
+}
