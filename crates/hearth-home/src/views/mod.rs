@@ -43,16 +43,6 @@ pub(crate) struct Visit<'a> {
 }
 
 impl Visit<'_> {
-    /// Until when it is worth waiting for pages and bodies.
-    fn deadline(&self) -> Instant {
-        Instant::now()
-            + if self.confirmed {
-                FETCH_PATIENCE
-            } else {
-                Duration::ZERO
-            }
-    }
-
     /// The view and how current it is, if the member may see one.
     pub(crate) fn view<'l>(&self, link: &'l mut Link) -> Result<(&'l View, AsOf), Error> {
         let (group, did) = (self.group, &self.member.did);
@@ -167,10 +157,20 @@ impl Home {
         why_unseen(&mut self.link.lock(), visit.group, &visit.member.did)
     }
 
+    /// Until when it is worth waiting for pages and bodies. A node without a majority still has some.
+    fn fetch_deadline(&self, visit: Visit) -> Instant {
+        let patience = match (visit.confirmed, self.link.lock().trouble()) {
+            (true, _) => FETCH_PATIENCE,
+            (false, None) => OFFLINE_PATIENCE,
+            (false, Some(_)) => Duration::ZERO,
+        };
+        Instant::now() + patience
+    }
+
     /// Fetches pages into the view, if that can be done in time.
     async fn load(&self, visit: Visit<'_>, keys: &[PageKey]) {
         let held = |link: &mut Link| link.client().load(visit.group, keys).then_some(());
-        self.until(visit.deadline(), held).await;
+        self.until(self.fetch_deadline(visit), held).await;
     }
 }
 

@@ -59,7 +59,7 @@ impl Home {
                     .settled
                     .then_some(())
             };
-            self.until(visit.deadline(), settled).await;
+            self.until(self.fetch_deadline(visit), settled).await;
         }
         {
             let mut link = self.link.lock();
@@ -122,7 +122,7 @@ impl Home {
             let unsettled = windows.filter(|window| !window.as_ref().is_some_and(|it| it.settled));
             (unsettled.count() == 0).then_some(())
         };
-        self.until(visit.deadline(), settled).await;
+        self.until(self.fetch_deadline(visit), settled).await;
 
         let (held, as_of) = {
             let mut link = self.link.lock();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hearth_client::Writing;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Blob, Device, GroupId};
+use hearth_core::{Action, Blob, Class, Device, GroupId};
 use rusqlite::Connection;
 
 pub(crate) use self::outlook::channel_in;
@@ -24,6 +24,8 @@ use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::records;
 
+/// Pending edits of all members together. Past it, only withdrawals are accepted.
+const PENDING_EDITS: usize = 1_000_000;
 /// How long a change waits to learn the newest version of what it replaces.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -72,7 +74,17 @@ impl Home {
         group: Option<GroupId>,
         writing: Writing,
     ) -> Result<Prepared, Error> {
-        let queued = self.link.lock().client().draft(device, group, writing)?;
+        let queued = {
+            let mut link = self.link.lock();
+            if link.client().pending() >= PENDING_EDITS
+                && writing.action.class() != Class::Withdrawal
+            {
+                return Err(Error::Unavailable(format!(
+                    "the outbox holds its limit of {PENDING_EDITS} pending edits; let it drain"
+                )));
+            }
+            link.client().draft(device, group, writing)?
+        };
         let run: Blob = device.seal(group, [&queued.draft].into_iter());
         let stored = Stored::open(run, Fate::Pending)?;
         let uncached = queued.uncached;

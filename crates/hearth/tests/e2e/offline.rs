@@ -1,6 +1,8 @@
 //! Personal servers with no network.
 
-use crate::harness::{Dev, Fields, eventually};
+use std::time::{Duration, Instant};
+
+use crate::harness::{Dev, Fields, eventually, slow_link};
 
 #[test]
 fn offline_edits_build_on_each_other() {
@@ -125,4 +127,37 @@ fn a_body_that_may_not_be_cached_comes_from_its_owner() {
             [""; 0].map(std::path::PathBuf::from)
         );
     }
+}
+
+/// Queues posts offline, and returns how long they take to be saved over a 300 ms round trip,
+/// counted from the start of the personal server's process.
+fn drain(posts: usize) -> Duration {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    dev.go_offline("home-a");
+    let texts = a.queue_posts(group, posts);
+    let far = slow_link(
+        dev.process("node-1").address.parse().unwrap(),
+        Duration::from_millis(300),
+    );
+
+    let began = Instant::now();
+    dev.reroute("home-a", far);
+    eventually("the outbox drains", || a.ok(&["status"])["pending"] == 0);
+    let took = began.elapsed();
+    assert_eq!(a.texts(group), texts);
+    assert_eq!(b.fresh(&["group", "show", group])["seq"], posts + 2);
+    took
+}
+
+#[test]
+fn a_backlog_drains_in_order_over_a_slow_link() {
+    drain(300);
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn time_to_drain_10000_edits() {
+    println!("10,000 queued edits drained in {:.2?}", drain(10_000));
 }

@@ -54,6 +54,26 @@ fn without_a_majority_a_post_waits_and_is_then_saved_once_unprompted() {
 }
 
 #[test]
+fn without_a_majority_a_newcomer_still_reads_a_stale_prefix() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    let texts = a.queue_posts(group, 200);
+    a.ok(&["flush"]);
+    for node in NODES {
+        dev.reroute("home-a", dev.process(node).address.parse().unwrap());
+        a.texts(group);
+    }
+    dev.kill("node-1");
+    dev.kill("node-2");
+    eventually("the last node serves what it has", || {
+        let read = b.run(&["read", group, "--limit", "200", "--json"]).json();
+        assert_ne!(read["stale"], false);
+        read["error"].is_null() && read.column("posts", "text") == texts
+    });
+}
+
+#[test]
 fn a_frozen_cluster_makes_views_stale() {
     let dev = Dev::start();
     let (a, b) = dev.members();

@@ -1,10 +1,12 @@
 //! A running `hearth dev`, whose processes can be killed, restarted and cut off.
 
 mod cli;
+mod slow_link;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -15,6 +17,7 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
 pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
+pub(crate) use self::slow_link::slow_link;
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -185,10 +188,15 @@ impl Dev {
 
     /// Restarts a personal server where it can reach no group server.
     pub(crate) fn go_offline(&mut self, name: &str) {
+        self.reroute(name, self.dead_end.local_addr().unwrap());
+    }
+
+    /// Restarts a personal server with `server` as the only address of its host.
+    pub(crate) fn reroute(&mut self, name: &str, server: SocketAddr) {
         self.kill(name);
         let mut command = self.process(name).command.clone();
         command.retain(|word| !word.starts_with("--server="));
-        command.push(format!("--server={}", self.dead_end.local_addr().unwrap()));
+        command.push(format!("--server={server}"));
         self.run(name, command);
     }
 

@@ -1,0 +1,46 @@
+//! A far-away network, on loopback.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// An address that leads to `target`, with this round trip.
+pub(crate) fn slow_link(target: SocketAddr, round_trip: Duration) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            if let Ok(far) = TcpStream::connect(target) {
+                pass_on(
+                    near.try_clone().unwrap(),
+                    far.try_clone().unwrap(),
+                    round_trip / 2,
+                );
+                pass_on(far, near, round_trip / 2);
+            }
+        }
+    });
+    address
+}
+
+fn pass_on(mut from: TcpStream, mut to: TcpStream, delay: Duration) {
+    let (sender, on_the_way) = mpsc::sync_channel(1024);
+    thread::spawn(move || {
+        let mut buffer = vec![0; 64 << 10];
+        while let Ok(read @ 1..) = from.read(&mut buffer)
+            && sender
+                .send((Instant::now() + delay, buffer[..read].to_vec()))
+                .is_ok()
+        {}
+    });
+    thread::spawn(move || {
+        let _ = to.set_nodelay(true);
+        let _ = on_the_way.iter().try_for_each(|(due, bytes)| {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            to.write_all(&bytes)
+        });
+        let _ = to.shutdown(Shutdown::Both);
+    });
+}
