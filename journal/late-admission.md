@@ -22,7 +22,7 @@ client answers a restored device's new edit with "already done" (Replicache). A 
 ## One signature for each edit, or for a run
 
 Both are the same code, since an edit alone is a run of one. `cargo run --release -p hearth-core --example run_cost`, three runs on a shared
-Zen 5 core while other cores compiled; signatures are checked 64 runs at a time, all with different keys:
+Intel Xeon core while other cores compiled; signatures are checked 64 runs at a time, all with different keys:
 
 | Edits in a run | Bytes for each edit | Seal, µs | Open, µs | Verify, µs |
 |---|---|---|---|---|

@@ -234,6 +234,8 @@ async fn a_replica_that_lost_its_cache_refills_it_from_the_others() {
     cluster.kill(3);
     std::fs::remove_dir_all(cluster.configs[&3].data.join("bodies")).unwrap();
     cluster.start_node(3);
+    // Until then, node 3 would pass the call on to another.
+    cluster.ready().await;
     eventually("the body is fetched", async || {
         body(&cluster, 3, group, seq, reference).await
     })

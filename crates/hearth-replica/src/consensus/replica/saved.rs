@@ -123,6 +123,12 @@ impl Replica {
                 memberships.push((index, members));
             }
         }
+        if tail
+            .iter()
+            .any(|item| item.kind == kind::MEMBERS && Members::decode(&item.data).is_none())
+        {
+            return Ok(None);
+        }
         let mut log = Log::new(saved.base.clone(), stubs, memberships);
         log.append(saved.commit + 1, &tail);
         let mut replica = Self::new(host, shard, &saved, log, flushed);

@@ -1,0 +1,192 @@
+//! What clients and servers send each other. The quick codecs must also agree with `serde`.
+
+use hearth_client::{Client, Config, Following, Output, Start, View};
+use hearth_core::rules::admit;
+use hearth_core::wire::call::GetPages;
+use hearth_core::wire::*;
+use hearth_core::*;
+
+use crate::Target;
+use crate::sample::SAMPLE;
+
+pub const RUNS: Target = Target {
+    run: |input| {
+        let Ok(open) = Run::open(input) else { return };
+        assert_eq!(cbor::decode::<Run>(input).as_ref(), Ok(&open.run));
+        for (bytes, (_, edit)) in open.run.edits.iter().zip(&open.edits) {
+            assert_eq!(cbor::decode::<Edit>(bytes).as_ref(), Ok(edit));
+        }
+        // Signatures aside, this is what any member can put in front of the rules.
+        let mut ledger = SAMPLE.ledger.clone();
+        let Ok(first) = admit(&mut ledger, &open, 2);
+        let Ok(again) = admit(&mut ledger, &open, 3);
+        assert!(
+            first
+                .iter()
+                .zip(again)
+                .all(|(first, again)| first.verdict().is_none() || *first == again)
+        );
+    },
+    seeds: || SAMPLE.runs.iter().map(|run| run.to_vec()).collect(),
+};
+
+/// A client that is following the sample from its beginning, and has been sent `message`.
+fn client_after(message: &[u8]) -> Client {
+    let mut client = Client::new(1, Config::default());
+    client.connect();
+    client.follow(
+        SAMPLE.group,
+        Following {
+            start: Start::Beginning,
+            ..Following::default()
+        },
+    );
+    let Some(Output::Dial { socket, .. }) = client.poll_output(true) else {
+        panic!("it dials")
+    };
+    for message in [&hello().encode(), message] {
+        client.receive(socket, message);
+        while client.poll_output(true).is_some() {}
+    }
+    client
+}
+
+fn hello() -> ServerMessage {
+    ServerMessage::Hello(Hello {
+        v: 1,
+        host: SAMPLE.host.public(),
+        challenge: vec![1].into(),
+        credit: 9,
+    })
+}
+
+pub const MESSAGES: Target = Target {
+    run: |input| {
+        if let Ok(Some(message)) = ClientMessage::decode(input) {
+            assert_eq!(ClientMessage::decode(&message.encode()), Ok(Some(message)));
+        }
+        if let Ok(Some(ServerMessage::Frame(frame))) = ServerMessage::decode(input)
+            && let Ok(header) = frame.header.unverified()
+        {
+            frame.entries(&header, None).ok();
+        }
+        client_after(input);
+        serde_json::from_slice::<Submit>(input).ok();
+        serde_json::from_slice::<Call>(input).ok();
+    },
+    seeds: || {
+        let group = SAMPLE.group;
+        let bodies = vec![AttachedBody {
+            edit: 0,
+            bytes: vec![1].into(),
+            uncached: true,
+        }];
+        let submit = Submit {
+            runs: vec![Submission {
+                token: 1,
+                run: SAMPLE.runs[1].clone(),
+                bodies,
+                backlog: true,
+            }],
+        };
+        let call = Call::GetPages(GetPages {
+            group,
+            keys: vec![PageKey::Core],
+            newest: vec![0],
+        });
+        let pass = Pass::new(&SAMPLE.owner, SAMPLE.host.public(), vec![1].into());
+        let answered = Answered {
+            token: 1,
+            outcome: Outcome::Answers(vec![Answer::Saved(1)]),
+        };
+        vec![
+            serde_json::to_vec(&submit).unwrap(),
+            serde_json::to_vec(&call).unwrap(),
+            ClientMessage::Submit(submit).encode(),
+            ClientMessage::Call(
+                Request {
+                    token: 1,
+                    call,
+                    pass: Some(pass),
+                }
+                .into(),
+            )
+            .encode(),
+            ClientMessage::Probe(Probe { group, token: 1 }).encode(),
+            hello().encode(),
+            ServerMessage::Frame(SAMPLE.frame()).encode(),
+            ServerMessage::Head(Head {
+                group,
+                token: 1,
+                epoch: 1,
+                seq: 1,
+            })
+            .encode(),
+            ServerMessage::Answers(Answers {
+                runs: vec![answered],
+                credit: 1,
+            })
+            .encode(),
+        ]
+    },
+};
+
+fn apply(entry: &Entry, key: PageKey, page: &mut Page) {
+    if entry.touches().contains(&key) {
+        page.apply(key, entry);
+    }
+}
+
+pub const ENTRIES: Target = Target {
+    run: |input| {
+        let decoded = Entry::decode(input).ok();
+        assert_eq!(decoded, cbor::decode(input).ok());
+        let Some(entry) = decoded else { return };
+        let mut encoded = Vec::new();
+        entry.encode_into(&mut encoded);
+        assert_eq!(encoded, cbor::encode(&entry));
+        for key in entry.touches() {
+            let mut page = SAMPLE
+                .ledger
+                .pages
+                .get(&key)
+                .cloned()
+                .unwrap_or_else(|| Page::empty(key));
+            apply(&entry, key, &mut page);
+        }
+    },
+    seeds: || SAMPLE.entries(),
+};
+
+pub const PAGES: Target = Target {
+    run: |input| {
+        for &key in SAMPLE.ledger.pages.keys() {
+            let Ok(mut page) = Page::decode(key, input) else {
+                continue;
+            };
+            if let Page::Marks(marks) = &page {
+                assert_eq!(cbor::decode(input).as_ref(), Ok(marks));
+            }
+            SAMPLE
+                .ledger
+                .entries
+                .iter()
+                .for_each(|entry| apply(entry, key, &mut page));
+            assert_eq!(Page::decode(key, &page.encode()), Ok(page));
+        }
+    },
+    seeds: || SAMPLE.ledger.pages.values().map(Page::encode).collect(),
+};
+
+pub const VIEWS: Target = Target {
+    run: |input| {
+        if let Ok(view) = View::restore(input) {
+            view.posts(0, None, 50);
+            view.save();
+        }
+    },
+    seeds: || {
+        let client = client_after(&ServerMessage::Frame(SAMPLE.frame()).encode());
+        vec![client.view(SAMPLE.group).expect("it follows").save()]
+    },
+};
