@@ -66,6 +66,8 @@ impl Message {
 pub(super) enum Body {
     Raft(RaftMessage),
     Notice(Notice),
+    /// The leader of this term has stepped down, so its followers need not wait out its silence.
+    Resigned(u64),
     /// Tells the leader which identity the sender has now.
     Identity(ReplicaId),
     /// Asks the leader to confirm the sender's reads up to this number.

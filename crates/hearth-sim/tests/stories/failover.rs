@@ -42,7 +42,7 @@ fn a_silent_leader_is_replaced_after_about_a_second() {
 fn a_leader_that_can_send_but_not_hear_is_replaced() {
     let deafen =
         |cluster: &mut Cluster| cluster.ids().into_iter().for_each(|id| cluster.cut(id, A));
-    assert!(longest_wait_ms(deafen) <= 2_500);
+    assert!(longest_wait_ms(deafen) <= 1_400);
 }
 
 #[test]

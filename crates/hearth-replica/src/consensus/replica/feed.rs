@@ -68,7 +68,7 @@ impl Replica {
                 .stub(index)
                 .expect("nothing is compacted before it is given");
             if stub.kind == kind::CHECKPOINT {
-                if self.feed.checkpoint_index > self.feed.flushed_index {
+                if self.feed.checkpoint_index > self.feed.flushed_index || !host.can_flush() {
                     return;
                 }
                 self.feed.checkpoint_index = index;

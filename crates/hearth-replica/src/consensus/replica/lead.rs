@@ -131,6 +131,9 @@ impl Replica {
             .members
             .has_majority(|id| host.is_present(id.node()) && !self.is_given_up(id))
         {
+            for peer in host.peers.linked() {
+                host.send(peer, self.shard, Body::Resigned(self.raft.term));
+            }
             return self.step_down();
         }
         for peer in host.peers.linked() {

@@ -196,8 +196,9 @@ impl Replica {
         match body {
             Body::Raft(message) => self.on_raft(host, from, message),
             Body::Notice(notice) => self.on_notice(host, notice),
+            Body::Resigned(term) if term == self.raft.term => self.on_peer_gone(host, from),
             Body::Identity(id) if id.node() == from && id.0 != 0 => self.on_identity(id),
-            Body::Identity(_) => {}
+            Body::Resigned(_) | Body::Identity(_) => {}
             Body::Read(read) => self.on_read(from, read),
             Body::Confirmed { read, index } => self.reads.confirm(read, index),
             Body::Fetch { transfer, number } => self.on_fetch(host, from, transfer, number),

@@ -126,7 +126,7 @@ impl Replica {
             host.now_ms - since_ms >= host.config.checkpoint_ms
                 || unflushed.size_bytes >= host.config.checkpoint_bytes
         });
-        if is_due && unflushed.checkpoint_index <= self.feed.flushed_index {
+        if is_due && unflushed.checkpoint_index <= self.feed.flushed_index && host.can_flush() {
             *unflushed = Unflushed {
                 checkpoint_index: index + 1,
                 ..Unflushed::default()
