@@ -9,9 +9,11 @@
 //! in every table. A snapshot is imported into a new space, and one row then switches to it.
 
 mod cache;
+mod desk;
 mod flush;
 mod group;
 mod keys;
+mod proven;
 mod reader;
 mod rows;
 mod scrub;
@@ -23,7 +25,8 @@ mod transfer;
 mod verdicts;
 
 pub use self::flush::{Flush, Flushed};
-pub use self::reader::{GroupReader, Post, ProvenPages};
+pub use self::proven::ProvenPages;
+pub use self::reader::{GroupReader, Post};
 pub use self::rows::Head;
 pub use self::scrub::Scrub;
 pub use self::shard::{Admission, Shard};

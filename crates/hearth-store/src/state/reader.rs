@@ -4,22 +4,16 @@
 //! tables. What memory lacks at that moment is current in that snapshot, so the disk is read with
 //! no lock held, and the whole answer is still as of one number.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, PAGE_ROWS, Wrapper};
-use hearth_core::proof::state::{self, Nodes, Place};
+use hearth_core::page::{Mark, Wrapper};
 use hearth_core::rules::{Barred, Decided, Made};
-use hearth_core::wire::call::{EncodedPage, GetPages};
 use hearth_core::{
-    Blob, Checkpoint, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
-    Standing, limits,
+    Blob, Did, EditId, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq, Standing,
 };
 
 use super::group::Group;
-use super::rows::GroupRow;
 use super::shard::Shard;
 use super::stored::Stored;
 use super::verdicts::{self, Reach};
@@ -30,14 +24,11 @@ use crate::log::block::Block;
 /// One read of the log ends with the block that takes it past this size.
 const READ_BYTES: usize = 2 << 20;
 
-/// Pages with proofs are cut off past this size, which leaves room in a reply for one more.
-const PROVEN_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 2;
-
 /// Reads one group. One that was never founded has head 0 and empty pages.
 #[derive(Clone)]
 pub struct GroupReader {
-    shard: Arc<Shard>,
-    id: GroupId,
+    pub(super) shard: Arc<Shard>,
+    pub(super) id: GroupId,
 }
 
 /// A post as it is now.
@@ -49,19 +40,6 @@ pub struct Post {
     pub wrapper: Wrapper,
     /// What has happened to it since.
     pub mark: Option<Mark>,
-}
-
-/// Pages as of a group's newest checkpoint, with what proves them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ProvenPages {
-    /// Absent before the group's first checkpoint.
-    pub checkpoint: Option<Checkpoint>,
-    /// The roots of the log's full subtrees.
-    pub peaks: Vec<Hash>,
-    /// The pages.
-    pub pages: Vec<EncodedPage>,
-    /// The nodes of the state's tree on the paths to them.
-    pub proof: Vec<Blob>,
 }
 
 impl Shard {
@@ -193,51 +171,6 @@ impl GroupReader {
         Ok(runs)
     }
 
-    /// The newest durable checkpoint.
-    pub fn checkpoint(&self, epoch: u32) -> Result<Option<Checkpoint>, Error> {
-        let space = &self.shard.space;
-        let row = space.read(|| space.group(&*space.rows(), &self.id))?;
-        Ok(row.map(|row| row.checkpoint(self.id, epoch)))
-    }
-
-    /// The pages that `call` asks for, each once, as of the newest durable checkpoint. Those that no
-    /// group could have are left out, and so are the last ones if a reply could not hold them.
-    pub fn proven(&self, call: &GetPages, epoch: u32) -> Result<ProvenPages, Error> {
-        let space = &self.shard.space;
-        space.read(|| {
-            let rows = space.rows();
-            let row = space.group(&*rows, &self.id)?;
-            let checkpoint = row.as_ref().map(|row| row.checkpoint(self.id, epoch));
-            // No group has this number, so every page under it is untouched.
-            let row = row.unwrap_or_else(|| GroupRow::new(u32::MAX));
-            let mut witness = Witness {
-                stored: Stored::new(space, rows, row.number),
-                nodes: BTreeMap::new(),
-            };
-            let (mut pages, mut size_bytes) = (Vec::new(), 0);
-            for key in asked_for(call, &witness.stored)? {
-                if size_bytes > PROVEN_BYTES {
-                    break;
-                }
-                let bytes = witness.stored.encoded_page(key)?;
-                if state::find(&mut witness, row.state_root, key)?
-                    != bytes.as_deref().map(state::page_hash)
-                {
-                    return Err(Error::Damaged("a page does not match the state's root"));
-                }
-                size_bytes += bytes.as_ref().map_or(0, Vec::len);
-                let bytes = bytes.map(Blob::from);
-                pages.push(EncodedPage { key, bytes });
-            }
-            Ok(ProvenPages {
-                checkpoint,
-                peaks: row.log.peaks().to_vec(),
-                pages,
-                proof: witness.nodes.into_values().map(Blob::from).collect(),
-            })
-        })
-    }
-
     fn member_as_of(&self, did: &Did) -> Result<(Seq, Option<MemberNo>), Error> {
         let held =
             |group: &Group, did: &_| group.authors.peek(did).map(|slot| slot.row.author.member);
@@ -335,47 +268,5 @@ impl GroupReader {
                 Some(finish(&Stored::new(space, rows, number), seq, held)?),
             ))
         })
-    }
-}
-
-/// The keys of the pages that `call` asks for, each once.
-fn asked_for(call: &GetPages, stored: &Stored) -> Result<Vec<PageKey>, Error> {
-    let mut keys = call.keys.clone();
-    for &channel in &call.newest {
-        let count = PageKey::Count(channel);
-        keys.push(count);
-        let pages = stored
-            .page(count)?
-            .count()
-            .unwrap_or(0)
-            .div_ceil(PAGE_ROWS)
-            .max(1);
-        for page in pages.saturating_sub(2)..pages {
-            keys.extend([
-                PageKey::Timeline(channel, page),
-                PageKey::Marks(channel, page),
-            ]);
-        }
-    }
-    let mut seen = foldhash::HashSet::default();
-    keys.retain(|key| key.is_possible() && seen.insert(*key));
-    Ok(keys)
-}
-
-/// Keeps the nodes that are read through it.
-struct Witness<'a> {
-    stored: Stored<'a>,
-    nodes: BTreeMap<Place, Vec<u8>>,
-}
-
-impl Nodes for Witness<'_> {
-    type Error = Error;
-
-    fn node(&mut self, place: Place, hash: &Hash) -> Result<Cow<'_, [u8]>, Error> {
-        if !self.nodes.contains_key(&place) {
-            self.nodes
-                .insert(place, self.stored.node(place, hash)?.into_owned());
-        }
-        Ok(Cow::Borrowed(&self.nodes[&place]))
     }
 }

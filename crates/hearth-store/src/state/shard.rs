@@ -8,8 +8,9 @@ use foldhash::HashMap;
 use hearth_core::{Answer, GroupId, OpenRun, rules};
 use parking_lot::Mutex;
 
+use super::desk::Desk;
 use super::flush::Flush;
-use super::group::{Desk, Group};
+use super::group::Group;
 use super::rows::{GroupRow, Head, Progress};
 use super::space::Space;
 use crate::log::Entries;

@@ -77,7 +77,9 @@ impl Store {
         let disk = &store.commons.disk;
         for name in disk.list()? {
             if files.contains(&name) || name.ends_with(UNCLAIMED) {
-            } else if tables_are_new {
+                continue;
+            }
+            if tables_are_new {
                 // The tables may have been lost, and this may be the last copy of its logs.
                 disk.rename(&name, &format!("{name}{UNCLAIMED}"))?;
             } else {

@@ -126,10 +126,37 @@ fn tables_with_any_one_file_missing_open_whole_or_empty() {
             break;
         };
         fs::remove_file(&file).unwrap();
-        let rows = DiskTables::open(&path)
-            .expect(file.to_str().unwrap())
-            .snapshot();
+        let rows = DiskTables::open(&path).unwrap().snapshot();
         let found = Table::ALL.map(|table| keys(&*rows, table).unwrap());
         assert!(found.iter().all(|keys| *keys == found[0]), "{file:?}");
     }
+}
+
+#[test]
+fn rows_that_fail_their_checksum_are_an_error_and_the_next_start_moves_them_aside() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("tables");
+    commit(&DiskTables::open(&path).unwrap(), 1);
+    let database = fjall::Database::builder(&path).open().unwrap();
+    let pages = database.keyspace("pages", Default::default).unwrap();
+    for number in 2..200 {
+        pages.insert([number], [number; 50]).unwrap();
+    }
+    pages.rotate_memtable_and_wait().unwrap();
+    let file = fs::read_dir(pages.path().join("tables"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    drop((pages, database));
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    let error = keys(&*DiskTables::open(&path).unwrap().snapshot(), Table::Pages).unwrap_err();
+    assert!(error.to_string().contains("start the node again"));
+    let rows = DiskTables::open(&path).unwrap().snapshot();
+    assert!(keys(&*rows, Table::Pages).unwrap().is_empty());
+    assert!(folder.path().join("tables.damaged").exists());
 }
