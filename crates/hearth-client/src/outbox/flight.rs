@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hearth_core::wire::{Answered, Outcome, Submit};
-use hearth_core::{Answer, EditId, Retry, Wait};
+use hearth_core::{Answer, EditId, Retry, Wait, limits};
 
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
@@ -105,22 +105,34 @@ impl Outbox {
     }
 
     /// The next runs to send: urgent kinds first, and within a kind each lane in turn.
+    ///
+    /// Every run costs a signature and every message a system call, on both sides. So a run is cut
+    /// short only to fill plenty of room, and backlog waits for plenty before it begins a message.
     pub(crate) fn poll_submit(&mut self, now_ms: u64) -> Option<Submit> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
         for kind in Kind::ALL {
+            if kind == Kind::Backlog && !self.room(kind).1 {
+                break;
+            }
             while bytes < MESSAGE_BYTES
-                && let Some(max_edits) = self.room(kind)
                 && let Some(number) = self.ready[kind as usize].pop_front()
             {
+                let (room, plenty) = self.room(kind);
                 let Some(lane) = self.lanes.get_mut(&number) else {
                     continue;
                 };
-                lane.queue(kind).listed = false;
-                if !lane.queue(kind).has_ready() {
+                let queue = lane.queue(kind);
+                let waiting = queue.sendable().min(self.run_edits);
+                if waiting > room && !plenty {
+                    self.ready[kind as usize].push_front(number);
+                    break;
+                }
+                queue.listed = false;
+                if waiting == 0 {
                     continue;
                 }
                 self.serial += 1;
-                let (run, ordinals) = lane.seal(kind, self.serial, max_edits);
+                let (run, ordinals) = lane.seal(kind, self.serial, waiting.min(room));
                 bytes += run.run.len();
                 bytes += run.bodies.iter().map(|it| it.bytes.len()).sum::<usize>();
                 self.live_flights += usize::from(!run.backlog);
@@ -140,16 +152,14 @@ impl Outbox {
         (!runs.is_empty()).then_some(Submit { runs })
     }
 
-    /// How long the next run of a kind may be. A run is not cut short to fill the last of the
-    /// allowance: that would cost a signature for every few edits.
-    fn room(&self, kind: Kind) -> Option<usize> {
+    /// How many more edits of a kind may be sent, and whether that is plenty.
+    fn room(&self, kind: Kind) -> (usize, bool) {
         let allowance = match kind {
             Kind::Backlog => self.credit.max(1),
             _ => self.live_edits,
         };
         let room = allowance.saturating_sub(self.unanswered[kind as usize]);
-        let room = room.min(self.run_edits);
-        (room >= self.run_edits.min(allowance.div_ceil(2))).then_some(room)
+        (room, room >= allowance.min(limits::RUN_EDITS))
     }
 
     fn land(&mut self, token: u64) -> Flight {

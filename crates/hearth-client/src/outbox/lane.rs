@@ -93,12 +93,15 @@ impl Queue {
         self.cursor = self.base;
     }
 
-    /// Whether a run can be sent now.
-    pub(super) fn has_ready(&mut self) -> bool {
+    /// How long a run could be sent now, at most.
+    pub(super) fn sendable(&mut self) -> usize {
         self.cursor = self.cursor.max(self.base);
         let rest = self.edits.range(self.cursor - self.base..);
         self.cursor += rest.take_while(|edit| edit.state != State::Ready).count();
-        !self.halted && self.cursor - self.base < self.edits.len()
+        match self.halted {
+            true => 0,
+            false => self.base + self.edits.len() - self.cursor,
+        }
     }
 
     fn open(&self) -> impl Iterator<Item = &Pending> {
@@ -182,7 +185,7 @@ impl Lane {
         live.cursor = live.base;
     }
 
-    /// Seals the next ready edits of a queue that [has some](Queue::has_ready). Returns their
+    /// Seals the next ready edits of a queue that [has some](Queue::sendable). Returns their
     /// ordinals too.
     pub(super) fn seal(
         &mut self,

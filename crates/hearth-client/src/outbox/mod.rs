@@ -273,7 +273,7 @@ impl Outbox {
     fn list(&mut self, (number, kind): QueueId) {
         if let Some(queue) = self.lanes.get_mut(&number).map(|lane| lane.queue(kind))
             && !queue.listed
-            && queue.has_ready()
+            && queue.sendable() > 0
         {
             queue.listed = true;
             self.ready[kind as usize].push_back(number);

@@ -70,6 +70,23 @@ fn the_backlog_keeps_within_its_credit() {
 }
 
 #[test]
+fn a_small_credit_is_spent_on_whole_runs_in_few_messages() {
+    let mut world = World::offline();
+    for member in 0..30 {
+        let name = member.to_string();
+        world.host.write(&name, JOIN);
+        for _ in 0..1 + 2 * member {
+            world.post(&name, "queued");
+        }
+    }
+    world.run(60_000);
+    world.credit = 64;
+    world.client.connect();
+    world.drain();
+    assert_eq!((lengths(&world).len(), world.sent.len()), (30, 18));
+}
+
+#[test]
 fn large_bodies_are_spread_over_messages_that_a_server_takes() {
     let mut world = World::online();
     for number in 0..40 {

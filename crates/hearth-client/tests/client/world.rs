@@ -229,6 +229,7 @@ impl World {
         {
             if self.lines.contains_key(&socket) && (self.meddler)(&mut message) {
                 self.client.receive(socket, &message.encode());
+                self.exchange();
             }
         }
         self.exchange();
@@ -304,8 +305,11 @@ impl World {
                             _ => Outcome::Answers(host.submit(run)),
                         },
                     });
-                    let runs = runs.collect();
-                    said.push(ServerMessage::Answers(Answers { runs, credit }));
+                    // Runs go to different shards, so their answers come apart.
+                    said.extend(runs.map(|run| {
+                        let runs = vec![run];
+                        ServerMessage::Answers(Answers { runs, credit })
+                    }));
                 }
                 ClientMessage::Follow(follow) => line.follow = Some(follow),
                 ClientMessage::Unfollow(_) => line.follow = None,

@@ -1,0 +1,39 @@
+# When a client leaves its server
+
+## The problem
+
+The slowest edit may wait 550 ms when a leader is killed, and 2 s when it is frozen or cut off. A closed socket is easy. The other two look,
+from one connection, just like things that must *not* cause a move: an election that is nearly over, and a storm. An election after a freeze
+starts at 1 s of silence, so there is no timeout that is both past every election and leaves room for a second wrong guess.
+
+## Options
+
+**Break before make:** on suspicion, close the socket and dial the next server. **Make before break:** keep the socket, dial beside it, and
+move only if another server says hello while the suspicion still stands. Both use the same timers. The first is
+`experiments/client/break-before-make.patch`, which also holds the scenarios. Times are virtual, with 1 ms on the wire:
+
+| Scenario | Make before break | Break before make |
+|---|---|---|
+| Own server killed | 9 ms | 9 ms |
+| Own server frozen | 803 ms | 810 ms |
+| Own server answers `no_majority` for good | 1,103 ms | 1,110 ms |
+| Own server is fine; the leader froze and the election takes 1.2 s | 1,213 ms, no move | 1,810 ms, by way of the frozen leader |
+| Every server takes 3 s to say anything | no move | one move, and an edit sent twice |
+
+We chose make before break. It costs a list of attempts in place of one socket. The simpler design also met 2 s here, but only because its
+dialling is hedged after 700 ms too.
+
+## Wrong guesses
+
+- We first pinged after 300 ms whenever anything was unanswered. In a storm 8,000 connections wait for seconds with only backlog out, which
+  works out at up to 27,000 pings a second for servers that have no CPU to spare. Backlog alone now waits 3 s. We found this by reading the
+  server's queue limits, and did not measure the pings' cost.
+- After one move, the next came after a shorter wait whatever the reason. That is right when the new server says `no_majority`, and is
+  flapping when it is merely slow. Only the explicit answer shortens the wait now.
+
+## Spending a small credit
+
+In a storm a connection's credit is 64 edits. At first the outbox sent again as soon as half was free. Now it waits for all of a small credit,
+and tops up a message only with runs that fit whole. For 900 edits of 30 members that is 18 messages in place of 25, with 30 signatures
+either way. Sealing late is what matters most: a queued edit costs the client 11.0 µs in runs of 1, 2.0 in runs of 16 and 1.4 in runs of 256
+(`examples/costs.rs`, CPU time on a shared Intel Xeon VM).

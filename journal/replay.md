@@ -1,0 +1,38 @@
+# Replaying and auditing a whole log
+
+## The problem
+
+A replay of 50 million entries must apply each one and check both roots in 30 s, so at 1.7 million entries a second or more.
+
+## Options
+
+`experiments/client/replay_ways.rs` runs both on 4 million entries that are already in memory, in the mix of `big-history.toml`. The machine
+was a 32-core Intel Xeon VM at a load average of about 100, so the CPU times are better evidence than the rates.
+
+| | CPU for each entry | Entries a second |
+|---|---|---|
+| One thread that holds every page | 1.36 µs | 0.70 million |
+| Frames opened in parallel; pages shared out among workers (6 threads, three runs) | 1.40–1.47 µs | 1.9–3.0 million |
+
+One thread would need 68 s of CPU, so it cannot pass on any schedule. Because each page is an automaton of its own, the parallel version
+needs no lock and does almost no extra work. It keeps only the hash of a full timeline page. The log's tree is still folded on one thread,
+beside the rest.
+
+## From real nodes
+
+2,970,241 entries (60% posts, 40% reactions, in runs of 100) on three nodes, the same loaded machine, 8 threads:
+
+| Command | Client CPU | Nodes' CPU | Peak memory | Wall time |
+|---|---|---|---|---|
+| `hearth audit --roots-only` | 5.6–6.5 s | 2.9–3.3 s | 730–770 MiB | 2.3–2.6 s |
+| `hearth audit` | 16.5 s | 8.0 s | 1,357 MiB | 8.7 s |
+| `hearth export` (949 MB) | 7.7 s | 7.3 s | 707 MiB | 3.2 s |
+
+## Auditing permission without the rejections
+
+The log has no trace of rejected edits, and we feared that an audit would need the verdict table. It does not: a rejection can only count
+against a later edit, so each saved edit is saved again by the same `admit`, with the same effect. The one exception is `after`, which may
+name a rejected edit and would wait for ever. The audit drops it, and so cannot show that the host kept to it.
+
+Deciding runs on one thread, since each verdict depends on those before it, and it keeps every saved edit's id in memory. Signatures, the
+larger cost for live edits, are checked on all cores.
