@@ -1,0 +1,57 @@
+# Shards
+
+## The problem
+
+3,000 groups, nearly all idle and one very hot, each need one log on three or five nodes. A Raft group for
+each was measured beforehand at 250,000–460,000 entries/s against 640,000–800,000 for 64 groups
+(RESEARCH.md), so groups share 64 shards. That still leaves 65 Raft groups on a node, and three targets: no
+cost when idle, at most 550 ms of waiting when a leader is killed, and no election from load alone.
+
+Raft's own timers pull against each other here. Timeouts short enough for 550 ms fire under load, and each
+shard sends its own heartbeats.
+
+## What we chose
+
+- **`raft` 0.7 is never ticked.** It decides votes, appends and commits; all timing is per node. Ten times a
+  second each peer gets one packet, with a line for each shard that the sender leads, and no reply. A test
+  counts it: three nodes with 64 idle shards send 600 packets in 10 s, and write nothing.
+- **Two detectors.** A closed link starts elections at once. Silence takes a second, on a clock that leaves
+  out time for which the node itself was frozen. Pre-vote makes a false alarm harmless.
+- **Successors take turns,** 50 ms apart, in placement order. Random timeouts would have to be long to avoid
+  split votes. The order differs between shards, so a dead node's shards spread over the rest.
+- **`Raft`, not `RawNode`.** `Ready` assumes that a snapshot travels in a message, and reads committed entries
+  back synchronously. We need neither, and the three ordering rules fit in a comment (`replica/mod.rs`).
+- **Memberships are logged whole, in our own encoding.** No network byte reaches protobuf, a restart needs
+  no replay of changes, and one loop founds a shard, moves it and replaces a disk.
+- **Followers pull snapshots** a chunk at a time, which gives flow control and retries for nothing.
+- **Consensus proposes checkpoints and runs the catalog itself,** so the server's driver is one small loop and
+  the simulator's is another, with no decision in either.
+
+## Figures
+
+The longest wait of a write across a fault, over 40 simulated clusters of three and five nodes, with 1 ms
+links and syncs (`tests/stories/failover.rs`). This is the protocol's share only.
+
+| The leader | Wait |
+|---|---|
+| is killed | 33 ms |
+| is frozen, cut off or loses power | 1,126 ms |
+| has a stalled disk | 1,315 ms |
+| can send but not hear | 2,125 ms at first; 1,129 ms once it told followers of its resignation |
+
+REAL
+
+## Wrong guesses
+
+- *Hearing from a node is enough for check-quorum.* During a swap one node has two identities, and only the
+  new one is alive. The leader counted both, and so neither committed nor stepped down (2 of 12,000 seeds
+  were traced to it).
+- *One batch from disk for each round trip will catch a follower up.* With small batches the writers were
+  faster, and a learner stayed a learner (seed 8208). Lagging followers now share eight batches at a time.
+- *`raft` needs only Rust to build.* Its build script runs a bundled `protoc`, and has none for Apple Silicon.
+  `patches/protobuf-build` parses the definitions in Rust. We could try it only on x86-64 Linux.
+
+## Known limits
+
+A follower whose machine is slower than the leader's is not waited for: it falls behind, reads from its own
+disk, and says that it is stale. A shard's number of replicas cannot be changed.

@@ -1,0 +1,54 @@
+# The write-ahead log
+
+## The problem
+
+Every acknowledgment waits for this log, so it needs one sync for all of a node's shards. And a replica
+that silently forgets a synced item can help to elect a leader that lacks an acknowledged edit. So recovery
+must cut a torn tail, which every power cut can leave, and report everything else.
+
+The plan was to start with `raft-engine`. We wrote our own first, for two reasons that we then tested: it was
+said to tolerate damage in its last file, and the simulator needs a log whose every file call it controls.
+
+## The experiment
+
+`experiments/raft-engine` syncs 300 items of 300 bytes into three files, closes the log, harms it and opens
+it again (`cargo run --release -- damage FOLDER`; `raft-engine` 0.4.2). Each cell is what happened in 100
+trials, or in one for a removal.
+
+| Harm | Ours | `raft-engine`, default | `raft-engine`, `AbsoluteConsistency` |
+|---|---|---|---|
+| A flipped bit in the last file | 100 reported | 86 reported, **14 lost items silently** | 100 reported |
+| A flipped bit in the first file | 100 reported | 100 reported | 100 reported |
+| The last file cut | 100 reported | **100 lost items silently** | 100 reported |
+| The last file removed | reported | **lost items silently** | **lost items silently** |
+| The first file removed | reported | **lost items silently** | **lost items silently** |
+| A torn tail, which is no damage | 100 whole | 100 whole | **100 refused to open** |
+
+Neither mode will do. The default loses synced items. The strict one takes a power cut for damage, so a
+power cut on all nodes would look like a lost majority. From inside one file, a cut tail and a torn one are
+the same; it takes a second file to tell them apart. We had guessed that the default would swallow most flipped
+bits in the last file. It reported most.
+
+SPEED
+
+## What we chose
+
+- **One frame for each job, one job at a time.** Whatever arrives during a sync goes into the next frame. Only
+  the last frame can be torn, and a later frame's header proves that an earlier frame was synced.
+- **A mark in a second file,** written after each sync and not itself synced. Syncing it would put a second
+  sync on every edit's path. The cost: after a power cut it can lag, and damage to the very last frame then
+  passes for a torn write. A peer's memory catches that case (`disks-that-lie.md`).
+- **Salted header checksums,** so that a member's bytes cannot pass for a later frame.
+- **Small values at the head of every segment, and rewriting of stragglers,** so that no idle shard pins one.
+- **Compaction by size, not by flush.** The log keeps 128 MiB, or 1 GiB while a peer is away, so a short
+  outage is repaired from disk and not by a snapshot. Memory holds only what is not yet applied or sent.
+- **No salvage.** A damaged log is set aside whole, and its shards come from peers. Keeping the prefix would
+  save transfer, but needs its own crash-safe rewrite, for a rare event.
+
+## What failed
+
+The crash test (a failure at a random step, then perhaps a power cut, 3,000 times) found one bug. Recovery
+removed a reclaimed segment on the word of a mark that was written and not yet synced. A power cut then
+brought back the older mark, and a sound log was called damaged. Recovery now syncs the mark first.
+
+Not tried: preallocated or recycled segments, and direct I/O.
