@@ -1,5 +1,7 @@
 //! All that can be done to a node, its disk and its links.
 
+use std::io;
+
 use hearth_replica::NodeId;
 use hearth_store::disk::{Disk, MemoryDisk};
 use rand::Rng;
@@ -68,15 +70,20 @@ impl<M: Machine> Cluster<M> {
 
     fn halt(&mut self, id: NodeId) {
         let node = self.node(id);
-        (node.process, node.paused_until_ms) = (None, 0);
+        node.paused_until_ms = 0;
+        let process = node.process.take();
+        self.stopped.extend(process.map(|process| process.machine));
         self.oracle.stop(id);
     }
 
-    /// A node stops if its disk fails or its only copy of a shard is harmed, and for no other reason.
+    /// A node stops if a write to its disk fails, or its only copy of a shard is harmed, and for no other reason.
     pub(super) fn on_failure(&mut self, id: NodeId, error: &anyhow::Error) {
         let is_alone = self.settings.replicas == 1;
         let node = self.node(id);
-        let is_full = node.disk.free_bytes().is_ok_and(|free| free < 8_192);
+        let mut causes = error
+            .chain()
+            .filter_map(|cause| cause.downcast_ref::<io::Error>());
+        let is_full = causes.any(|cause| cause.kind() == io::ErrorKind::StorageFull);
         assert!(
             node.is_failing || is_full || node.is_harmed && is_alone,
             "node {id} stopped on a sound disk: {error:#}"

@@ -12,7 +12,7 @@ use hearth_core::{
     Answer, Blob, FORMAT_VERSION, Frame, GroupId, Retry, Run, SecretKey, Seq, Signed, Wait,
 };
 use hearth_replica::catalog::Change;
-use hearth_replica::consensus::Token;
+use hearth_replica::consensus::{Refusal, Token};
 use hearth_replica::machine::{Command, GroupReader};
 use hearth_replica::{NodeId, ShardId};
 
@@ -41,7 +41,7 @@ pub(super) struct Front {
     /// Each followed group's request, with `after` kept current, and the last checkpoint sent.
     follows: BTreeMap<GroupId, (Follow, Seq)>,
     /// Each proposal's time and submission.
-    proposals: BTreeMap<Token, (u64, u64)>,
+    proposals: BTreeMap<Token, (u64, Submission)>,
     /// Each read's time, node and probe.
     probes: BTreeMap<Token, (u64, NodeId, Probe)>,
 }
@@ -123,7 +123,7 @@ impl Front {
         match propose() {
             Some(token) => self
                 .proposals
-                .extend([(token, (cluster.now_ms(), submission.token))]),
+                .extend([(token, (cluster.now_ms(), submission.clone()))]),
             None => self.answer(submission.token, None),
         }
     }
@@ -208,7 +208,11 @@ impl Front {
             .extract_if(.., |t, (since_ms, ..)| is_over(*t, *since_ms))
             .collect();
         for (token, (_, submission)) in proposals {
-            self.answer(submission, host.answers.remove(&token));
+            match cluster.outcome(token) {
+                // A server keeps these in its queue.
+                Some(crate::Outcome::Refused(Refusal::Busy)) => self.submit(cluster, &submission),
+                _ => self.answer(submission.token, host.answers.remove(&token)),
+            }
         }
         for (
             token,

@@ -153,7 +153,7 @@ impl Home {
     fn check(&mut self, now_ms: u64, event: Event, ledger: &mut Ledger) {
         match event {
             Event::Answers { group, answers, .. } => {
-tracing::trace!(ms = now_ms, pending = self.client.pending(), ?answers);
+                tracing::trace!(ms = now_ms, pending = self.client.pending(), ?answers);
                 answers
                     .iter()
                     .for_each(|(id, answer)| ledger.answered(now_ms, group, *id, answer));

@@ -167,19 +167,12 @@ impl Edits {
     /// Gives the ledger all that the machines have done.
     fn collect(&mut self, cluster: &mut Cluster<Server>) {
         let is_time_for_digests = cluster.now_ms().is_multiple_of(100);
+        for mut server in cluster.stopped.drain(..) {
+            self.collect_applied(&mut server);
+        }
         for id in cluster.running() {
             let server = cluster.machine(id).expect("it is running");
-            for applied in server.applied.drain(..) {
-                for (group, entries) in &applied.groups {
-                    entries
-                        .entries()
-                        .iter()
-                        .for_each(|entry| self.ledger.applied(*group, entry));
-                }
-                self.host
-                    .answers
-                    .extend(applied.token.zip(applied.answers.into_iter().next()));
-            }
+            self.collect_applied(server);
             if is_time_for_digests {
                 for (shard, digests) in server.machine.digests() {
                     digests
@@ -187,6 +180,20 @@ impl Edits {
                         .for_each(|digest| self.ledger.digest(shard, digest));
                 }
             }
+        }
+    }
+
+    fn collect_applied(&mut self, server: &mut Server) {
+        for applied in server.applied.drain(..) {
+            for (group, entries) in &applied.groups {
+                entries
+                    .entries()
+                    .iter()
+                    .for_each(|entry| self.ledger.applied(*group, entry));
+            }
+            self.host
+                .answers
+                .extend(applied.token.zip(applied.answers.into_iter().next()));
         }
     }
 

@@ -109,7 +109,9 @@ impl Replica {
         }) else {
             return;
         };
-        if !(is_valid && members.is_valid() && is_news) {
+        // The machine's writes do not pass through the log, which alone learns the free space.
+        host.writer.look = true;
+        if !(is_valid && members.is_valid() && is_news && host.can_flush()) {
             self.fetch = None;
         } else if chunk.last {
             // No item may be of a later term than the replica's own.
