@@ -52,6 +52,7 @@ fn connected(config: Config) -> (Client, Socket) {
         host: key().public(),
         challenge: Blob::default(),
         credit: CREDIT,
+        epoch: None,
     };
     client.receive(socket, &ServerMessage::Hello(hello).encode());
     (client, socket)

@@ -48,7 +48,10 @@ struct Host {
 
 impl Service for Host {
     fn hello(&self) -> Hello {
-        self.reads.hello(self.admission.credit())
+        Hello {
+            epoch: Some(self.node.epoch()).filter(|&epoch| epoch > 0),
+            ..self.reads.hello(self.admission.credit())
+        }
     }
 
     fn parts(&self) -> Vec<Box<dyn Part>> {

@@ -74,6 +74,11 @@ impl Client {
         self.session.host
     }
 
+    /// The host's epoch, if the server in use has stated it.
+    pub fn epoch(&self) -> Option<u32> {
+        self.session.hello.as_ref()?.epoch
+    }
+
     /// Makes an edit for `group`, which is `None` only for a founding edit, without queueing it.
     /// Store it, then [`push`](Client::push) it. It is chained to what has been pushed so far.
     pub fn draft(

@@ -62,6 +62,11 @@ impl View {
         self.seq
     }
 
+    /// The epoch that the view's number belongs to, once it has any entry.
+    pub fn epoch(&self) -> Option<u32> {
+        self.epoch
+    }
+
     /// The root of the log up to [`View::seq`], unless a channel has been left out.
     pub fn log_root(&self) -> Option<Hash> {
         self.history.as_ref().map(|history| history.tree().root())

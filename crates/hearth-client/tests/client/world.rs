@@ -284,6 +284,7 @@ impl World {
                 host: host.key.public(),
                 challenge: vec![line.server as u8].into(),
                 credit,
+                epoch: None,
             }));
         }
         let retry = |why| {

@@ -123,6 +123,9 @@ pub struct Hello {
     pub challenge: Blob,
     /// How many backlog edits may be unanswered at once.
     pub credit: u32,
+    /// The host's epoch, if the server knows it. When it rises, saved edits may have been lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u32>,
 }
 
 /// Runs to decide. It is also the input of `example.hearth.submit`.

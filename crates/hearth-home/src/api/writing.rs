@@ -3,7 +3,7 @@
 //! A group is named by its id or its name, and a channel or role by its name or its id.
 
 use hearth_core::{
-    Blob, Cid, Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq, Standing, Verdict,
+    Blob, Cid, Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -247,12 +247,8 @@ pub enum Item {
     Device(KnownDevice),
     /// A post that they retracted.
     Tombstone { group: GroupId, post: EditId },
-    /// A group, and where they stand in it as of the entry `since`.
-    Group {
-        group: GroupId,
-        standing: Option<Standing>,
-        since: Seq,
-    },
+    /// A group that they have had to do with.
+    Group { group: GroupId },
     /// A signed edit with what became of it, and its record. `text` is only for people to read.
     Edit {
         run: Blob,

@@ -12,7 +12,7 @@ use hearth_core::{
 };
 use tokio::time::Instant;
 
-use super::{Link, News, Note};
+use super::{Certainty, Link, News, Note};
 use crate::home::Home;
 use crate::store::edits::Fate;
 use crate::store::records;
@@ -20,7 +20,8 @@ use crate::store::records;
 /// What an event calls for that cannot be done while the link is locked.
 enum Chore {
     Supply(Want),
-    CheckStandings(GroupId),
+    /// Checks one doubtful member of a group, or all of them.
+    CheckStandings(GroupId, Option<Did>),
 }
 
 impl Home {
@@ -30,8 +31,8 @@ impl Home {
             for chore in poll_fn(|cx| self.poll_link(cx)).await {
                 match chore {
                     Chore::Supply(want) => self.supply(want).await,
-                    Chore::CheckStandings(group) => {
-                        tokio::spawn(self.clone().check_standings(group));
+                    Chore::CheckStandings(group, only) => {
+                        tokio::spawn(self.clone().check_standings(group, only));
                     }
                 }
             }
@@ -93,6 +94,9 @@ impl Link {
                 for (id, answer) in answers {
                     self.answered(group, author, id, answer);
                 }
+                if self.seat(group, &author)?.certainty == Certainty::Doubtful {
+                    return Some(Chore::CheckStandings(group, Some(author)));
+                }
             }
             Event::Refused {
                 group,
@@ -117,15 +121,19 @@ impl Link {
                 ..
             } => self.advanced(group, last, entries),
             Event::Reset { group, seq, .. } => {
+                let epoch = self.client().view(group)?.epoch();
+                self.learn_epoch(epoch);
                 self.followed(group)?.reset(seq);
                 self.warm(group);
-                return Some(Chore::CheckStandings(group));
+                return Some(Chore::CheckStandings(group, None));
             }
             Event::Loaded { group } | Event::Bodies { group, .. } | Event::Erase { group, .. } => {
                 self.followed(group)?.unsaved = true;
                 self.warm(group);
             }
             Event::Fresh { group, .. } => {
+                let epoch = self.client().view(group)?.epoch();
+                self.learn_epoch(epoch);
                 let followed = self.followed(group)?;
                 followed.problem = None;
                 followed.tell(News::Changed);
@@ -148,6 +156,8 @@ impl Link {
             self.host.key = self.client().host();
             self.notes.push(Note::Host(self.host.clone()));
         }
+        let epoch = self.client().epoch();
+        self.learn_epoch(epoch);
     }
 
     fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
@@ -176,6 +186,15 @@ impl Link {
             },
             _ => return,
         };
+        // An old join that is answered only now says nothing of the entries since.
+        let passed = self
+            .client()
+            .view(group)
+            .is_some_and(|view| view.seq() > since);
+        let seat = self.keep_seat(group, author);
+        if passed && seat.since < since && standing == Standing::Active {
+            seat.certainty = Certainty::Doubtful;
+        }
         self.learn_standing(group, author, standing, since);
     }
 

@@ -41,7 +41,7 @@ pub(crate) enum Certainty {
     /// It is the last that was heard, and the view shows nothing newer.
     #[default]
     Assumed,
-    /// The view skipped entries on another member's pass, and one of them may have been a ban.
+    /// The view is past entries that were not seen for this member, and one may have been a ban.
     Doubtful,
 }
 

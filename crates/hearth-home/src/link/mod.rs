@@ -4,6 +4,7 @@
 //! takes its events (`events`), and another writes what must last to disk (`saving`). Requests lock
 //! the link for a moment, and wait on [`Home::until`] for what they asked of it.
 
+mod epoch;
 mod events;
 mod following;
 mod saving;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::page::Channel;
+use hearth_core::wire::call::Body;
 use hearth_core::{Did, EditId, GroupId, PostUri, PublicKey, Reason, Verdict};
 use rusqlite::Connection;
 
@@ -17,7 +18,7 @@ use super::Link;
 use crate::Error;
 use crate::api::KnownDevice;
 use crate::home::Home;
-use crate::store::edits::{self, Fate};
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::settings::{self, Host};
 use crate::store::{members, records};
@@ -29,6 +30,8 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) enum Note {
     Host(Host),
+    /// The host may have lost saved edits.
+    NewEpoch,
     Settled(EditId, Fate),
     Membership(Membership),
     /// A member has no more to do with a group.
@@ -47,6 +50,12 @@ pub(crate) enum Note {
 struct Batch {
     notes: Vec<Note>,
     views: Vec<(GroupId, Vec<u8>)>,
+}
+
+/// What the outbox must do once a batch is on disk.
+enum Sending {
+    Stop(Stored),
+    Again(Stored, Option<Body>),
 }
 
 impl Home {
@@ -87,8 +96,11 @@ impl Home {
         let shared = batch.clone();
         let written = self.db.write(move |db| shared.write(db)).await;
         let mut link = self.link.lock();
-        for stored in written.inspect_err(|_| link.put_back(&batch))? {
-            link.cancel(stored.group, &stored.author, stored.id());
+        for change in written.inspect_err(|_| link.put_back(&batch))? {
+            match change {
+                Sending::Stop(stored) => link.cancel(stored.group, &stored.author, stored.id()),
+                Sending::Again(stored, record) => link.send(&stored, record, true)?,
+            }
         }
         self.settled.notify_waiters();
         Ok(())
@@ -126,12 +138,18 @@ impl Link {
 }
 
 impl Batch {
-    /// Returns the edits that are no longer to be sent.
-    fn write(&self, db: &Connection) -> Result<Vec<edits::Stored>, Error> {
-        let mut ended = Vec::new();
+    fn write(&self, db: &Connection) -> Result<Vec<Sending>, Error> {
+        let mut sending = Vec::new();
         for note in &self.notes {
             match note {
                 Note::Host(host) => settings::set_host(db, host)?,
+                Note::NewEpoch => {
+                    groups::unnumber_memberships(db)?;
+                    for stored in edits::reopen_saved(db)? {
+                        let record = stored.record(db)?;
+                        sending.push(Sending::Again(stored, record));
+                    }
+                }
                 Note::Settled(id, fate) => settle(db, *id, fate)?,
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Forgotten(group, member) => groups::drop_membership(db, *group, member)?,
@@ -146,7 +164,7 @@ impl Batch {
                 Note::NoSuchGroup(group, author, message) => {
                     for stored in edits::pending_in(db, author, *group)? {
                         edits::settle(db, stored.id(), &Fate::Refused(message.clone()))?;
-                        ended.push(stored);
+                        sending.push(Sending::Stop(stored));
                     }
                 }
             }
@@ -154,7 +172,7 @@ impl Batch {
         for (group, view) in &self.views {
             groups::put_view(db, *group, view)?;
         }
-        Ok(ended)
+        Ok(sending)
     }
 }
 

@@ -3,6 +3,7 @@
 //! An export holds every edit with its signature, so the server that imports it can check each one,
 //! and can carry those that are still pending without the key that signed them.
 
+use futures_util::future::join_all;
 use hearth_core::wire::call::Body;
 use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri, Run};
 use rusqlite::Connection;
@@ -16,7 +17,7 @@ use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::{members, records};
-use crate::views::text_of;
+use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
 
 impl Home {
@@ -57,20 +58,7 @@ impl Home {
             items.extend(members::devices(db, &did)?.into_iter().map(Item::Device));
             let tombstones = records::tombstones(db, &did)?.into_iter();
             items.extend(tombstones.map(|(group, post)| Item::Tombstone { group, post }));
-            items.extend(memberships.into_iter().map(
-                |Membership {
-                     group,
-                     standing,
-                     since,
-                     ..
-                 }| {
-                    Item::Group {
-                        group,
-                        standing,
-                        since,
-                    }
-                },
-            ));
+            items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
             items.extend(with_records(db, &did)?.into_iter().map(exported));
             Ok(items)
         });
@@ -91,24 +79,29 @@ impl Home {
         let _turn = member.turn.lock().await;
         let (checked, added) = self.db.write(move |db| checked.store(db, &did)).await?;
 
-        let mut link = self.link.lock();
-        for membership in checked.memberships {
-            link.keep_seat(membership.group, did);
-            if let Some(standing) = membership.standing {
-                link.learn_standing(membership.group, did, standing, membership.since);
-            }
-        }
-        for (group, uri) in checked.tombstones {
-            link.client().erase(group, uri);
-        }
         let mut imported = Imported::default();
-        for edit in added {
-            imported.edits += 1;
-            if edit.stored.fate == Fate::Pending {
-                imported.pending += 1;
-                link.send(&edit.stored, edit.record, edit.backlog)?;
+        {
+            let mut link = self.link.lock();
+            for membership in &checked.memberships {
+                link.keep_seat(membership.group, did);
+            }
+            for (group, uri) in checked.tombstones {
+                link.client().erase(group, uri);
+            }
+            for edit in added {
+                imported.edits += 1;
+                if edit.stored.fate == Fate::Pending {
+                    imported.pending += 1;
+                    link.send(&edit.stored, edit.record, edit.backlog)?;
+                }
             }
         }
+        // Where the member stands is for the host to say, not the file.
+        let groups = checked
+            .memberships
+            .iter()
+            .map(|membership| membership.group);
+        join_all(groups.map(|group| self.visit(member, group, CONFIRM_PATIENCE))).await;
         Ok(imported)
     }
 }
@@ -174,16 +167,12 @@ impl Checked {
                         },
                     ));
                 }
-                Item::Group {
-                    group,
-                    standing,
-                    since,
-                } => {
+                Item::Group { group } => {
                     checked.memberships.push(Membership {
                         group,
                         member,
-                        standing,
-                        since,
+                        standing: None,
+                        since: 0,
                     });
                 }
                 Item::Edit {

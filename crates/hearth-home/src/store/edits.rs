@@ -131,6 +131,16 @@ pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Err
     execute(db, sql, (seq, reason, cause, refusal, id.0)).map(drop)
 }
 
+/// Makes every saved edit pending again, and returns them, oldest first.
+pub(crate) fn reopen_saved(db: &Connection) -> Result<Vec<Stored>, Error> {
+    let mut saved = select(db, "WHERE seq IS NOT NULL ORDER BY place", [])?;
+    execute(db, "UPDATE edits SET seq = NULL WHERE seq IS NOT NULL", [])?;
+    saved
+        .iter_mut()
+        .for_each(|stored| stored.fate = Fate::Pending);
+    Ok(saved)
+}
+
 /// The edit with this id.
 pub(crate) fn get(db: &Connection, id: EditId) -> Result<Option<Stored>, Error> {
     Ok(select(db, "WHERE id = ?", [id.0])?.pop())

@@ -33,6 +33,11 @@ pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result
     execute(db, sql, (group, member, standing, membership.since)).map(drop)
 }
 
+/// Lets any entry replace any standing, whatever their numbers.
+pub(crate) fn unnumber_memberships(db: &Connection) -> Result<(), Error> {
+    execute(db, "UPDATE memberships SET since = 0", []).map(drop)
+}
+
 /// Forgets that a member has to do with a group.
 pub(crate) fn drop_membership(db: &Connection, group: GroupId, member: &Did) -> Result<(), Error> {
     let sql = "DELETE FROM memberships WHERE grp = ? AND member = ?";

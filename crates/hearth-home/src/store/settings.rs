@@ -13,6 +13,8 @@ pub(crate) struct Host {
     pub(crate) servers: Vec<String>,
     /// Their signing key, once it was given or first seen.
     pub(crate) key: Option<hearth_core::PublicKey>,
+    /// Their highest epoch so far.
+    pub(crate) epoch: Option<u32>,
 }
 
 /// The host that was last stored.

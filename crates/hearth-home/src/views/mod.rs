@@ -111,10 +111,11 @@ impl Home {
         Ok(visit)
     }
 
-    /// Settles the doubts that a jump of the view left, so that those members can read offline.
-    pub(crate) async fn check_standings(self: Arc<Self>, group: GroupId) {
+    /// Settles doubts about standing, so that those members can read offline.
+    pub(crate) async fn check_standings(self: Arc<Self>, group: GroupId, only: Option<Did>) {
         const CALLS_AT_ONCE: usize = 16;
-        let doubtful = self.link.lock().doubtful(group);
+        let mut doubtful = self.link.lock().doubtful(group);
+        doubtful.retain(|device| only.is_none_or(|only| only == device.author));
         let check = |device| self.check_standing(device, group);
         stream::iter(&doubtful)
             .for_each_concurrent(CALLS_AT_ONCE, check)

@@ -65,6 +65,7 @@ impl Reads {
             host: self.passes.host(),
             challenge: self.passes.challenge(SystemTime::now()),
             credit,
+            epoch: None,
         }
     }
 

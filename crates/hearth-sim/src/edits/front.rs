@@ -53,6 +53,7 @@ impl Front {
             host: host.key.public(),
             challenge: Blob::default(),
             credit: CREDIT,
+            epoch: None,
         };
         Self {
             node,

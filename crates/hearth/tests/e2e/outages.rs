@@ -1,5 +1,8 @@
 //! Nodes and personal servers that die and come back.
 
+use std::fs;
+use std::process::Command;
+
 use rustix::process::Signal;
 
 use crate::commands::main_job;
@@ -114,4 +117,65 @@ fn kill_9_of_everything_loses_and_repeats_nothing() {
         a.ok(&["outbox", "--limit", "200"]).column("edits", "seq"),
         numbers
     );
+}
+
+#[test]
+fn after_a_backup_is_restored_members_send_their_saved_edits_again() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let (kept, regretted) = (
+        a.ok(&["post", group, "general", "kept"]),
+        b.post(group, "regretted"),
+    );
+    let folders = NODES.map(|node| dev.process(node).dir.clone());
+    NODES.iter().for_each(|node| dev.kill(node));
+    for folder in &folders {
+        let copy = Command::new("cp")
+            .args(["-R", "data", "backup"])
+            .current_dir(folder)
+            .status();
+        assert!(copy.unwrap().success());
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+
+    b.ok(&["retract", &regretted]);
+    b.post(group, "after the backup");
+    let young = &a
+        .ok(&["group", "create", "Back room", "--open"])
+        .text("group");
+    b.ok(&["join", young]);
+    b.post(young, "in a group that the backup lacks");
+    a.texts(young);
+    ["home-a", "home-b"]
+        .iter()
+        .chain(&NODES)
+        .for_each(|name| dev.kill(name));
+    for folder in &folders {
+        fs::remove_dir_all(folder.join("data")).unwrap();
+        fs::rename(folder.join("backup"), folder.join("data")).unwrap();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!(
+        "http://{}/epoch",
+        dev.process("node-1").admin.as_ref().unwrap()
+    );
+    eventually("a new epoch begins", || {
+        agent.post(&url).send_empty().is_ok()
+    });
+
+    dev.restart("home-a");
+    dev.restart("home-b");
+    eventually("the group is mended", || {
+        a.texts(group) == ["kept", "(retracted)", "after the backup"]
+    });
+    assert_eq!(a.verdict(&kept)["seq"], kept["seq"]);
+    eventually("the lost group is back", || {
+        let read = a.run(&["read", young, "--json"]).json();
+        read["posts"][0]["text"] == "in a group that the backup lacks"
+    });
+    eventually("nothing retracted returns", || {
+        dev.files_holding("", "regretted").is_empty()
+    });
 }

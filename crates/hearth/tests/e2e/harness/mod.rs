@@ -41,6 +41,7 @@ pub(crate) struct Process {
     pub(crate) role: String,
     pub(crate) pid: i32,
     pub(crate) address: String,
+    pub(crate) admin: Option<String>,
     pub(crate) dir: PathBuf,
     pub(crate) command: Vec<String>,
 }
@@ -130,6 +131,7 @@ impl Dev {
             role,
             pid: 0,
             address,
+            admin: None,
             dir: dir.clone(),
             command,
         });
