@@ -9,6 +9,7 @@ use crate::scene::{Fault, Line, Scene, files, pass_seconds, wait_for, wait_until
 
 stories! {
     a_bit_flips_in_each_kind_of_file,
+    a_bit_flips_in_the_log_of_a_running_leader,
     each_kind_of_file_is_cut_short,
     each_kind_of_file_goes_missing,
     nearly_full_disks_refuse_writes_until_there_is_room,
@@ -51,6 +52,15 @@ fn damage_each_kind(replicas: usize, damage: fn(&Path)) {
 
 fn a_bit_flips_in_each_kind_of_file(replicas: usize) {
     damage_each_kind(replicas, files::flip_bit);
+}
+
+fn a_bit_flips_in_the_log_of_a_running_leader(replicas: usize) {
+    let scene = Scene::with(replicas, 1, |_| {});
+    pass_seconds(5);
+    let leader = scene.leader();
+    files::flip_bit(&files::fullest(&scene.data(leader).join("logs")));
+    scene.inspect(leader);
+    scene.finish();
 }
 
 fn each_kind_of_file_is_cut_short(replicas: usize) {

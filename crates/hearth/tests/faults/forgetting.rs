@@ -1,5 +1,7 @@
 //! A node comes back without something that it had acknowledged.
 
+use std::path::PathBuf;
+
 use hearth_core::Wait;
 
 use crate::scene::files::{self, Image};
@@ -9,6 +11,8 @@ stories! {
     an_empty_node_makes_no_majority_with_those_that_lag,
     an_old_copy_makes_no_majority_with_those_that_lag,
     a_node_rolled_back_in_place_makes_no_majority_with_those_that_lag,
+    a_node_whose_write_ahead_log_lost_its_tail_makes_no_majority_with_those_that_lag,
+    a_node_with_a_flipped_bit_in_its_write_ahead_log_makes_no_majority_with_those_that_lag,
     a_leader_returns_empty_as_an_old_copy_and_rolled_back,
     all_folders_are_moved_to_new_disks,
 }
@@ -69,6 +73,27 @@ fn an_old_copy_makes_no_majority_with_those_that_lag(replicas: usize) {
 
 fn a_node_rolled_back_in_place_makes_no_majority_with_those_that_lag(replicas: usize) {
     forget(replicas, |_, _, image| image.roll_back());
+}
+
+/// By its bytes alone, such a cut looks like a tail that was never synced.
+fn a_node_whose_write_ahead_log_lost_its_tail_makes_no_majority_with_those_that_lag(
+    replicas: usize,
+) {
+    forget(replicas, |scene, node, _| {
+        files::cut_in_half(&write_ahead_log(scene, node))
+    });
+}
+
+fn a_node_with_a_flipped_bit_in_its_write_ahead_log_makes_no_majority_with_those_that_lag(
+    replicas: usize,
+) {
+    forget(replicas, |scene, node, _| {
+        files::flip_bit(&write_ahead_log(scene, node))
+    });
+}
+
+fn write_ahead_log(scene: &Scene, node: usize) -> PathBuf {
+    files::fullest(&scene.data(node).join("wal"))
 }
 
 fn a_leader_returns_empty_as_an_old_copy_and_rolled_back(replicas: usize) {

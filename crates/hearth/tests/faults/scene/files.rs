@@ -104,6 +104,11 @@ pub(crate) fn kinds(folder: &Path) -> BTreeMap<String, PathBuf> {
         .collect()
 }
 
+pub(crate) fn fullest(folder: &Path) -> PathBuf {
+    let files = kinds(folder).into_values();
+    files.max_by_key(|file| used_bytes(file)).expect("a file")
+}
+
 /// A file's length, less any zeros at its end, which may be room that was set aside.
 fn used_bytes(file: &Path) -> u64 {
     let bytes = fs::read(file).unwrap();

@@ -168,12 +168,11 @@ impl Scene {
     }
 
     fn host(&self) -> PublicKey {
-        let status = self
-            .cluster
-            .nodes
-            .iter()
-            .find_map(|node| node.status().ok());
-        serde_json::from_value(status.expect("some node is up")["host"].take()).unwrap()
+        let nodes = &self.cluster.nodes;
+        let mut status = wait_for("a status", || {
+            nodes.iter().find_map(|node| node.status().ok())
+        });
+        serde_json::from_value(status["host"].take()).unwrap()
     }
 
     pub(crate) fn nodes(&self) -> Vec<usize> {
