@@ -10,7 +10,8 @@ starts at 1 s of silence, so there is no timeout that is both past every electio
 
 **Break before make:** on suspicion, close the socket and dial the next server. **Make before break:** keep the socket, dial beside it, and
 move only if another server says hello while the suspicion still stands. Both use the same timers. The first is
-`experiments/client/break-before-make.patch`, which also holds the scenarios. Times are virtual, with 1 ms on the wire:
+`experiments/client/break-before-make.patch`, which also holds the scenarios. Times are virtual, with 1 ms on the wire, and the wait for
+progress was 1.1 s at the time:
 
 | Scenario | Make before break | Break before make |
 |---|---|---|
@@ -22,6 +23,20 @@ move only if another server says hello while the suspicion still stands. Both us
 
 We chose make before break. It costs a list of attempts in place of one socket. The simpler design also met 2 s here, but only because its
 dialling is hedged after 700 ms too.
+
+## On real processes
+
+`failover.toml` cut down to 400 edits a second and 500 writers, nothing pinned, on a 32-core Intel Xeon VM at a load average of 90 to 140.
+The slowest edit, in ms, for seeds 1 to 3:
+
+| Wait for progress; after a move that met `no_majority` | Killed | Frozen | Cut off |
+|---|---|---|---|
+| 1.1 s; 0.5 s | 133, 443, 227 | 1,138, 1,221, 1,229 | 1,126, 1,725, 1,749 |
+| 1.25 s; 0.25 s | 269, 123, 292 | 1,213, 1,221, 1,174 | 1,126, 1,152, 1,736 |
+
+The frozen column shows that an election takes up to 1.23 s, so at 1.1 s the clients of healthy nodes moved just before it ended, some of them
+to the node that was cut off. That fits the 1.7 s in the first row, and is why we kept the second. It does not explain the one 1.7 s that is
+left, and three noisy runs do not prove a gain.
 
 ## Wrong guesses
 

@@ -22,10 +22,10 @@ const PING_IDLE_MS: u64 = 15_000;
 const SILENCE_MS: u64 = 500;
 /// The same, while no member waits for an answer.
 const SILENCE_IDLE_MS: u64 = 2_000;
-/// How long a server may get nothing done. It allows for an election.
-const STALL_MS: u64 = 1_100;
+/// How long a server may get nothing done. It allows for an election after a second of silence.
+const STALL_MS: u64 = 1_250;
 /// The same, for a server that was just moved to and says that it has no majority either.
-const STALL_AGAIN_MS: u64 = 250;
+const STALL_AGAIN_MS: u64 = 125;
 /// How long one attempt to connect runs alone before the next server is tried beside it.
 const HEDGE_MS: u64 = 700;
 /// How long an attempt to connect may take.
