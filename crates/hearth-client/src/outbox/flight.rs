@@ -15,7 +15,7 @@ use crate::link::Owed;
 /// A message takes no further run once it has this many bytes, so urgent ones never wait long.
 const MESSAGE_BYTES: usize = 64 << 10;
 /// How long a run may go unanswered. A working server answers sooner, even across a failover.
-const RESEND_MS: u64 = 12_000;
+const RESEND_MS: u64 = 60_000;
 /// The longest pause for an edit that waits for another, whose verdict may come by another way.
 const WAIT_MAX_MS: u64 = 2_000;
 /// The pauses that a server may ask for.

@@ -25,6 +25,10 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
 /// own shards.
 const OVERDUE: Duration = Duration::from_millis(300);
+/// The most backlog that is sent at once to a shard with live edits, which cannot pass it there.
+const LIVE_SHARD_EDITS: usize = 256;
+/// How long a shard counts as having live edits after the last one.
+const LIVE_SPELL: Duration = Duration::from_millis(500);
 const NO_MAJORITY_DELAY_MS: u32 = 100;
 const DISK_FULL_DELAY_MS: u32 = 2000;
 
@@ -54,6 +58,8 @@ pub(super) struct Forwarder<'a> {
     held: HashSet<ShardId>,
     /// Since when each shard has been found with no leader.
     leaderless: HashMap<ShardId, Instant>,
+    /// When each shard was last sent a live edit, if that was lately.
+    live_shards: HashMap<ShardId, Instant>,
     /// One for each tempo.
     windows: [Window; 2],
     /// How many quick links had been opened by the last review.
@@ -72,6 +78,7 @@ impl<'a> Forwarder<'a> {
             id_step: gates as u64,
             held: Default::default(),
             leaderless: Default::default(),
+            live_shards: Default::default(),
             windows: [Tempo::Live, Tempo::Backlog].map(|tempo| Window::new(tempo, Instant::now())),
             openings: 0,
         }
@@ -84,6 +91,27 @@ impl<'a> Forwarder<'a> {
     /// How many more edits may be sent now. Ask only when some are waiting.
     pub(super) fn room(&mut self, tempo: Tempo) -> usize {
         self.windows[tempo as usize].room()
+    }
+
+    /// How much more backlog each shard with live edits may be sent. Others have no limit of their own.
+    pub(super) fn backlog_rooms(&mut self, now: Instant) -> HashMap<ShardId, usize> {
+        self.live_shards
+            .retain(|_, sent| now.saturating_duration_since(*sent) < LIVE_SPELL);
+        let mut rooms: HashMap<_, _> = self
+            .live_shards
+            .keys()
+            .map(|shard| (*shard, LIVE_SHARD_EDITS))
+            .collect();
+        for batch in self
+            .batches
+            .values()
+            .filter(|batch| batch.tempo == Tempo::Backlog)
+        {
+            if let Some(room) = rooms.get_mut(&batch.shard) {
+                *room = room.saturating_sub(batch.counted_edits);
+            }
+        }
+        rooms
     }
 
     /// Makes a batch for each shard, and sends them.
@@ -101,6 +129,9 @@ impl<'a> Forwarder<'a> {
             let tickets: Vec<_> = same_shard.map(|(_, ticket)| ticket).collect();
             let counted_edits = tickets.iter().map(|ticket| ticket.size.edits).sum();
             self.windows[tempo as usize].used_edits += counted_edits;
+            if tempo == Tempo::Live {
+                self.live_shards.insert(shard, now);
+            }
             let batch = Batch {
                 shard,
                 tickets,

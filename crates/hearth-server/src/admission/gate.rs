@@ -5,17 +5,17 @@ use std::time::{Duration, Instant};
 
 use hearth_core::wire::Outcome;
 use hearth_core::{OpenRun, Run, Wait};
-use hearth_replica::{NodeId, ShardId};
-use parking_lot::{Condvar, Mutex};
+use hearth_replica::ShardId;
+use hearth_replica::catalog::Catalog;
 
 use super::Admission;
 use super::check::Checker;
 use super::forward::Forwarder;
 use super::founding::Foundings;
+use super::inbox::Inbox;
 use super::queue::Queue;
 use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
 use crate::bodies::Shipment;
-use crate::node::proposal::Fate;
 
 /// A round ends at any of these sizes, so that it takes only a few milliseconds.
 const ROUND_RUNS: usize = 128;
@@ -28,76 +28,21 @@ const ROUND: Size = Size {
 const LIVE_GAP: Duration = Duration::from_millis(3);
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
-/// A run that has waited this long for its turn goes back to its outbox, so that its sender never
-/// takes a busy node for a dead one.
-const QUEUE_WAIT: Duration = Duration::from_secs(6);
+/// For each tempo, how long a run may wait for its turn before it goes back to its outbox. Its
+/// sender would otherwise take it for lost, and send a second copy.
+const QUEUE_WAITS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(40)];
 /// How often the queue is searched for such runs.
 const EXPIRY_PERIOD: Duration = Duration::from_millis(500);
-
 /// How long the writers of a group that has lost data are told to wait.
 const HALTED_RETRY_MS: u32 = 2_000;
-
-/// What other threads have for one gate.
-#[derive(Default)]
-pub(super) struct Inbox {
-    mail: Mutex<Mail>,
-    arrived: Condvar,
-}
-
-#[derive(Default)]
-struct Mail {
-    tickets: Vec<Ticket>,
-    fates: Vec<(NodeId, u64, Fate)>,
-    /// Whether a route or the catalog changed.
-    rerouted: bool,
-    stop: bool,
-}
-
-impl Inbox {
-    pub(super) fn add_tickets(&self, tickets: Vec<Ticket>) {
-        if !tickets.is_empty() {
-            self.change(|mail| mail.tickets.extend(tickets));
-        }
-    }
-
-    pub(super) fn add_fates(&self, fates: Vec<(NodeId, u64, Fate)>) {
-        if !fates.is_empty() {
-            self.change(|mail| mail.fates.extend(fates));
-        }
-    }
-
-    pub(super) fn reroute(&self) {
-        self.change(|mail| mail.rerouted = true);
-    }
-
-    pub(super) fn stop(&self) {
-        self.change(|mail| mail.stop = true);
-    }
-
-    fn change(&self, change: impl FnOnce(&mut Mail)) {
-        change(&mut self.mail.lock());
-        self.arrived.notify_one();
-    }
-
-    /// Takes all the mail, waiting for some until `deadline`, if there is one.
-    fn take(&self, deadline: Option<Instant>) -> Mail {
-        let is_empty = |mail: &mut Mail| {
-            mail.tickets.is_empty() && mail.fates.is_empty() && !mail.rerouted && !mail.stop
-        };
-        let mut mail = self.mail.lock();
-        match deadline {
-            Some(deadline) => drop(self.arrived.wait_while_until(&mut mail, is_empty, deadline)),
-            None => self.arrived.wait_while(&mut mail, is_empty),
-        }
-        std::mem::take(&mut mail)
-    }
-}
 
 pub(super) struct Gate<'a> {
     admission: &'a Admission,
     inbox: &'a Inbox,
     /// One for each tempo.
     queues: [Queue; 2],
+    /// Whether all the backlog that waits is for shards with no room. Any mail or review ends that.
+    is_blocked: bool,
     foundings: Foundings<'a>,
     checker: Checker,
     forwarder: Forwarder<'a>,
@@ -110,6 +55,7 @@ impl<'a> Gate<'a> {
             admission,
             inbox: &admission.inboxes[number],
             queues: Default::default(),
+            is_blocked: false,
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
@@ -121,7 +67,8 @@ impl<'a> Gate<'a> {
         let start = Instant::now();
         let (mut review_at, mut expire_at, mut live_at) = (start, start, start);
         loop {
-            let is_waiting = !self.forwarder.is_idle() || !self.foundings.is_empty();
+            let is_waiting =
+                self.is_blocked || !self.forwarder.is_idle() || !self.foundings.is_empty();
             let deadlines = [
                 is_waiting.then_some(review_at),
                 self.can_send(Tempo::Live).then_some(live_at),
@@ -131,6 +78,7 @@ impl<'a> Gate<'a> {
             if mail.stop {
                 return;
             }
+            self.is_blocked &= mail.fates.is_empty() && mail.tickets.is_empty();
             for (from, id, fate) in mail.fates {
                 self.forwarder.settle(from, id, fate, &mut self.courier);
             }
@@ -165,10 +113,12 @@ impl<'a> Gate<'a> {
     }
 
     fn can_send(&mut self, tempo: Tempo) -> bool {
-        !self.queues[tempo as usize].is_empty() && self.forwarder.room(tempo) > 0
+        let is_blocked = tempo == Tempo::Backlog && self.is_blocked;
+        !is_blocked && !self.queues[tempo as usize].is_empty() && self.forwarder.room(tempo) > 0
     }
 
     fn review(&mut self) {
+        self.is_blocked = false;
         self.forwarder.review(&mut self.courier);
         if self.foundings.is_empty() {
             return;
@@ -183,41 +133,66 @@ impl<'a> Gate<'a> {
     }
 
     fn expire(&mut self, now: Instant) {
-        let Some(limit) = now.checked_sub(QUEUE_WAIT) else {
-            return;
-        };
-        for ticket in self.queues.iter_mut().flat_map(|queue| queue.expire(limit)) {
-            self.courier.answer(ticket, busy());
+        for (queue, wait) in self.queues.iter_mut().zip(QUEUE_WAITS) {
+            let expired = now.checked_sub(wait).map(|limit| queue.expire(limit));
+            for ticket in expired.unwrap_or_default() {
+                self.courier.answer(ticket, busy());
+            }
         }
     }
 
     fn round(&mut self, tempo: Tempo, now: Instant) {
         let catalog = self.admission.node.catalog();
-        let waiting = std::iter::from_fn(|| self.queues[tempo as usize].pop()).take(ROUND_RUNS);
-        let placed = waiting.filter_map(|mut ticket| {
-            if ticket.submission.backlog && ticket.sender.is_gone() {
-                // It is still in its outbox, and will come again.
-                self.courier.answer(ticket, busy());
+        let room_edits = self.forwarder.room(tempo).min(ROUND.edits);
+        let mut rooms = match tempo {
+            Tempo::Live => Default::default(),
+            Tempo::Backlog => self.forwarder.backlog_rooms(now),
+        };
+        let next = || {
+            let is_open = |group| {
+                catalog
+                    .shard_of(&group)
+                    .is_none_or(|shard| rooms.get(&shard) != Some(&0))
+            };
+            let queue = &mut self.queues[tempo as usize];
+            let Some(ticket) = queue.pop(is_open) else {
+                self.is_blocked |= !queue.is_empty();
                 return None;
+            };
+            let placed = self.screen(ticket, &catalog, now);
+            let placed =
+                placed.and_then(|ticket| self.foundings.place(ticket, &catalog, &mut self.courier));
+            if let Some((shard, ticket)) = &placed {
+                rooms
+                    .entry(*shard)
+                    .and_modify(|room| *room = room.saturating_sub(ticket.size.edits));
             }
-            if catalog.halted().contains(&ticket.group) {
-                self.courier
-                    .answer(ticket, retry(Wait::NoMajority, HALTED_RETRY_MS));
-                return None;
-            }
-            if ticket.class == Class::Backlog && !ticket.short {
-                let pacer = &self.admission.pacer;
-                if let Err(wait) = pacer.take(ticket.group, ticket.size.edits, now) {
-                    let delay_ms = wait.as_millis() as u32;
-                    self.courier.answer(ticket, retry(Wait::Busy, delay_ms));
-                    return None;
-                }
-                ticket.paced = true;
-            }
-            self.foundings.place(ticket, &catalog, &mut self.courier)
-        });
-        let round = fill_round(self.forwarder.room(tempo).min(ROUND.edits), placed);
+            Some(placed)
+        };
+        let round = fill_round(
+            room_edits,
+            std::iter::from_fn(next).take(ROUND_RUNS).flatten(),
+        );
         self.check_and_forward(tempo, round);
+    }
+
+    /// Gives the ticket back, unless it had better stay in its outbox for now.
+    fn screen(&mut self, mut ticket: Ticket, catalog: &Catalog, now: Instant) -> Option<Ticket> {
+        let pacer = &self.admission.pacer;
+        let outcome = if catalog.halted().contains(&ticket.group) {
+            retry(Wait::NoMajority, HALTED_RETRY_MS)
+        } else if ticket.class != Class::Backlog || ticket.short {
+            return Some(ticket);
+        } else if ticket.sender.is_gone() {
+            busy()
+        } else if let Err(wait) = pacer.take(ticket.group, ticket.size.edits, now) {
+            retry(Wait::Busy, wait.as_millis() as u32)
+        } else {
+            ticket.paced = true;
+            return Some(ticket);
+        };
+        self.courier.answer(ticket, outcome);
+        None
     }
 
     fn check_and_forward(&mut self, tempo: Tempo, round: Vec<(ShardId, Ticket)>) {

@@ -18,6 +18,7 @@ mod check;
 mod forward;
 mod founding;
 mod gate;
+mod inbox;
 mod pace;
 mod queue;
 mod submitter;
@@ -34,8 +35,9 @@ use axum::{Json, Router};
 use budget::Budget;
 pub use budget::Load;
 use founding::Founders;
-use gate::{Gate, Inbox};
+use gate::Gate;
 use hearth_core::wire::Submit;
+use inbox::Inbox;
 use pace::Pacer;
 pub use submitter::Submitter;
 

@@ -74,12 +74,19 @@ impl<K: Copy + Eq + Hash, L: Line> Turns<K, L> {
         });
         line
     }
-}
 
-impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
-    fn pop(&mut self) -> Option<Ticket> {
-        loop {
-            let Entry::Occupied(mut entry) = self.lines.entry(*self.order.front()?) else {
+    /// The next ticket, passing over the lines that are not open. They lose their turn.
+    fn pop_open(&mut self, is_open: &impl Fn(K) -> bool) -> Option<Ticket> {
+        let mut passed_over = 0;
+        while passed_over < self.order.len() {
+            let key = self.order[0];
+            if !is_open(key) {
+                passed_over += 1;
+                self.order.rotate_left(1);
+                continue;
+            }
+            passed_over = 0;
+            let Entry::Occupied(mut entry) = self.lines.entry(key) else {
                 unreachable!("every key in the order has a line");
             };
             let (left, line) = entry.get_mut();
@@ -96,6 +103,13 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
             }
             return Some(ticket);
         }
+        None
+    }
+}
+
+impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
+    fn pop(&mut self) -> Option<Ticket> {
+        self.pop_open(&|_| true)
     }
 
     fn is_empty(&self) -> bool {
@@ -139,18 +153,21 @@ impl Queue {
             .push_back(ticket);
     }
 
-    pub(super) fn pop(&mut self) -> Option<Ticket> {
-        if self.urgent.is_empty() || self.short.is_empty() && self.ordinary.is_empty() {
-            self.urgent_lead = 0;
-        }
+    /// The next run of any group that is open.
+    pub(super) fn pop(&mut self, is_open: impl Fn(GroupId) -> bool) -> Option<Ticket> {
         if self.urgent_lead <= 0
-            && let Some(ticket) = self.urgent.pop()
+            && let Some(ticket) = self.urgent.pop_open(&is_open)
         {
             self.urgent_lead += cost(&ticket);
             return Some(ticket);
         }
-        let ticket = self.short.pop().or_else(|| self.ordinary.pop())?;
-        self.urgent_lead -= URGENT_SHARES * cost(&ticket);
+        let short = self.short.pop_open(&is_open);
+        let Some(ticket) = short.or_else(|| self.ordinary.pop_open(&is_open)) else {
+            self.urgent_lead = 0;
+            return self.urgent.pop_open(&is_open);
+        };
+        // Urgent runs save up no claim while they are not there to use it.
+        self.urgent_lead = self.urgent_lead.max(0) - URGENT_SHARES * cost(&ticket);
         Some(ticket)
     }
 
@@ -201,7 +218,9 @@ mod tests {
     }
 
     fn take(queue: &mut Queue, count: usize) -> Vec<Ticket> {
-        std::iter::from_fn(|| queue.pop()).take(count).collect()
+        std::iter::from_fn(|| queue.pop(|_| true))
+            .take(count)
+            .collect()
     }
 
     fn edits_of(tickets: &[Ticket], sender: u64) -> usize {
@@ -233,6 +252,18 @@ mod tests {
         (10..110).for_each(|sender| add(&mut queue, Class::Live, 1, sender, 100, 1));
         add(&mut queue, Class::Live, 2, 1, 1000, 1);
         assert_eq!(edits_of(&take(&mut queue, 320), 1), 160);
+    }
+
+    #[test]
+    fn a_closed_group_waits_and_holds_up_no_other() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::UrgentBacklog, 1, 1, 10, 1);
+        add(&mut queue, Class::Backlog, 1, 1, 10, 100);
+        add(&mut queue, Class::Backlog, 2, 2, 10, 100);
+        let is_open = |group| group != GroupId([1; 20]);
+        let served: Vec<_> = std::iter::from_fn(|| queue.pop(is_open)).collect();
+        assert_eq!([1, 2].map(|sender| edits_of(&served, sender)), [0, 1000]);
+        assert_eq!(take(&mut queue, usize::MAX).len(), 20);
     }
 
     #[test]

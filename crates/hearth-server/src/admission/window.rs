@@ -15,7 +15,7 @@ const MAX_EDITS: usize = 16_384;
 /// The delay that queues past the gate may add to live edits.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 /// The same for backlog. Live edits can pass most of it when they are applied.
-const BACKLOG_TARGET: Duration = Duration::from_millis(80);
+const BACKLOG_TARGET: Duration = Duration::from_millis(120);
 /// The least time between two changes.
 const PERIOD: Duration = Duration::from_millis(25);
 /// The fastest answer is remembered for once to twice this long.
