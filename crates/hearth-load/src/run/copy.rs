@@ -1,7 +1,6 @@
 //! Drives one copy of a workload: its planner on one side, and its workers on the other.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hearth_core::GroupId;
@@ -14,8 +13,8 @@ use crate::measure::Tally;
 use crate::plan::{Chronicler, Schedule, Sent, World, draw_readers};
 use crate::workload::Workload;
 
-/// The planner looks at its schedule this often.
-const TICK: Micros = MILLISECOND;
+/// The planner looks at its schedule this often, well within the time by which it runs ahead.
+const TICK: Micros = 3 * MILLISECOND;
 
 /// Untimed work fails after this long with no progress.
 const STALL_LIMIT: Micros = 120 * SECOND;
@@ -168,7 +167,7 @@ impl<'a> Copy<'a> {
                     self.clock.now() < deadline,
                     "{unanswered} edits have had no answer for two minutes"
                 );
-                self.listen(self.clock.now() + TICK)?;
+                self.listen()?;
             }
         }
     }
@@ -202,7 +201,7 @@ impl<'a> Copy<'a> {
                 self.clock.now() < deadline,
                 "not all clients were connected and current within two minutes"
             );
-            self.listen(self.clock.now() + TICK)?;
+            self.listen()?;
         }
         Ok(())
     }
@@ -223,7 +222,7 @@ impl<'a> Copy<'a> {
             {
                 break;
             }
-            self.listen(now + TICK)?;
+            self.listen()?;
         }
         if self.world.unanswered() > 0 {
             self.violations.push(format!(
@@ -241,7 +240,7 @@ impl<'a> Copy<'a> {
                 self.clock.now() < deadline + STALL_LIMIT,
                 "a worker did not finish"
             );
-            self.listen(self.clock.now() + TICK)?;
+            self.listen()?;
         }
         Ok(())
     }
@@ -268,20 +267,14 @@ impl<'a> Copy<'a> {
         }
     }
 
-    /// Takes in the workers' notices until `until`.
-    fn listen(&mut self, until: Micros) -> Result<()> {
-        ensure!(
-            !self.abandoned.load(Ordering::Relaxed),
-            "the run was given up"
-        );
-        while self.usages.len() < self.crew.len() {
-            let left = self.clock.until(until);
-            self.crew
-                .receive(left)?
-                .into_iter()
-                .try_for_each(|notice| self.on_notice(notice))?;
-            if left == Duration::ZERO {
-                break;
+    /// Takes in the workers' notices for one tick. Sleeping through it spares a wake-up for each.
+    fn listen(&mut self) -> Result<()> {
+        ensure!(!self.abandoned.load(Ordering::Relaxed), "the run was given up");
+        let until = self.clock.now() + TICK;
+        while self.clock.now() < until {
+            match self.crew.receive()? {
+                Some(notices) => notices.into_iter().try_for_each(|notice| self.on_notice(notice))?,
+                None => std::thread::sleep(self.clock.until(until)),
             }
         }
         Ok(())

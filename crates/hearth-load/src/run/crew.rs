@@ -5,12 +5,12 @@
 
 use std::io::{BufReader, ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::check::History;
 use crate::clock::{Clock, Micros};
@@ -131,13 +131,9 @@ impl Crew {
         (0..self.len()).for_each(|worker| self.send(worker, command()));
     }
 
-    /// The next notices, or none after `limit`.
-    pub(super) fn receive(&self, limit: Duration) -> Result<Vec<Notice>> {
-        match self.notices.recv_timeout(limit) {
-            Ok(notices) => notices,
-            Err(RecvTimeoutError::Timeout) => Ok(Vec::new()),
-            Err(RecvTimeoutError::Disconnected) => bail!("all workers have gone"),
-        }
+    /// The next notices, if any have come. A worker that goes before it is done is an error.
+    pub(super) fn receive(&self) -> Result<Option<Vec<Notice>>> {
+        self.notices.try_recv().ok().transpose()
     }
 }
 
@@ -164,7 +160,8 @@ fn listen(
                 .try_for_each(|record| history.add(&record))
                 .context("cannot spool the checker's records")?;
             drop(history);
-            if to_planner.send(Ok(std::mem::take(&mut notices))).is_err() || last {
+            let has_news = !notices.is_empty();
+            if has_news && to_planner.send(Ok(std::mem::take(&mut notices))).is_err() || last {
                 return Ok(());
             }
         }
