@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result};
 use clap::Parser;
 use hearth_load::Options;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 #[global_allocator]
@@ -36,6 +37,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // macOS reports no maximum, but refuses more than this. A shortage shows as failed connections.
+    let current = maximum.or(Some(10_240));
+    let _ = setrlimit(Resource::Nofile, Rlimit { current, maximum });
+
     let result = match Command::parse() {
         Command::Run(options) => run(&options),
         Command::Worker { coordinator } => hearth_load::work(&coordinator).map(|()| true),

@@ -231,9 +231,8 @@ fn a_missed_limit_fails_the_run_and_a_kept_history_serves_the_next() {
         number(&again["promises"][0]["entries"]) > number(&strict.report["promises"][0]["entries"])
     );
 
-    let other = bench.run(&small("operations"), &["--keep", "kept", "--seed", "2"]);
-    assert_eq!(other.code, Some(2));
-    assert!(other.printed.contains("another seed"));
+    let other = bench.pass(&small("operations"), &["--keep", "kept", "--seed", "2"]);
+    assert_eq!(other["earlier_runs"], 0);
 }
 
 #[test]

@@ -174,6 +174,9 @@ impl Node {
             _ => {
                 let stopped = self.process.wait(STOP_LIMIT);
                 self.process.start()?;
+                if self.faults.contains(&FaultKind::Pause) {
+                    self.process.signal(Signal::STOP)?;
+                }
                 ensure!(
                     stopped,
                     "{} had to be killed, as it did not stop when asked",

@@ -100,6 +100,11 @@ impl Scoreboard {
         self.series(metric, Some(block)).add(start, length);
     }
 
+    /// Whether some check looks at this metric of this block.
+    pub(crate) fn is_checked(&mut self, metric: Metric, block: BlockId) -> bool {
+        !self.series(metric, Some(block)).checks.is_empty()
+    }
+
     pub(crate) fn add_peak_memory(&mut self, peak_mib: f64) {
         self.series(Metric::RssMib, None)
             .add(0, (peak_mib * 1000.0).ceil() as i64);

@@ -53,6 +53,16 @@ pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
             .filter_map(|wait| Some((for_entry(wait)?, wait)))
             .peekable();
         let mut steps = trace.steps.iter().peekable();
+        // A check may also name the readers' block, and then sees all that those readers saw.
+        let by_reader = [Metric::VisibleMs, Metric::HideMs]
+            .into_iter()
+            .any(|metric| board.is_checked(metric, plan.block));
+        let mut add = |metric, block, start, end| {
+            board.add_span(metric, block, start, end);
+            if by_reader {
+                board.add_span(metric, plan.block, start, end);
+            }
+        };
         let shut_out = outcome.is_rightly_shut_out(plan, trace);
         for saved in logs[&plan.group]
             .iter()
@@ -65,7 +75,7 @@ pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
                 break;
             }
             if let Some(acknowledged) = saved.retracted {
-                board.add_span(
+                add(
                     Metric::HideMs,
                     saved.block,
                     acknowledged,
@@ -78,7 +88,7 @@ pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
             if let Some((_, wait)) = waits.next_if(|&(seq, _)| seq == saved.seq) {
                 visible = visible.max(outcome.owed_until(wait, saved.scheduled));
             }
-            board.add_span(Metric::VisibleMs, saved.block, saved.scheduled, visible);
+            add(Metric::VisibleMs, saved.block, saved.scheduled, visible);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Turns a block's operation keys into one operation at a time.
 
-use hearth_core::EditId;
+use hearth_core::{EditId, limits};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 
@@ -154,7 +154,7 @@ impl Chooser {
     }
 
     pub(super) fn body_bytes(&mut self) -> u32 {
-        draw::size(&mut self.rng, self.keys.body)
+        draw::size(&mut self.rng, self.keys.body).min(limits::BODY_BYTES as u32)
     }
 
     /// An operation of this kind by this member. It is `None` if that is impossible, or is a post.

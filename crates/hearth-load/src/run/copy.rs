@@ -269,11 +269,16 @@ impl<'a> Copy<'a> {
 
     /// Takes in the workers' notices for one tick. Sleeping through it spares a wake-up for each.
     fn listen(&mut self) -> Result<()> {
-        ensure!(!self.abandoned.load(Ordering::Relaxed), "the run was given up");
+        ensure!(
+            !self.abandoned.load(Ordering::Relaxed),
+            "the run was given up"
+        );
         let until = self.clock.now() + TICK;
         while self.clock.now() < until {
             match self.crew.receive()? {
-                Some(notices) => notices.into_iter().try_for_each(|notice| self.on_notice(notice))?,
+                Some(notices) => notices
+                    .into_iter()
+                    .try_for_each(|notice| self.on_notice(notice))?,
                 None => std::thread::sleep(self.clock.until(until)),
             }
         }

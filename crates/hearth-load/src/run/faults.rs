@@ -139,18 +139,36 @@ impl Faults {
         Ok(())
     }
 
-    /// With more nodes than replicas, this finds only the outages that are sure to reach every group.
+    /// Finds the outages that are certain: of every group, or of one whose majority was struck.
     fn note_outage(&mut self, cluster: &Cluster) {
-        let standing = cluster.nodes.iter().filter(|node| !node.is_out()).count();
+        // A lone replica is its own majority, even when it is isolated.
+        if self.majority == 1 {
+            return;
+        }
+        let is_out = |node: &usize| cluster.nodes[*node].is_out();
+        let standing = (0..cluster.nodes.len())
+            .filter(|node| !is_out(node))
+            .count();
+        let has_no_majority = |planned: &&Planned| {
+            let struck = planned.struck.as_ref();
+            planned.fault.who == Who::Part(Part::Majority)
+                && struck.is_some_and(|(nodes, _)| nodes.iter().all(is_out))
+        };
+        let struck = self
+            .faults
+            .iter()
+            .filter(has_no_majority)
+            .map(|planned| planned.group);
+        let groups: Option<Vec<_>> = (standing >= self.majority).then(|| struck.collect());
         let noted = self
             .outages
             .last()
-            .is_some_and(|outage| outage.to_us == NEVER);
-        // A lone replica is its own majority, even when it is isolated.
-        if standing < self.majority && self.majority > 1 && !noted {
+            .is_some_and(|last| last.to_us == NEVER && last.groups == groups);
+        if !noted && groups != Some(Vec::new()) {
+            let from_us = self.clock.now() + TAKING_HOLD;
             self.outages.push(Outage {
-                groups: None,
-                from_us: self.clock.now() + TAKING_HOLD,
+                groups,
+                from_us,
                 to_us: NEVER,
             });
         }

@@ -3,23 +3,24 @@
 //! A kept folder is never copied, since a long history may fill most of the disk. A later run goes
 //! on from where the last one ended, so the history grows by each run's own traffic.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use hearth_core::Hash;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use crate::clock::Micros;
+use crate::cluster::Spec;
+use crate::workload::{Population, Workload};
 
-/// Marks a folder as one that this tool made, and so may empty.
-const MANIFEST: &str = "hearth-load.json";
+/// Exists only while the folder's cluster and the tool's own files agree.
+const MANIFEST: &str = "kept.json";
 
-/// What a kept folder says of itself.
+/// What a run leaves for the next.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Manifest {
-    /// Everything that the loaded state depends on.
-    pub(super) recipe: serde_json::Value,
     pub(super) runs: u32,
     /// Personal servers' records are filed by worker, so this many must host them again.
     pub(super) home_workers: usize,
@@ -32,54 +33,74 @@ pub(super) struct Folder {
     /// What the last run left, if it ended cleanly.
     pub(super) kept: Option<Manifest>,
     _temporary: Option<TempDir>,
+    _lock: Option<File>,
 }
 
 impl Folder {
-    pub(super) fn open(keep: Option<&Path>, recipe: &serde_json::Value) -> Result<Self> {
-        let Some(path) = keep else {
-            let temporary = tempfile::Builder::new().prefix("hearth-load-").tempdir()?;
-            return Ok(Self {
-                path: temporary.path().to_owned(),
-                kept: None,
-                _temporary: Some(temporary),
-            });
-        };
-        fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
-        let (path, shown) = (path.canonicalize()?, path.display());
-        let manifest = path.join(MANIFEST);
-        let kept: Option<Manifest> = fs::read(&manifest)
-            .ok()
-            .and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        match &kept {
-            Some(kept) => ensure!(
-                kept.recipe == *recipe,
-                "{shown} holds the history of another seed, population or set-up; delete it, or keep this one elsewhere"
-            ),
-            None if manifest.exists() => {
-                eprintln!(
-                    "the last run in {shown} did not end cleanly, so its history is loaded again"
-                );
-                fs::remove_dir_all(&path)?;
-                fs::create_dir(&path)?;
-            }
-            None => ensure!(
-                fs::read_dir(&path)?.next().is_none(),
-                "{shown} holds other files; give --keep an empty folder"
-            ),
+    pub(super) fn temporary() -> Result<Self> {
+        let temporary = tempfile::Builder::new().prefix("hearth-load-").tempdir()?;
+        Ok(Self {
+            path: temporary.path().to_owned(),
+            kept: None,
+            _temporary: Some(temporary),
+            _lock: None,
+        })
+    }
+
+    /// The folder in `parent` for this history, which is emptied unless its last run ended cleanly.
+    pub(super) fn kept(
+        parent: &Path,
+        workload: &Workload,
+        spec: &Spec,
+        private: bool,
+    ) -> Result<Self> {
+        fs::create_dir_all(parent).with_context(|| format!("cannot make {}", parent.display()))?;
+        let path = parent.canonicalize()?.join(name(workload, spec, private));
+        let lock = File::create(path.with_extension("lock"))?;
+        lock.try_lock()
+            .with_context(|| format!("another run is using {}", path.display()))?;
+        let manifest = fs::read(path.join(MANIFEST)).ok();
+        let kept = manifest.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        if kept.is_some() {
+            fs::remove_file(path.join(MANIFEST))?;
+        } else if path.exists() {
+            eprintln!(
+                "the last run in {} did not end cleanly, so it is loaded again",
+                path.display()
+            );
+            fs::remove_dir_all(&path)?;
         }
-        // Until this run ends cleanly, the cluster is ahead of what the tool has written down.
-        fs::write(manifest, "null")?;
+        fs::create_dir_all(&path)?;
         Ok(Self {
             path,
             kept,
             _temporary: None,
+            _lock: Some(lock),
         })
     }
 
     pub(super) fn seal(&self, manifest: &Manifest) -> Result<()> {
         Ok(fs::write(
             self.path.join(MANIFEST),
-            serde_json::to_vec_pretty(manifest)?,
+            serde_json::to_vec(manifest)?,
         )?)
     }
+}
+
+/// A name that changes with anything that a loaded history depends on.
+fn name(workload: &Workload, spec: &Spec, private: bool) -> String {
+    let population = Population {
+        offline_share: 0.0,
+        offline_mean_s: 0.0,
+        client_rtt_ms: 0.0,
+        replica_rtt_ms: 0.0,
+        ..workload.population.clone()
+    };
+    let set_up = [private, spec.tls, spec.proxies.is_some(), spec.volumes];
+    let recipe = format!("{population:?} {:?} {set_up:?}", workload.history);
+    format!(
+        "seed-{}-{:.8}",
+        workload.seed,
+        Hash::of(&[recipe.as_bytes()]).to_string()
+    )
 }

@@ -14,10 +14,9 @@ mod site;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
-use hearth_client::{Config, Connection, Event};
+use anyhow::{Context, Result, bail};
 use hearth_core::{GroupId, PublicKey};
 
 use self::copy::Copy;
@@ -28,8 +27,8 @@ pub use self::options::Options;
 use self::site::{Office, Programs, Staffing};
 use crate::check::History;
 use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
+use crate::cluster::Cluster;
 use crate::cluster::cores::{self, Cores};
-use crate::cluster::{Cluster, Spec};
 use crate::control::{Briefing, Command};
 use crate::plan::World;
 use crate::report::Report;
@@ -90,7 +89,6 @@ struct Run<'a> {
     /// How far apart two workers' clocks may have been when they were set.
     clock_error: Micros,
     tool_cores: usize,
-    recipe: serde_json::Value,
     report: Report,
     office: Office,
     /// Absent if the cluster is someone else's.
@@ -122,13 +120,12 @@ impl<'a> Run<'a> {
             workload.population.group_servers,
             workload.machines,
         );
-        let recipe = recipe(
-            &workload,
-            options,
-            &site::spec(&workload, options, &programs, &cores, "".as_ref()),
-        );
-        let folder = Folder::open(options.keep.as_deref(), &recipe)?;
-        let spec = site::spec(&workload, options, &programs, &cores, &folder.path);
+        let mut spec = site::spec(&workload, options, &programs, &cores);
+        let folder = match &options.keep {
+            Some(parent) => Folder::kept(parent, &workload, &spec, options.private)?,
+            None => Folder::temporary()?,
+        };
+        spec.folder = folder.path.join(&spec.folder);
         let cluster = own_cluster.then(|| Cluster::start(&spec)).transpose()?;
         cores::pin(&cores.tool)?;
 
@@ -161,11 +158,9 @@ impl<'a> Run<'a> {
             tls: nodes.iter().all(|node| node.starts_with("wss:")),
             ..Report::default()
         };
-        if !own_cluster {
-            report
-                .incomplete
-                .extend(beyond_reach(&workload, nodes.len()));
-        }
+        report
+            .incomplete
+            .extend(site::beyond_reach(&workload, options));
         Ok(Self {
             options,
             abandoned,
@@ -176,7 +171,6 @@ impl<'a> Run<'a> {
             },
             clock_error: 0,
             tool_cores: cores.tool_count(),
-            recipe,
             report,
             office: Office::open(options.listen)?,
             cluster,
@@ -213,7 +207,7 @@ impl<'a> Run<'a> {
                 &self.folder.path,
             )?,
         }
-        let host = host_key(&Servers::new(&self.nodes, self.roots.as_deref())?)?;
+        let host = site::host_key(&Servers::new(&self.nodes, self.roots.as_deref())?)?;
         (0..copies)
             .map(|copy| self.staff_copy(copy, staffing, host))
             .collect()
@@ -330,87 +324,9 @@ impl<'a> Run<'a> {
         let home_workers = copy.world.workers();
         copy.world.keep(&self.folder.path.join(WORLD_FILE))?;
         self.folder.seal(&Manifest {
-            recipe: self.recipe.clone(),
             runs: self.report.earlier_runs + 1,
             home_workers,
             ended: self.clock.now(),
         })
     }
-}
-
-/// Everything that a loaded history depends on.
-fn recipe(workload: &Workload, options: &Options, spec: &Spec) -> serde_json::Value {
-    let people = &workload.population;
-    let histories: Vec<_> = workload
-        .history
-        .iter()
-        .map(|block| (block.own.count, &block.operations))
-        .collect();
-    serde_json::json!({
-        "seed": workload.seed,
-        "cluster": [people.group_servers, people.replicas],
-        "counts": [people.groups, people.channels, people.members, people.personal_servers, people.largest_group],
-        "shares": format!("{} {} {}", people.size_skew, people.server_skew, people.uncached_share),
-        "history": format!("{histories:?}"),
-        "private": options.private,
-        "tls": spec.tls,
-        "proxies": spec.proxies.is_some(),
-        "volumes": spec.volumes,
-    })
-}
-
-/// What a workload asks for that cannot be done to someone else's cluster.
-fn beyond_reach(workload: &Workload, nodes: usize) -> Vec<String> {
-    let people = &workload.population;
-    let unmet = [
-        (
-            !workload.fault.is_empty(),
-            "faults were not injected: the cluster is not the tool's own".to_owned(),
-        ),
-        (
-            people.replica_rtt_ms > 0.0,
-            "replica_rtt_ms was not added: the cluster is not the tool's own".to_owned(),
-        ),
-        (
-            nodes != people.group_servers as usize,
-            format!(
-                "the cluster has another size: {nodes} nodes, not {}",
-                people.group_servers
-            ),
-        ),
-    ];
-    unmet
-        .into_iter()
-        .filter(|(unmet, _)| *unmet)
-        .map(|(_, what)| what)
-        .collect()
-}
-
-/// The key that the cluster's hello names.
-fn host_key(servers: &Servers) -> Result<PublicKey> {
-    const LIMIT: Duration = Duration::from_secs(30);
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(async {
-            let (mut connection, began) = (
-                Connection::new(servers.direct(), Config::default()),
-                Instant::now(),
-            );
-            connection.client().connect();
-            loop {
-                match connection.next().await {
-                    Event::Connected { .. } => {
-                        return connection
-                            .client()
-                            .host()
-                            .context("the hello names no host");
-                    }
-                    Event::Disconnected { why } => {
-                        ensure!(began.elapsed() < LIMIT, "cannot reach the cluster: {why}")
-                    }
-                    _ => {}
-                }
-            }
-        })
 }

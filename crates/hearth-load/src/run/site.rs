@@ -3,9 +3,11 @@
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use hearth_client::{Config, Connection, Event};
+use hearth_core::{PublicKey, limits};
 
 use super::Options;
 use super::crew::Recruit;
@@ -13,6 +15,7 @@ use crate::clock::Clock;
 use crate::cluster::cores::Cores;
 use crate::cluster::{Process, Spec};
 use crate::control::TOKEN_VARIABLE;
+use crate::worker::Servers;
 use crate::workload::{FaultKind, Workload};
 
 /// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
@@ -43,20 +46,19 @@ impl Programs {
     }
 }
 
-/// The cluster that a workload needs on one machine.
+/// The cluster that a workload needs on one machine. Its folder is relative to the run's.
 pub(super) fn spec(
     workload: &Workload,
     options: &Options,
     programs: &Programs,
     cores: &Cores,
-    folder: &Path,
 ) -> Spec {
     let needs = |kind| workload.fault.iter().any(|fault| fault.kind == kind);
     let round_trip = Duration::from_secs_f64(workload.population.replica_rtt_ms / 1000.0);
     Spec {
         hearth: programs.hearth.clone(),
         launcher: Some(programs.tool.clone()),
-        folder: folder.join("cluster"),
+        folder: "cluster".into(),
         replicas: workload.population.replicas,
         node_cores: cores.nodes.clone(),
         relay_cores: cores.relays.clone(),
@@ -65,6 +67,63 @@ pub(super) fn spec(
         volumes: needs(FaultKind::Power),
         sync_dials: needs(FaultKind::SlowDisk),
     }
+}
+
+/// What a workload asks for that is known beforehand to be impossible.
+pub(super) fn beyond_reach(workload: &Workload, options: &Options) -> Vec<String> {
+    let (people, nodes) = (&workload.population, options.nodes.len());
+    let mut unmet = Vec::new();
+    if workload
+        .operations()
+        .any(|keys| keys.body.largest() > limits::BODY_BYTES as f64)
+    {
+        unmet.push(format!(
+            "bodies were cut short: none may exceed {} bytes",
+            limits::BODY_BYTES
+        ));
+    }
+    if nodes > 0 && !workload.fault.is_empty() {
+        unmet.push("faults were not injected: the cluster is not the tool's own".into());
+    }
+    if nodes > 0 && people.replica_rtt_ms > 0.0 {
+        unmet.push("replica_rtt_ms was not added: the cluster is not the tool's own".into());
+    }
+    if nodes > 0 && nodes != people.group_servers as usize {
+        let wanted = people.group_servers;
+        unmet.push(format!(
+            "the cluster has another size: {nodes} nodes, not {wanted}"
+        ));
+    }
+    unmet
+}
+
+/// The key that the cluster's hello names.
+pub(super) fn host_key(servers: &Servers) -> Result<PublicKey> {
+    const LIMIT: Duration = Duration::from_secs(30);
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(async {
+            let (mut connection, began) = (
+                Connection::new(servers.direct(), Config::default()),
+                Instant::now(),
+            );
+            connection.client().connect();
+            loop {
+                match connection.next().await {
+                    Event::Connected { .. } => {
+                        return connection
+                            .client()
+                            .host()
+                            .context("the hello names no host");
+                    }
+                    Event::Disconnected { why } => {
+                        ensure!(began.elapsed() < LIMIT, "cannot reach the cluster: {why}")
+                    }
+                    _ => {}
+                }
+            }
+        })
 }
 
 /// How many workers one copy has for personal servers, and for readers.

@@ -22,7 +22,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hearth_core::Seq;
-use rustix::process::{Resource, Rlimit};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -51,16 +50,6 @@ const PULSE: Micros = 20 * MILLISECOND;
 pub fn work(address: &str) -> Result<()> {
     let token = std::env::var(TOKEN_VARIABLE)
         .with_context(|| format!("set {TOKEN_VARIABLE} to the coordinator's token"))?;
-    let most = rustix::process::getrlimit(Resource::Nofile).maximum;
-    // Some systems refuse their own maximum. A shortage then shows as failed connections.
-    let _ = rustix::process::setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: most,
-            maximum: most,
-        },
-    );
-
     let mut writer = call(address)?;
     writer.set_nodelay(true)?;
     let mut reader = BufReader::new(writer.try_clone()?);

@@ -1,6 +1,5 @@
 //! Gives a client's link a real delay and a limited speed.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
@@ -8,11 +7,14 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
+use tokio_util::io::poll_read_buf;
 
+/// A link reads this little at first, since most are quiet, and more as it fills its reads.
+const FIRST_CHUNK_BYTES: usize = 2 << 10;
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// Bounds the bytes in flight in one direction, as a TCP window does.
@@ -20,10 +22,6 @@ const WINDOW_BYTES: usize = 6 << 20;
 
 /// A slow link takes this much time's worth of bytes from its socket at once.
 const THROTTLE_STEP: Duration = Duration::from_millis(20);
-
-thread_local! {
-    static CHUNK: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
-}
 
 /// A limit on a link's speed towards the client.
 #[derive(Debug, Clone)]
@@ -65,6 +63,9 @@ struct Delayed<R> {
     /// An empty chunk marks the end of the source.
     in_flight: VecDeque<(Instant, Bytes)>,
     in_flight_bytes: usize,
+    /// Where the next chunk is read to.
+    spare: BytesMut,
+    chunk_bytes: usize,
     ended: bool,
     timer: Pin<Box<Sleep>>,
 }
@@ -78,12 +79,14 @@ impl<R: AsyncRead + Unpin> Delayed<R> {
             busy_until: Instant::now(),
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            spare: BytesMut::new(),
+            chunk_bytes: FIRST_CHUNK_BYTES,
             ended: false,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }
     }
 
-    fn take_arrivals(&mut self, cx: &mut Context<'_>, scratch: &mut [u8]) {
+    fn take_arrivals(&mut self, cx: &mut Context<'_>) {
         while !self.ended && self.in_flight_bytes < WINDOW_BYTES {
             let now = Instant::now();
             let speed = self
@@ -97,15 +100,17 @@ impl<R: AsyncRead + Unpin> Delayed<R> {
             let step = speed.map_or(CHUNK_BYTES, |speed| {
                 (speed * THROTTLE_STEP.as_secs_f64()) as usize
             });
-            let mut chunk = ReadBuf::new(&mut scratch[..step.clamp(1, CHUNK_BYTES)]);
+            if self.spare.capacity() < self.chunk_bytes / 2 {
+                self.spare.reserve(self.chunk_bytes);
+            }
+            let mut room = (&mut self.spare).limit(step.max(1));
             // A failed read leaves the chunk empty, and so ends the link like a close.
-            if Pin::new(&mut self.source)
-                .poll_read(cx, &mut chunk)
-                .is_pending()
-            {
+            if poll_read_buf(Pin::new(&mut self.source), cx, &mut room).is_pending() {
                 return;
             }
-            let length = chunk.filled().len();
+            let chunk = self.spare.split().freeze();
+            let length = chunk.len();
+            self.chunk_bytes = self.chunk_bytes.max(2 * length).min(CHUNK_BYTES);
             self.busy_until = match speed {
                 Some(speed) => {
                     self.busy_until.max(now) + Duration::from_secs_f64(length as f64 / speed)
@@ -114,10 +119,8 @@ impl<R: AsyncRead + Unpin> Delayed<R> {
             };
             self.ended = length == 0;
             self.in_flight_bytes += length;
-            self.in_flight.push_back((
-                self.busy_until + self.one_way,
-                Bytes::copy_from_slice(chunk.filled()),
-            ));
+            self.in_flight
+                .push_back((self.busy_until + self.one_way, chunk));
         }
     }
 }
@@ -129,7 +132,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Delayed<R> {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        CHUNK.with_borrow_mut(|scratch| this.take_arrivals(cx, scratch));
+        this.take_arrivals(cx);
         let Some((due, chunk)) = this.in_flight.front_mut() else {
             return Poll::Pending;
         };

@@ -372,6 +372,15 @@ impl Workload {
         self
     }
 
+    /// The operation keys of every block that has them.
+    pub fn operations(&self) -> impl Iterator<Item = &Operations> {
+        let histories = self.history.iter().map(|block| &block.operations);
+        let traffic = self.traffic.iter().map(|block| &block.operations);
+        histories
+            .chain(traffic)
+            .chain(self.storm.iter().map(|block| &block.operations))
+    }
+
     /// The names of the traffic, storm and reader blocks, in that order.
     pub fn block_names(&self) -> impl Iterator<Item = &str> {
         let traffic = self.traffic.iter().map(|block| block.own.name.as_str());

@@ -158,3 +158,11 @@ impl Ranks {
 /// A lognormal size: its median, its 99th percentile and its cap.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Size(pub [f64; 3]);
+
+impl Size {
+    /// The most that can be drawn.
+    pub fn largest(self) -> f64 {
+        let [median, p99, max] = self.0;
+        if median == p99 { median.min(max) } else { max }
+    }
+}
