@@ -40,6 +40,10 @@ pub struct Report {
     pub saved_per_s: f64,
     /// The bytes of frames that all readers received.
     pub reader_bytes: u64,
+    /// How often a reader was shown a post before it had the body.
+    pub late_bodies: u64,
+    /// How many of those bodies never came, rightly or not.
+    pub absent_bodies: u64,
     /// The faults, as they were injected.
     pub faults: Vec<Injected>,
     /// What each process used.
@@ -204,6 +208,13 @@ impl Report {
             self.saved_per_s,
             self.reader_bytes as f64 / 1e6
         )?;
+        if self.late_bodies > 0 {
+            let (late, absent) = (self.late_bodies, self.absent_bodies);
+            writeln!(
+                f,
+                "{late} posts were shown without their bodies, of which {absent} never came"
+            )?;
+        }
         for Injected {
             kind,
             nodes,

@@ -152,6 +152,10 @@ impl Run<'_> {
                 .iter()
                 .map(|trace| trace.received_bytes)
                 .sum::<u64>();
+            for wait in copy.traces.iter().flat_map(|trace| &trace.waits) {
+                report.late_bodies += 1;
+                report.absent_bodies += u64::from(wait.until == NEVER);
+            }
             lag.merge(&copy.lag);
             reader_lag.merge(&copy.reader_lag);
         }
