@@ -14,7 +14,9 @@ was a 32-core Intel Xeon VM at a load average of about 100, so the CPU times are
 | One thread that holds every page | 1.36 µs | 0.70 million |
 | Frames opened in parallel; pages shared out among workers (6 threads, three runs) | 1.40–1.47 µs | 1.9–3.0 million |
 
-One thread would need 68 s of CPU, so it cannot pass on any schedule. Because each page is an automaton of its own, the parallel version
+At the full 50 million entries, still from memory, one thread took 87.8 s. Six threads took 14.8, 16.6 and 20.4 s, at 1.65–2.12 µs of CPU each.
+
+So one thread cannot pass on any schedule. Because each page is an automaton of its own, the parallel version
 needs no lock and does almost no extra work. It keeps only the hash of a full timeline page. The log's tree is still folded on one thread,
 beside the rest.
 
@@ -27,6 +29,10 @@ beside the rest.
 | `hearth audit --roots-only` | 5.6–6.5 s | 2.9–3.3 s | 730–770 MiB | 2.3–2.6 s |
 | `hearth audit` | 16.5 s | 8.0 s | 1,357 MiB | 8.7 s |
 | `hearth export` (949 MB) | 7.7 s | 7.3 s | 707 MiB | 3.2 s |
+
+On 5.9 million entries with 32 threads, seven runs of `--roots-only` took 1.9, 2.5, 3.2, 3.5, 9.4, 10.6 and 14.9 s, for about 12.5 s of CPU. We
+suspected a stall in the download, but in the two slow runs that we sampled the threads were runnable and waiting for a core nearly all the
+time. We have not timed 50 million entries from real nodes.
 
 ## Auditing permission without the rejections
 
