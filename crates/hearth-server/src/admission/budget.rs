@@ -70,7 +70,7 @@ impl Budget {
             && own.bytes < SENDER_BYTES
             && used.load(Relaxed) + size.bytes <= open_bytes;
         if !fits {
-            self.refused.fetch_add(1, Relaxed);
+            self.note_refusal();
             return false;
         }
         if class == Class::Backlog && own.edits == 0 {
@@ -79,6 +79,10 @@ impl Budget {
         used.fetch_add(size.bytes, Relaxed);
         *own += size;
         true
+    }
+
+    pub(super) fn note_refusal(&self) {
+        self.refused.fetch_add(1, Relaxed);
     }
 
     pub(super) fn release(&self, class: Class, size: Size, own: &mut Size) {

@@ -84,7 +84,10 @@ impl<'a> Gate<'a> {
             }
             self.courier.wake();
             for ticket in mail.tickets {
-                self.queues[ticket.class.tempo() as usize].push(ticket);
+                if let Some(refused) = self.queues[ticket.class.tempo() as usize].push(ticket) {
+                    self.admission.budget.note_refusal();
+                    self.courier.answer(refused, busy());
+                }
             }
 
             let now = Instant::now();

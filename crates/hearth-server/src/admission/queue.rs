@@ -12,12 +12,18 @@ use std::time::Instant;
 use foldhash::HashMap;
 use hearth_core::GroupId;
 
-use super::ticket::Ticket;
+use super::ticket::{Size, Tempo, Ticket};
 
 /// What urgent runs get for each share of the others', while both kinds wait.
 const URGENT_SHARES: i64 = 3;
 /// The cost that a group or sender may run up in one turn.
 const TURN_COST: i64 = 32;
+
+/// While a group has this many live edits waiting, it takes more only from senders who have none.
+/// So a group that floods fills neither the node's budget nor its senders' allowances.
+const GROUP_EDITS: usize = 4096;
+/// At this size, it takes no more at all.
+const GROUP_BYTES: usize = 8 << 20;
 
 /// What a run costs the cluster: its signature, its edits and its bytes.
 fn cost(ticket: &Ticket) -> i64 {
@@ -54,6 +60,8 @@ struct Turns<K, L> {
     lines: HashMap<K, (i64, L)>,
     /// The keys of `lines`. It is the first one's turn.
     order: VecDeque<K>,
+    /// All that is in the lines.
+    size: Size,
 }
 
 impl<K, L> Default for Turns<K, L> {
@@ -61,13 +69,15 @@ impl<K, L> Default for Turns<K, L> {
         Self {
             lines: Default::default(),
             order: Default::default(),
+            size: Default::default(),
         }
     }
 }
 
 impl<K: Copy + Eq + Hash, L: Line> Turns<K, L> {
-    /// The line for `key`, to which the caller must add a ticket.
-    fn line(&mut self, key: K) -> &mut L {
+    /// The line for `key`, to which the caller must add a ticket of this size.
+    fn line(&mut self, key: K, size: Size) -> &mut L {
+        self.size += size;
         let (_, line) = self.lines.entry(key).or_insert_with(|| {
             self.order.push_back(key);
             (TURN_COST, L::default())
@@ -97,6 +107,7 @@ impl<K: Copy + Eq + Hash, L: Line> Turns<K, L> {
             }
             let ticket = line.pop()?;
             *left -= cost(&ticket);
+            self.size -= ticket.size;
             if line.is_empty() {
                 entry.remove();
                 self.order.pop_front();
@@ -117,10 +128,14 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
     }
 
     fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>) {
+        let earlier = expired.len();
         self.lines.retain(|_, (_, line)| {
             line.expire(limit, expired);
             !line.is_empty()
         });
+        expired[earlier..]
+            .iter()
+            .for_each(|ticket| self.size -= ticket.size);
         if self.order.len() > self.lines.len() {
             self.order.retain(|key| self.lines.contains_key(key));
         }
@@ -141,16 +156,27 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn push(&mut self, ticket: Ticket) {
+    /// Queues a ticket, or gives it back if its group has too much waiting.
+    #[must_use]
+    pub(super) fn push(&mut self, ticket: Ticket) -> Option<Ticket> {
         let groups = match (ticket.class.is_urgent(), ticket.short) {
             (true, _) => &mut self.urgent,
             (false, true) => &mut self.short,
             (false, false) => &mut self.ordinary,
         };
+        let (group, sender, size) = (ticket.group, ticket.sender.id, ticket.size);
+        if ticket.class.tempo() == Tempo::Live
+            && let Some((_, senders)) = groups.lines.get(&group)
+            && (senders.size.bytes >= GROUP_BYTES
+                || senders.size.edits >= GROUP_EDITS && senders.lines.contains_key(&sender))
+        {
+            return Some(ticket);
+        }
         groups
-            .line(ticket.group)
-            .line(ticket.sender.id)
+            .line(group, size)
+            .line(sender, size)
             .push_back(ticket);
+        None
     }
 
     /// The next run of any group that is open.
@@ -192,13 +218,13 @@ mod tests {
     use hearth_core::wire::Submission;
 
     use super::*;
-    use crate::admission::ticket::{Class, Sender, Size};
+    use crate::admission::ticket::{Class, Sender};
 
     /// Queues `count` runs of `edits` edits, with tokens from 0.
     fn add(queue: &mut Queue, class: Class, group: u8, sender: u64, count: u64, edits: usize) {
         let sender = Sender::new(sender, Arc::default());
         for token in 0..count {
-            queue.push(Ticket {
+            let _refused = queue.push(Ticket {
                 sender: sender.clone(),
                 submission: Submission {
                     token,
@@ -249,9 +275,22 @@ mod tests {
     #[test]
     fn a_group_gets_one_share_however_many_senders_flood_it() {
         let mut queue = Queue::default();
-        (10..110).for_each(|sender| add(&mut queue, Class::Live, 1, sender, 100, 1));
+        (10..110).for_each(|sender| add(&mut queue, Class::Live, 1, sender, 10, 1));
         add(&mut queue, Class::Live, 2, 1, 1000, 1);
         assert_eq!(edits_of(&take(&mut queue, 320), 1), 160);
+    }
+
+    #[test]
+    fn a_flooded_group_still_takes_a_run_from_each_other_sender() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::Live, 1, 1, 5000, 1);
+        add(&mut queue, Class::Live, 1, 2, 10, 1);
+        add(&mut queue, Class::Live, 2, 3, 10, 1);
+        let served = take(&mut queue, usize::MAX);
+        assert_eq!(
+            [1, 2, 3].map(|sender| edits_of(&served, sender)),
+            [GROUP_EDITS, 1, 10]
+        );
     }
 
     #[test]

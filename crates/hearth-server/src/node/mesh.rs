@@ -92,15 +92,16 @@ pub(super) struct Mesh {
     pub(super) reads: Arc<dyn Service>,
     /// The consensus thread, for [`Lane::Quick`].
     pub(super) quick: Handle,
-    /// The server's main threads, for [`Lane::Bulk`].
+    /// A thread of its own for [`Lane::Bulk`], so that bodies do not wait behind clients.
     pub(super) bulk: Handle,
 }
 
 impl Mesh {
+    /// It must be called inside the server's runtime.
     pub(super) fn start(self, listener: TcpListener) {
         let mesh = Arc::new(self);
-        mesh.bulk.spawn(mesh.clone().listen(listener));
-        mesh.bulk.spawn(mesh.clone().dial_all());
+        tokio::spawn(mesh.clone().listen(listener));
+        tokio::spawn(mesh.clone().dial_all());
     }
 
     fn runtime(&self, lane: Lane) -> &Handle {

@@ -1,6 +1,6 @@
 //! One node: its replicas, the threads that drive them, and its links to the other nodes.
 //!
-//! Four threads do the work, and each hands on a whole batch at a time:
+//! Five threads do the work, and each hands on a whole batch at a time:
 //!
 //! | Thread | Its job |
 //! |---|---|
@@ -8,6 +8,7 @@
 //! | `wal` | Writes and syncs the write-ahead log. |
 //! | `apply` | Decides and applies committed commands, and answers proposals. |
 //! | `flush` | Makes checkpoints durable, and moves snapshots. |
+//! | `bulk` | Reads and writes the bulk links. |
 //!
 //! An error on any of them stops the node: after a failed sync, only a restart can find out what
 //! the disk holds. The rest of the server sees all this through [`Node`].

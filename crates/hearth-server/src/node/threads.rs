@@ -13,7 +13,7 @@ use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::apply::{self, Applier};
 use super::driver::{self, Driver, Input};
@@ -150,15 +150,24 @@ impl Opened {
             next_token: 0,
             handing_over: None,
         };
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let own_runtime = || Builder::new_current_thread().enable_all().build();
+        let (quick, bulk) = (own_runtime()?, own_runtime()?);
         let mesh = Mesh {
             dialer: Dialer::new(node.clone(), config),
             node,
             reads,
-            quick: runtime.handle().clone(),
-            bulk: Handle::current(),
+            quick: quick.handle().clone(),
+            bulk: bulk.handle().clone(),
         };
-        threads.spawn("consensus", move |_| runtime.block_on(driver.run(inputs)))?;
+        let (running, stopped) = oneshot::channel::<()>();
+        threads.spawn("bulk", move |_| {
+            bulk.block_on(stopped).ok();
+            Ok(())
+        })?;
+        threads.spawn("consensus", move |_| {
+            let _running = running;
+            quick.block_on(driver.run(inputs))
+        })?;
         mesh.start(self.listener);
         Ok(threads)
     }
