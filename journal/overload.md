@@ -1,0 +1,98 @@
+# Overload: who waits, and where
+
+## The problem
+
+In a storm, 8,000 personal servers hold 2.4 million edits, and a live event must go on beside them. Some
+queue has to be long. A Raft log and the thread that applies it are first come, first served, so the long
+queue must stand before them, where a retraction or a live edit can still overtake.
+
+## How the figures were taken
+
+Three nodes with two pinned cores each, on a 32-core Intel Xeon virtual machine that was compiling and
+simulating at the same time (load average 60 to 160). Each figure is one run. Two runs of one build gave a
+hot p99 of 94 and 186 ms, so only differences of two times or more mean anything here.
+
+- *Small storm:* `storm.toml` cut to 1,200 returning servers and 347,000 edits, beside the same 4,000 live
+  edits a second.
+- *Short storm:* all 8,000 servers, with 100,000 edits of history and 24 seconds of live traffic.
+
+## How much to let past the gate
+
+| Design | Small storm: drain | Best second | Hot p99 |
+|---|---|---|---|
+| A. One window for all, shrunk when answers are 15 ms slower than the fastest (b6ab06b) | unfinished after 10 s | 34,000/s | 541 ms |
+| B. A window each for live and backlog; live commands pass other shards' backlog (7bd2e37). Backlog may add 80 ms. | 4.3 to 4.5 s | 89,000 to 92,000/s | 72 to 158 ms |
+| B, and backlog may add 200 ms | 3.4 to 3.7 s | 105,000 to 112,000/s | 204 to 389 ms |
+| B at 200 ms, with the apply and flush threads at a lower priority | 5.4 s | 76,000/s | 850 ms |
+| B with one thread for clients instead of two | 4.0 s | 95,000/s | 202 ms |
+| C. B at 120 ms, and at most 256 backlog edits in flight to a shard with live edits (3bf1a27) | 3.9 s | 98,000/s | 192 ms |
+
+A was my first guess, and it was wrong in kind. An edit crosses about a dozen threads, and on two busy
+cores each may wait for a time slice. That delay does not come from the window, so shrinking the window
+cannot cure it. The nodes used one core of their two. Storage got faster between A and B, so not all of
+that gain is B's.
+
+I also let late live edits shrink the backlog's window
+([patch](experiments/admission/late-live-edits-shrink-the-backlog-window.patch)). In the short storm that
+window swung between 590 and 9,500 edits, and fell whenever syncs stalled (40 to 180 ms on this shared
+disk), which backlog had not caused. It averaged 36,000 edits/s, with a hot p99 of 366 ms.
+
+I kept C because its cap needs no feedback, and so cannot collapse. It bounds the one delay that a live
+edit cannot overtake: its own shard's backlog. **These runs do not show that it lowers the hot p99.** In
+them, one poll of consensus took up to 20 ms and one round of the gate up to 51 ms, for want of a core.
+
+## Handing back what has waited
+
+At first, a run that had waited 6 seconds was answered `busy`, to stay inside the client's 12-second
+timeout. But the least credit is 64 edits, so 8,000 senders keep half a million edits waiting, which is
+over five seconds' work. On one node in the short storm, 293,000 edits were handed back while 574,000
+were decided, and each was sealed and sent again. Backlog now waits up to 40 seconds, and clients wait 60.
+I did not try less credit: it would cut runs, which average about 20 edits, and so cost signatures.
+
+Retractions that were queued offline first shared a class with live ones. There are 75,000 in a storm,
+nearly each with its own signature, and at the start they take seconds. They now say that they are backlog,
+and go first only within that.
+
+## A group that floods
+
+`workloads/overload/flood.toml` offers one group 200,000 live edits a second, from thousands of connections.
+
+| | Saved | Other groups' p99 | Peak memory |
+|---|---|---|---|
+| Fair turns, and budgets for each class and sender | 43,000/s | 10,027 ms | 769 MiB |
+| Also a bound for each group, and a thread for the bulk links (5bd74a4) | 90,000/s | 322 ms | 858 MiB |
+
+Fair turns were not enough. The flood filled the class's budget and its senders' allowances, so other
+groups were refused before they reached the queue. The profile also showed the client threads reading the
+log, which I put down to bodies that waited behind clients, missed their entries, and were cached the slow
+way. I made both changes at once. The workload's limit of 250 ms is still missed on this machine.
+
+## A short backlog in a storm
+
+Fair turns by group and then by sender do not help a server with five edits for a large group: it waits for
+a turn of each of that group's thousands of senders. So a backlog of up to 16 edits goes first. In
+`workloads/overload/latecomers.toml`, the slowest of 188 such servers took 303 ms, while the storm around
+them ran at 96,000 to 136,000 edits/s and took 6.7 s.
+
+## Choices that I reasoned about and did not measure
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who limits strangers? | The leader writes an allowance into each command, and every replica applies it alike. | A limit for each connection is reset by reconnecting. A look-up at the edge fails on a node without the shard, and takes a newcomer's first post for a stranger's. |
+| How is a crowded group's backlog paced? | Excess is answered `busy`, with a turn in the future. | Parking it in the queue would tie up the credit that its sender needs for other groups. |
+| What waits in the queue? | The run's bytes. It is decoded at its turn. | Decoded runs take more memory, and a refusal would cost a full decoding. |
+| How are gates divided? | By connection. | By shard, one hot group could use only one core for its signatures. |
+
+## Each claim's test
+
+| Claim | Test in `hearth-server`, or workload |
+|---|---|
+| Credit | `senders_who_keep_to_their_credit_are_never_refused`, `credit_falls_as_senders_drain_…` |
+| Classes | `retractions_and_live_edits_overtake_the_backlog`, `urgent_runs_get_the_larger_share_…`, `a_live_command_passes_other_shards_backlog_…` |
+| Allowances, before signatures | `what_is_past_an_allowance_is_refused_before_its_signature_is_checked` |
+| One member floods | `long_runs_buy_a_sender_no_larger_share`, `a_flooded_group_still_takes_a_run_from_each_other_sender` |
+| One group floods | `a_group_that_floods_does_not_hold_up_another`, `overload/flood.toml` |
+| Five queued edits in a storm | `a_short_backlog_goes_before_a_storm`, `overload/latecomers.toml` |
+| Memory is bounded | `memory_is_bounded_however_many_flood_…`, `overload/flood.toml` |
+| Strangers | `strangers_cannot_fill_the_verdict_table` |
+| Crowds | `a_crowd_on_one_node_slows_its_groups_backlog_on_another` |
