@@ -1,5 +1,7 @@
 //! What one reader applied, in a few bytes however much that is.
 
+use std::cell::RefCell;
+
 use hearth_core::{Entry, GroupId, Seq};
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +75,12 @@ impl Trail {
     }
 }
 
-/// Ties an edit to its number and time.
+/// Covers all of an entry, its number included.
 pub(super) fn digest_of(entry: &Entry) -> u64 {
-    Print::of(&(entry.seq, entry.time_ms, entry.id)).0
+    thread_local!(static ENCODED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    ENCODED.with_borrow_mut(|encoded| {
+        encoded.clear();
+        entry.encode_into(encoded);
+        Print::of(encoded).0
+    })
 }

@@ -71,6 +71,31 @@ fn each_kind_of_file_goes_missing(replicas: usize) {
     damage_each_kind(replicas, files::remove);
 }
 
+/// State reaches sorted tables, which are read lazily, only once there is plenty of it.
+#[test]
+#[ignore = "takes several minutes and 2 GB of disk"]
+fn the_tables_of_a_large_group_are_damaged() {
+    let mut scene = Scene::with(3, 1, |_| {});
+    let tables = |scene: &Scene, node| scene.data(node).join("tables/keyspaces/1/tables");
+    let has_table = |node| tables(&scene, node).read_dir().unwrap().next().is_some();
+    let (group, member) = (scene.group(), scene.member(&Line::default(), 0));
+    while !scene.nodes().into_iter().all(has_table) {
+        let posts: Vec<_> = (0..2000).map(|_| member.post(group)).collect();
+        member.await_saved(&posts[posts.len() - 1]);
+    }
+    pass_seconds(3);
+    let damages = [files::flip_bit, files::cut_in_half, files::remove];
+    for (node, damage) in damages.into_iter().enumerate() {
+        scene.inject(&[node], Fault::Kill);
+        damage(&files::fullest(&tables(&scene, node)));
+        scene.undo(&[node], Fault::Kill);
+        scene.recover();
+        scene.inspect(node);
+        scene.recover();
+    }
+    scene.finish();
+}
+
 fn nearly_full_disks_refuse_writes_until_there_is_room(replicas: usize) {
     let Some(mut scene) = Scene::on_volumes(replicas) else {
         return;

@@ -1,10 +1,13 @@
 //! Making nodes show all that they hold, and the check that ends every story.
 
+use std::collections::HashSet;
+
 use hearth_client::Start;
 use hearth_core::limits::CALL_ITEMS;
+use hearth_core::log::frame::Incoming;
 use hearth_core::wire::call::{GetLog, GetPages, GetPosts, GetVerdicts, Posts};
-use hearth_core::{PageKey, Seq};
-use hearth_load::check::{Conditions, Logs, Record, ShownPost, Trail, View, check};
+use hearth_core::{PageKey, Run, Seq};
+use hearth_load::check::{Conditions, Record, ShownPost, Trail, View, check};
 
 use super::{Group, Line, Scene, wait_until};
 
@@ -86,7 +89,7 @@ impl Scene {
 
     fn inspect_log(&self, node: usize, group: Group, head: Seq) {
         let mut trail = Trail::new(group.id, self.book.new_reader());
-        let mut after = 0;
+        let (mut after, host) = (0, self.host());
         while after < head {
             let evidence = GetLog {
                 group: group.id,
@@ -94,12 +97,20 @@ impl Scene {
                 limit: None,
                 evidence: true,
             };
-            for run in self.logs.call(node, evidence).unwrap().evidence {
-                hearth_core::Run::open(&run).expect("evidence is intact");
+            let reply = self.logs.call(node, evidence).unwrap();
+            let mut signed = HashSet::new();
+            for run in &reply.evidence {
+                let run = Run::open(run).expect("evidence is well formed");
+                run.verify().expect("evidence is genuine");
+                signed.extend(run.edits.iter().map(|(id, _)| *id));
             }
-            let entries = self.logs.read(node, group.id, after).unwrap();
-            entries.iter().for_each(|entry| trail.entry(entry));
-            after = entries.last().expect("the log reaches its head").seq;
+            let frame = reply.frame.expect("the log reaches its head");
+            let header = frame.header.verify(host).unwrap();
+            for Incoming { entry, .. } in frame.entries(&header, None).unwrap() {
+                assert!(signed.contains(&entry.id), "no evidence for {entry:?}");
+                trail.entry(&entry);
+                after = entry.seq;
+            }
         }
         self.book.add(trail.take());
     }
