@@ -5,7 +5,7 @@
 //! the product's formats and none of its logic, so a mistake has to be made twice to go unseen.
 //!
 //! Groups are independent, and are checked on all cores. Edits stay on disk and logs are streamed;
-//! memory holds about 130 bytes for each entry of the groups that are being checked.
+//! memory holds about 150 bytes for each entry of the groups that are being checked.
 
 mod fates;
 mod history;
