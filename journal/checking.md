@@ -1,0 +1,74 @@
+# Checking the promises from outside
+
+Measured on a shared 32-core Intel Xeon VM, in dev builds, beside other people's compiles (load average 50
+to 160). Times are single runs and are upper bounds.
+
+## The problem
+
+A rejection takes no number, so the log does not say where it was decided. Clients' clocks disagree. A
+history can have 50 million edits. And a checker that shares code with the rules repeats their mistakes.
+
+## Choices
+
+**The model lists objections; it does not pick a reason.** A second `decide` would have had to copy the
+product's order of checks, which no promise mentions. A saved edit must have no objection, and a rejection
+must give one of them. The price: a true but unhelpful reason passes.
+
+**A rejection gets a window, not a search.** It was decided after the last entry acknowledged before it
+was sent, and before the first entry sent after it was answered. Its reason must be true somewhere in
+between. Groups have a total order already, so one pass does it, and no linearizability search is needed.
+
+**Readers send digests.** A reader's trail is a few ranges, each with the sum of its entries' hashes, so
+5,000 readers cost the history almost nothing.
+
+**Edits stay on disk.** Three million edits in one group, which is the worst case, since a group is checked
+by one thread:
+
+| History | Disk | Memory | Time |
+|---|---|---|---|
+| Plain records, one read for each edit | 299 B an edit | 153 B an edit | 26 s |
+| Compressed blocks, a 256 MB cache, logs read in parallel (kept) | 84 B an edit | 243 B an edit, cache included | 21 s |
+
+That history had one author and one channel, so real ones compress less. Memory still grows with the
+largest group: by these figures 50 million entries in one group need 7 to 8 GB and about six minutes. That
+size was not run here.
+
+## The model against the rules
+
+The model was written from the design's tables and the doc comments on `Action` and `Reason`, before
+reading `decide`. On random edits the two disagreed in about ten ways. None was a wrong number, effect or
+order. One was a bug: a moderator of rank 0 could ban a stranger but not lift the ban, and roles now have
+rank 1 or more. The rest were cases that the design leaves open, such as a bad invitation to an open group,
+or moving the pin of a retracted post. There the model was changed to follow the product, so on those
+cases it is a regression test and no independent witness. After that, 1,500 seeds of 400 edits agreed.
+
+## Planted bugs
+
+Each was put into a copy of the product, and one or two stories were run with three replicas.
+
+| Bug | Story | How it failed |
+|---|---|---|
+| The write-ahead log is not synced | Power fails everywhere | Writes never resumed |
+| An old disk goes unnoticed | Old copy; rolled back in place | An edit was saved with no true majority |
+| A node always says fresh | Frozen leader; no majority | A retracted post was shown as fresh; a read did not say stale |
+| A reader stays fresh for 25 s | Slow link; silent link | `Freshness`, 72 times; the view did not say stale |
+| The duplicate check is skipped | Dead leader | The retry got number 152, not 134 |
+| Some retractions leave no mark | Dead leader | `RetractionWorks`, 88 times |
+| Log blocks' checksums are ignored | A bit flips in each kind of file | **Missed at first.** Inspections did not verify evidence or compare whole entries, and a later rebuild hid the damage. They do now, and it is caught. |
+
+## What the stories found
+
+- With the tables' `version` file missing, a node exited at every start instead of rebuilding.
+- With a bit flipped in a sorted table, a node started and voted, and exited two minutes later, when a peer
+  asked it for a snapshot. The small stories could not find this: their state never leaves the key-value
+  store's journal, which takes some 400,000 edits.
+
+No story has found a lost, renumbered or revived entry.
+
+## Wrong guesses
+
+- That all 48 stories could run at once. The load average reached 500, and 15 failed because links between
+  nodes timed out. They passed four at a time, so the suite now takes turns. Why such a starved cluster did
+  not recover within a minute was not traced further.
+- That a reader could go on recording during the final check. It blocked on the history's lock and stalled
+  the runtime that the check itself needed.
