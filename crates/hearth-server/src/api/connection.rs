@@ -51,7 +51,8 @@ struct Connection<S> {
     unsent_pongs: usize,
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
-    has_moved: bool,
+    /// Whether it is on the threads that a part asked for. It moves only once.
+    is_placed: bool,
 }
 
 pub(super) async fn serve<S>(stream: S, service: &dyn Service)
@@ -64,14 +65,13 @@ where
         parts: service.parts(),
         unsent_pongs: 0,
         silences: 0,
-        has_moved: false,
+        is_placed: false,
     };
     connection
         .queue(ServerMessage::Hello(service.hello()).encode())
         .ok();
     let Err(mut end) = connection.run().await;
     if let End::Moves(threads) = end {
-        connection.has_moved = true;
         // The set ends the task if this one is dropped.
         let mut moved = JoinSet::new();
         moved.spawn_on(async { (connection.run().await, connection) }, &threads);
@@ -116,10 +116,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Reads and writes. It is ready if there is more to do at once.
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
         let more_to_read = self.read(cx)?;
-        if !self.has_moved
+        if !self.is_placed
             && let Some(threads) = self.parts.iter().find_map(|part| part.threads())
         {
-            return Poll::Ready(Err(End::Moves(threads)));
+            self.is_placed = true;
+            if threads.id() != Handle::current().id() {
+                return Poll::Ready(Err(End::Moves(threads)));
+            }
         }
         let was_full = self.is_full();
         let more_to_write = self.write(cx)?;

@@ -8,11 +8,11 @@
 //! waiting on, such as reading the log, it does in a task of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hearth_core::Seq;
 use hearth_core::wire::{Follow, Pass, Problem, ProblemCode};
-use tokio::sync::watch;
 
 use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
@@ -26,7 +26,6 @@ const FEW_READERS: usize = 8;
 /// A reader's place in a feed.
 pub(crate) struct Follower {
     seat: Seat,
-    bell: watch::Receiver<()>,
     in_crowd: bool,
     caller: Arc<Caller>,
     /// It is looked at only if the group is, or becomes, private.
@@ -57,12 +56,8 @@ impl Follower {
     pub(crate) fn new(order: Follow, caller: Arc<Caller>) -> Self {
         let seat = caller.reads.feeds.join(order.group, &caller.reads);
         // A relay is never part of the crowd, since a crowd of its own waits for it.
-        let in_crowd = seat.0.bell.receiver_count() >= FEW_READERS && !caller.is_vouched();
+        let in_crowd = seat.0.readers.load(Relaxed) > FEW_READERS && !caller.is_vouched();
         Self {
-            bell: match in_crowd {
-                true => seat.0.crowd_bell.subscribe(),
-                false => seat.0.bell.subscribe(),
-            },
             in_crowd,
             seat,
             caller,
@@ -88,12 +83,13 @@ impl Follower {
     pub(crate) async fn admit(&mut self) -> Result<(), Problem> {
         self.caller.check_route(&self.seat.0.group)?;
         let public_at = loop {
+            let rung = self.feed().bell(self.in_crowd).notified();
             match &*self.seat.0.state.read() {
                 State::Opening => {}
                 State::Open(open) => break open.buffer.is_public().then(|| open.buffer.head()),
                 State::Closed(problem) => return Err(problem.clone()),
             }
-            self.wait().await;
+            rung.await;
         };
         self.checked = match public_at {
             Some(head) => head,
@@ -104,7 +100,9 @@ impl Follower {
 
     /// The reader's next frame or checkpoint, or why there will be none.
     pub(crate) async fn next(&mut self) -> Result<Bytes, Problem> {
+        let feed = self.feed().clone();
         loop {
+            let rung = feed.bell(self.in_crowd).notified();
             match self.step()? {
                 Step::Frame(frame) => {
                     self.cursor = frame.last;
@@ -121,14 +119,9 @@ impl Follower {
                         return self.last_frame(exclusion).await.ok_or(problem);
                     }
                 }
-                Step::Wait => self.wait().await,
+                Step::Wait => rung.await,
             }
         }
-    }
-
-    /// Waits, unless the feed has changed since the last wait.
-    async fn wait(&mut self) {
-        self.bell.changed().await.expect("the feed holds the bell");
     }
 
     fn step(&mut self) -> Result<Step, Problem> {

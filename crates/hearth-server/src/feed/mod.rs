@@ -13,8 +13,8 @@ mod pump;
 mod shared;
 mod threads;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,6 +26,7 @@ use hearth_replica::machine::{Applied, Checkpointed};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use self::buffer::Buffer;
 pub(crate) use self::follower::Follower;
@@ -75,8 +76,8 @@ impl Feeds {
     fn join(&self, group: GroupId, reads: &Arc<Reads>) -> Seat {
         let mut open = self.open.write();
         let feed = open.entry(group).or_insert_with(|| {
-            let feed = Arc::new(Feed::new(group));
-            reads.spawn(pump::run(feed.clone(), reads.clone()));
+            let feed = Arc::new(Feed::new(group, reads.runtime.clone()));
+            reads.runtime.spawn(pump::run(feed.clone(), reads.clone()));
             feed
         });
         feed.readers.fetch_add(1, Relaxed);
@@ -98,11 +99,12 @@ pub(crate) struct Feed {
     group: GroupId,
     /// Only the pump writes this.
     state: RwLock<State>,
-    /// Tells of each change to the state: relays and the first few readers.
-    bell: watch::Sender<()>,
-    /// The same for the crowd. It is rung on their threads, since to wake each from outside would
-    /// cost nearly as much as their send.
-    crowd_bell: watch::Sender<()>,
+    /// Tells relays and the first few readers of each change to the state.
+    bell: Notify,
+    /// The same for the crowd, once there has been one. It is rung on their threads, since to wake
+    /// each from outside would cost nearly as much as their send. They wake in the order that they
+    /// were last served, so under overload each waits one round and none waits two.
+    crowd_bell: OnceLock<Notify>,
     readers: AtomicUsize,
     downstream: Mutex<pace::Downstream>,
     /// Wakes the pump.
@@ -127,46 +129,68 @@ struct Contents {
 }
 
 impl Feed {
-    fn new(group: GroupId) -> Self {
+    fn new(group: GroupId, runtime: Handle) -> Self {
         Self {
             group,
             state: RwLock::new(State::Opening),
-            bell: watch::Sender::new(()),
-            crowd_bell: watch::Sender::new(()),
+            bell: Notify::new(),
+            crowd_bell: OnceLock::new(),
             readers: AtomicUsize::new(0),
             downstream: Mutex::default(),
             news: Notify::new(),
             checkpoint_due: AtomicBool::new(true),
             supplier: watch::Sender::new(None),
-            probes: Rounds::default(),
+            probes: Rounds::new(runtime),
         }
     }
 
     /// A head that a majority confirmed after this call, unless none does in one round.
     pub(crate) async fn probe(self: &Arc<Self>) -> Option<Confirmed> {
-        /// So that a group without a majority is not asked about in a tight loop.
-        const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
         let feed = self.clone();
-        let round = move || {
-            let feed = feed.clone();
-            async move {
-                let supplier = feed.supplier.borrow().clone();
-                let head = match supplier {
-                    Some(supplier) => supplier.probe(feed.group).await,
-                    None => None,
-                };
-                (head, head.map_or(REST_AFTER_FAILURE, |_| feed.interval()))
-            }
-        };
-        self.probes.join(round).await
+        self.probes.join(move || feed.clone().confirm()).await
     }
 
-    /// Wakes the readers.
+    /// One round of probes, and the rest that is due after it.
+    async fn confirm(self: Arc<Self>) -> (Option<Confirmed>, Duration) {
+        /// So that a group without a majority is not asked about in a tight loop.
+        const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
+        let (started, supplier) = (Instant::now(), self.supplier.borrow().clone());
+        let confirmed = match supplier {
+            Some(supplier) => supplier.probe(self.group).await,
+            None => None,
+        };
+        let Some(Confirmed { seq, .. }) = confirmed else {
+            return (None, REST_AFTER_FAILURE);
+        };
+        // A head is of no use before the frame that reaches it, and with it costs no send of its own.
+        let interval = pace::interval_for(self.readers.load(Relaxed));
+        timeout(2 * interval, self.reach(seq)).await.ok();
+        (confirmed, (interval / 2).saturating_sub(started.elapsed()))
+    }
+
+    async fn reach(&self, seq: Seq) {
+        loop {
+            let rung = self.bell.notified();
+            if matches!(&*self.state.read(), State::Open(open) if open.buffer.head() >= seq) {
+                return;
+            }
+            rung.await;
+        }
+    }
+
+    fn bell(&self, of_crowd: bool) -> &Notify {
+        match of_crowd {
+            true => self.crowd_bell.get_or_init(Notify::new),
+            false => &self.bell,
+        }
+    }
+
+    /// Wakes the readers. A crowd that begins later finds the change when it first looks.
     fn ring(self: &Arc<Self>, send_threads: &Handle) {
-        self.bell.send_replace(());
-        if self.crowd_bell.receiver_count() > 0 {
+        self.bell.notify_waiters();
+        if self.crowd_bell.get().is_some() {
             let feed = self.clone();
-            send_threads.spawn(async move { feed.crowd_bell.send_replace(()) });
+            send_threads.spawn(async move { feed.bell(true).notify_waiters() });
         }
     }
 

@@ -48,10 +48,18 @@ impl Asked {
 }
 
 /// Merges all reads of one shard into rounds of confirmation.
-#[derive(Default)]
 pub(super) struct Confirmations {
     rounds: Rounds<()>,
     failing: AtomicBool,
+}
+
+impl Default for Confirmations {
+    fn default() -> Self {
+        Self {
+            rounds: Rounds::new(tokio::runtime::Handle::current()),
+            failing: AtomicBool::new(false),
+        }
+    }
 }
 
 impl Confirmations {

@@ -42,7 +42,7 @@ pub(crate) struct Reads {
     pub(crate) source: Source,
     pub(crate) feeds: Arc<Feeds>,
     /// Where all work is done but sending to crowds.
-    runtime: Handle,
+    pub(crate) runtime: Handle,
     pub(crate) send_threads: Handle,
 }
 
@@ -67,10 +67,6 @@ impl Reads {
             credit,
             epoch: None,
         }
-    }
-
-    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(task);
     }
 
     /// Runs `work` to its end, whether or not its result is being waited for.

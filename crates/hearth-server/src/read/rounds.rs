@@ -7,10 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 /// Rounds of one question, whose answer is a `T`. Clones share the rounds.
-pub(crate) struct Rounds<T>(Arc<Mutex<State<T>>>);
+#[derive(Clone)]
+pub(crate) struct Rounds<T> {
+    state: Arc<Mutex<State<T>>>,
+    /// Where they run, whichever thread asks.
+    runtime: Handle,
+}
 
 struct State<T> {
     /// Whether a task is running rounds. It ends when nobody waits.
@@ -19,22 +25,15 @@ struct State<T> {
     next: Option<watch::Sender<Option<T>>>,
 }
 
-impl<T> Default for Rounds<T> {
-    fn default() -> Self {
-        Self(Arc::new(Mutex::new(State {
+impl<T: Clone + Send + Sync + 'static> Rounds<T> {
+    pub(crate) fn new(runtime: Handle) -> Self {
+        let state = Arc::new(Mutex::new(State {
             running: false,
             next: None,
-        })))
+        }));
+        Self { state, runtime }
     }
-}
 
-impl<T> Clone for Rounds<T> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
-    }
-}
-
-impl<T: Clone + Send + Sync + 'static> Rounds<T> {
     /// The answer to a round that starts after this call, if it gets one. `ask` runs one round,
     /// and says how long to rest before another. All askers must pass the same question.
     pub(crate) async fn join<F>(&self, ask: impl Fn() -> F + Send + 'static) -> Option<T>
@@ -42,9 +41,9 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
         F: Future<Output = (Option<T>, Duration)> + Send + 'static,
     {
         let mut answer = {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             if !std::mem::replace(&mut state.running, true) {
-                tokio::spawn(self.clone().run(ask));
+                self.runtime.spawn(self.clone().run(ask));
             }
             let next = state.next.get_or_insert_with(|| watch::Sender::new(None));
             next.subscribe()
@@ -65,7 +64,7 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
     }
 
     fn start_round(&self) -> Option<watch::Sender<Option<T>>> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.running = state.next.is_some();
         state.next.take()
     }
@@ -83,7 +82,7 @@ mod tests {
     #[tokio::test]
     async fn those_who_come_during_a_round_share_the_next_one() {
         let (started, gate) = (Arc::new(AtomicU32::new(0)), Arc::new(Semaphore::new(0)));
-        let rounds = Rounds::default();
+        let rounds = Rounds::new(Handle::current());
         let ask = || {
             let (rounds, started, gate) = (rounds.clone(), started.clone(), gate.clone());
             let round = move || {
@@ -110,7 +109,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_round_without_an_answer_ends_the_wait() {
-        let rounds = Rounds::<u32>::default();
+        let rounds = Rounds::<u32>::new(Handle::current());
         assert_eq!(rounds.join(|| async { (None, Duration::ZERO) }).await, None);
     }
 }

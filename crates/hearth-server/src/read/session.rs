@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::StreamExt;
-use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll};
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use hearth_core::wire::{
     Audience, ClientMessage, Ended, Follow, Head, Probe, Problem, ProblemCode, Reply, Request,
     Response, ServerMessage,
@@ -16,7 +17,6 @@ use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use super::{Caller, Confirmed};
 use crate::api::Part;
@@ -43,11 +43,13 @@ pub(crate) struct Session {
     /// Each follower's messages. One that was stopped is here until it is next polled.
     streams: SelectAll<Abortable<BoxStream<'static, Result<Bytes, Ended>>>>,
     calls: JoinSet<Finished>,
-    probes: JoinSet<Option<Head>>,
+    probes: FuturesUnordered<BoxFuture<'static, Option<Head>>>,
     /// One permit for each byte.
     room: Arc<Semaphore>,
-    /// Whether it has joined any group's crowd.
-    in_crowd: bool,
+    /// What each limit is multiplied by.
+    share: usize,
+    /// The threads that the connection belongs on, once that is known.
+    threads: Option<Handle>,
 }
 
 struct Followed {
@@ -64,16 +66,10 @@ impl Session {
             followed: HashMap::default(),
             streams: SelectAll::new(),
             calls: JoinSet::new(),
-            probes: JoinSet::new(),
+            probes: FuturesUnordered::new(),
             room: Arc::new(Semaphore::new(UNSENT_BYTES)),
-            in_crowd: false,
-        }
-    }
-
-    fn allowed(&self, limit: usize) -> usize {
-        match self.caller.is_vouched() {
-            true => limit * RELAY_SHARE,
-            false => limit,
+            share: 1,
+            threads: None,
         }
     }
 
@@ -81,7 +77,7 @@ impl Session {
         let group = order.group;
         self.unfollow(&group);
         let channels = order.channels.as_ref().map_or(0, Vec::len);
-        let (followed, most) = (self.followed.len() + 1, self.allowed(FOLLOWS));
+        let (followed, most) = (self.followed.len() + 1, self.share * FOLLOWS);
         let within = Invalid::within("the number of channels", channels, limits::CHANNELS).and(
             Invalid::within("the number of groups followed", followed, most),
         );
@@ -90,7 +86,9 @@ impl Session {
             return self.say(ServerMessage::Ended(Ended { group, problem }));
         }
         let follower = Follower::new(order, self.caller.clone());
-        self.in_crowd |= follower.is_in_crowd();
+        if follower.is_in_crowd() {
+            self.threads = Some(self.caller.reads.send_threads.clone());
+        }
         let (feed, (admit, admitted)) = (follower.feed().clone(), watch::channel(false));
         let (messages, stream) = stream::abortable(messages_of(group, follower, admit));
         self.streams.push(messages);
@@ -110,14 +108,15 @@ impl Session {
 
     /// A head is told only to a reader of the group, and only if a majority confirms one.
     fn probe(&mut self, Probe { group, token }: Probe) {
-        let has_room = self.probes.len() < self.allowed(FOLLOWS);
+        let has_room = self.probes.len() < self.share * FOLLOWS;
         let Some(followed) = self.followed.get(&group).filter(|_| has_room) else {
             return;
         };
         let (feed, mut admitted) = (followed.feed.clone(), followed.admitted.clone());
-        let confirm = async move {
+        let asked = Instant::now();
+        self.probes.push(Box::pin(async move {
             admitted.wait_for(|admitted| *admitted).await.ok()?;
-            loop {
+            while asked.elapsed() < PROBE_WAIT {
                 let confirmed = feed.probe().await;
                 admitted.has_changed().ok()?;
                 if let Some(Confirmed { epoch, seq }) = confirmed {
@@ -129,9 +128,8 @@ impl Session {
                     });
                 }
             }
-        };
-        let answer = async move { timeout(PROBE_WAIT, confirm).await.ok()? };
-        self.probes.spawn_on(answer, &self.caller.reads.runtime);
+            None
+        }));
     }
 
     fn call(&mut self, Request { token, call, pass }: Request) {
@@ -149,6 +147,12 @@ impl Session {
         self.calls.spawn_on(answer, &self.caller.reads.runtime);
     }
 
+    fn serve_relay(&mut self) {
+        self.share = RELAY_SHARE;
+        self.room.add_permits(UNSENT_BYTES * (RELAY_SHARE - 1));
+        self.threads = Some(self.caller.reads.runtime.clone());
+    }
+
     fn report_audience(&self, Audience { group, readers }: Audience) {
         if let Some(followed) = self.followed.get(&group)
             && self.caller.is_vouched()
@@ -163,8 +167,8 @@ impl Session {
     }
 
     fn poll_head(&mut self, cx: &mut Context) -> Option<Bytes> {
-        while let Poll::Ready(Some(answer)) = self.probes.poll_join_next(cx) {
-            if let Ok(Some(head)) = answer {
+        while let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx) {
+            if let Some(head) = answer {
                 return Some(ServerMessage::Head(head).encode().into());
             }
         }
@@ -181,7 +185,7 @@ impl Part for Session {
             ClientMessage::Call(request) => self.call(*request),
             ClientMessage::Audience(audience) => self.report_audience(audience),
             ClientMessage::Vouch(pass) => match self.caller.vouch(*pass) {
-                Ok(true) => self.room.add_permits(UNSENT_BYTES * (RELAY_SHARE - 1)),
+                Ok(true) => self.serve_relay(),
                 Ok(false) => {}
                 Err(problem) => self.say(ServerMessage::Error(problem)),
             },
@@ -211,12 +215,11 @@ impl Part for Session {
     }
 
     fn threads(&self) -> Option<Handle> {
-        let threads = &self.caller.reads.send_threads;
-        self.in_crowd.then(|| threads.clone())
+        self.threads.clone()
     }
 
     fn is_full(&self) -> bool {
-        self.calls.len() >= self.allowed(CALLS) || self.streams.len() >= 2 * self.allowed(FOLLOWS)
+        self.calls.len() >= self.share * CALLS || self.streams.len() >= 2 * self.share * FOLLOWS
     }
 }
 

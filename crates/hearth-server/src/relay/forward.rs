@@ -33,6 +33,8 @@ use crate::upstream::Upstream;
 const UNSENT_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
 /// An upstream that was sent something and says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(5);
+/// More passes than this take so long to check that other connections are moved off the thread.
+const QUICK_PASSES: usize = 16;
 /// How long a plain XRPC submission waits for its answers.
 const SUBMIT_WAIT: Duration = Duration::from_secs(30);
 
@@ -93,8 +95,11 @@ impl Part for Forwarder {
         let checked = match &message {
             ClientMessage::Submit(_) | ClientMessage::Supply(_) => Ok(()),
             ClientMessage::Hold(hold) => {
-                let mut passes = hold.passes.iter();
-                passes.try_for_each(|pass| self.caller.verify(pass))
+                let check = || hold.passes.iter().try_for_each(|it| self.caller.verify(it));
+                match hold.passes.len() {
+                    ..=QUICK_PASSES => check(),
+                    _ => tokio::task::block_in_place(check),
+                }
             }
             _ => return Some(message),
         };

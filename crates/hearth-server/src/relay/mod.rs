@@ -73,15 +73,18 @@ impl Relay {
         let runtime = builder.thread_name("relay").enable_all().build()?;
         let runtime = relay.runtime.insert(runtime).handle().clone();
         let _entered = runtime.enter();
-        let listener = Listener::bind(config.listen, config.tls.as_ref())?;
-        relay.address = listener.address()?;
         let reads = Reads::new(
             passes,
             Source::Relay(upstreams.clone()),
             &relay.send_threads,
         );
         let upstreams = upstreams.into();
-        runtime.spawn(listener.serve(Arc::new(Front { reads, upstreams })));
+        // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
+        let clients = relay.send_threads.handle().clone();
+        let _entered = clients.enter();
+        let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+        relay.address = listener.address()?;
+        clients.spawn(listener.serve(Arc::new(Front { reads, upstreams })));
         Ok(relay)
     }
 
