@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use hearth_core::wire::ClientMessage;
 use hearth_core::{FrameHeader, Signed};
 use hearth_replica::ShardId;
@@ -18,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::api::Part;
+use crate::api::{Outgoing, Part};
 use crate::node::{Message, Node};
 
 /// The most headers that a node checks at once. If data is lost, other readers will show theirs.
@@ -117,7 +116,7 @@ impl Part for Lookout {
         None
     }
 
-    fn poll_send(&mut self, _: &mut Context) -> Poll<Bytes> {
+    fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
         Poll::Pending
     }
 }

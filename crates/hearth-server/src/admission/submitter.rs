@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use hearth_core::wire::{Answered, Answers, AttachedBody, ClientMessage, Outcome};
 use hearth_core::wire::{ServerMessage, Submission, Submit};
 use hearth_core::{Edit, GroupId, Invalid, Run, cbor, limits};
@@ -17,7 +16,7 @@ use serde::Deserialize;
 
 use super::Admission;
 use super::ticket::{Class, Sender, Size, Ticket, busy};
-use crate::api::Part;
+use crate::api::{Outgoing, Part};
 
 /// The connection is not read while this many answers wait for a client that does not take them.
 const UNSENT_ANSWERS: usize = 16_384;
@@ -157,7 +156,7 @@ impl Part for Submitter {
         None
     }
 
-    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         self.poll_answers(cx).map(|runs| {
             let credit = self.admission.credit();
             ServerMessage::Answers(Answers { runs, credit })

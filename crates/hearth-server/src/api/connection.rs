@@ -3,6 +3,7 @@
 //! Each turn reads what has arrived and offers it to the parts. Then, if the last write is done,
 //! it asks the parts in turn for what they have, and writes all of that with one system call.
 
+use std::any::Any;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll};
@@ -18,7 +19,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
-use super::{Part, Service};
+use super::plain::Plain;
+use super::{Outgoing, Part, Service};
 
 /// A turn reads and writes about this much at most, and then lets other connections run.
 const TURN_BYTES: usize = 128 << 10;
@@ -90,7 +92,7 @@ where
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     async fn run(&mut self) -> Result<std::convert::Infallible, End> {
         let mut silence = pin!(sleep(SILENCE));
         loop {
@@ -194,9 +196,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         loop {
             let before_bytes = queued_bytes;
             for at in 0..self.parts.len() {
-                if let Poll::Ready(bytes) = self.parts[at].poll_send(cx) {
-                    queued_bytes += MESSAGE_BYTES + bytes.len();
-                    self.queue(bytes)?;
+                if let Poll::Ready(message) = self.parts[at].poll_send(cx) {
+                    queued_bytes += MESSAGE_BYTES + message.bytes.len();
+                    self.send(message, cx)?;
                 }
             }
             let is_drained = queued_bytes == before_bytes;
@@ -205,6 +207,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 return Ok(has_room && !is_drained);
             }
         }
+    }
+
+    fn send(&mut self, Outgoing { bytes, filed }: Outgoing, cx: &mut Context) -> Result<(), End> {
+        if let Some(filed) = filed
+            && self.plain().is_some()
+            && self.socket.poll_flush_unpin(cx)?.is_ready()
+            && let Some(plain) = self.plain()
+        {
+            plain.send_filed(&filed, &bytes);
+            return Ok(());
+        }
+        self.queue(bytes)
+    }
+
+    fn plain(&mut self) -> Option<&mut Plain> {
+        (self.socket.get_mut() as &mut dyn Any).downcast_mut()
     }
 
     fn queue(&mut self, bytes: impl Into<Bytes>) -> Result<(), End> {

@@ -14,6 +14,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use hearth_core::wire::{CONNECT_PATH, ProblemCode};
 use hyper::server::conn::http1;
+use hyper::upgrade::Upgraded;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
@@ -23,6 +24,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::plain::Plain;
 use super::xrpc::Failure;
 use super::{Service, connection};
 use crate::{Tls, credentials};
@@ -154,8 +156,17 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
     let place = request.extensions_mut().remove::<Option<Place>>();
     let upgrading = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Ok(stream) = upgrading.await {
-            connection::serve(TokioIo::new(stream), &*service).await;
+        match upgrading
+            .await
+            .map(Upgraded::downcast::<TokioIo<TcpStream>>)
+        {
+            Ok(Ok(parts)) => {
+                let plain = Plain::new(parts.io.into_inner(), &parts.read_buf);
+                drop(parts.read_buf);
+                connection::serve(plain, &*service).await;
+            }
+            Ok(Err(other)) => connection::serve(TokioIo::new(other), &*service).await,
+            Err(_) => {}
         }
         drop(place);
     });

@@ -5,15 +5,17 @@
 
 mod connection;
 mod listener;
+mod outgoing;
+mod plain;
 pub mod xrpc;
 
 use std::task::{Context, Poll};
 
 use axum::Router;
-use bytes::Bytes;
 use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, serve_stream, socket_for};
+pub use outgoing::Outgoing;
 use tokio::runtime::Handle;
 
 /// What a [`Listener`] serves.
@@ -35,7 +37,7 @@ pub trait Part: Send {
     /// The next encoded [`ServerMessage`](hearth_core::wire::ServerMessage), which is written
     /// without a copy. This is asked only while the socket has room, so a slow client needs no
     /// queue. It is always asked again after [`Part::receive`].
-    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes>;
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing>;
 
     /// Whether so much is unanswered that the connection should read no more. It reads on once
     /// this is false after a [`Part::poll_send`].

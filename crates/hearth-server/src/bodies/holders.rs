@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -22,7 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Shown;
 use super::fetch::genuine;
-use crate::api::Part;
+use crate::api::{Outgoing, Part};
 
 /// Members that one connection may hold for. Further offers are ignored.
 const CONNECTION_MEMBERS: usize = 1 << 16;
@@ -194,7 +193,7 @@ impl Part for Supplier {
         None
     }
 
-    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         if self.members.is_empty() {
             return Poll::Pending;
         }

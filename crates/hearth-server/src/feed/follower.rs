@@ -18,6 +18,7 @@ use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame};
 use super::{Feed, Seat, State};
+use crate::api::Outgoing;
 use crate::read::Caller;
 
 /// A feed's readers past this many are its crowd.
@@ -99,7 +100,7 @@ impl Follower {
     }
 
     /// The reader's next frame or checkpoint, or why there will be none.
-    pub(crate) async fn next(&mut self) -> Result<Bytes, Problem> {
+    pub(crate) async fn next(&mut self) -> Result<Outgoing, Problem> {
         let feed = self.feed().clone();
         loop {
             let rung = feed.bell(self.in_crowd).notified();
@@ -110,7 +111,7 @@ impl Follower {
                 }
                 Step::Checkpoint(seq, message) => {
                     self.next_checkpoint = seq + 1;
-                    return Ok(message);
+                    return Ok(message.into());
                 }
                 Step::CatchUp(last) => return self.read_log(last, self.filter.bodies).await,
                 Step::Check(exclusion) => {
@@ -165,7 +166,7 @@ impl Follower {
 
     /// A member who keeps up gets the entry that shut them out, so that their view can say why.
     /// The entry that makes a group private is itself private.
-    async fn last_frame(&mut self, exclusion: Option<Exclusion>) -> Option<Bytes> {
+    async fn last_frame(&mut self, exclusion: Option<Exclusion>) -> Option<Outgoing> {
         let last = exclusion.map(|it| it.seq - Seq::from(it.member.is_none()))?;
         if !(1..=FRAME_ENTRIES.into()).contains(&last.saturating_sub(self.cursor)) {
             return None;
@@ -174,13 +175,13 @@ impl Follower {
     }
 
     /// One frame of the entries after the cursor, which ends at `last` or before.
-    async fn read_log(&mut self, last: Seq, bodies: bool) -> Result<Bytes, Problem> {
+    async fn read_log(&mut self, last: Seq, bodies: bool) -> Result<Outgoing, Problem> {
         let (reads, group, after) = (self.caller.reads.clone(), self.feed().group, self.cursor);
         let limit = (last - after).min(FRAME_ENTRIES.into()) as u32;
         let read = async move { reads.source.frame(group, after, limit, bodies).await };
         let frame = self.caller.reads.finish(read).await?.ok_or_else(lagging)?;
         self.cursor = frame.header.unverified()?.last;
-        Ok(self.filter.encode(&frame))
+        Ok(self.filter.encode(&frame).into())
     }
 }
 

@@ -21,7 +21,7 @@ use crate::read::{Asker, Confirmed, Place, Reads, Replica};
 use crate::upstream::{Lane, Link, Upstream};
 
 /// Bytes of frames that one feed keeps.
-const FEED_BYTES: usize = 16 << 20;
+const FEED_BYTES: usize = 64 << 20;
 /// Past this many bytes in all feeds, each that grows keeps only [`CROWDED_FEED_BYTES`].
 const ALL_FEEDS_BYTES: usize = 128 << 20;
 const CROWDED_FEED_BYTES: usize = 64 << 10;

@@ -8,9 +8,13 @@ use hearth_core::wire::ServerMessage;
 use hearth_core::{ChannelNo, Frame, Section, Seq};
 use parking_lot::Mutex;
 
+use crate::api::Outgoing;
+
 /// A frame keeps encodings of up to this many times its own size. Past that, a reader with a
 /// filter of its own pays for it alone.
 const KEPT_COPIES: usize = 4;
+/// A message that this many readers have taken is being sent to a crowd.
+const CROWD_READERS: usize = 16;
 /// About what a frame takes beside its header's bytes and its sections.
 const ENVELOPE_BYTES: usize = 200;
 
@@ -63,8 +67,17 @@ pub(super) struct SharedFrame {
 
 struct Forms {
     frame: Frame,
-    messages: Vec<(Filter, Bytes)>,
+    messages: Vec<Kept>,
+    /// Whether the frame is among the newest, which a crowd is still being sent.
+    is_new: bool,
     kept_bytes: usize,
+}
+
+struct Kept {
+    filter: Filter,
+    message: Outgoing,
+    /// How many readers have taken it.
+    readers: usize,
 }
 
 impl SharedFrame {
@@ -78,23 +91,39 @@ impl SharedFrame {
             forms: Mutex::new(Forms {
                 frame,
                 messages: Vec::new(),
+                is_new: true,
                 kept_bytes: 0,
             }),
         }
     }
 
     /// The message for readers with this filter. They all get the same memory.
-    pub(super) fn message(&self, filter: &Filter) -> Bytes {
-        let mut forms = self.forms.lock();
-        if let Some((_, message)) = forms.messages.iter().find(|(kept, _)| kept == filter) {
-            return message.clone();
+    pub(super) fn message(&self, filter: &Filter) -> Outgoing {
+        let forms = &mut *self.forms.lock();
+        if let Some(kept) = forms.messages.iter_mut().find(|it| it.filter == *filter) {
+            kept.readers += 1;
+            if kept.readers == CROWD_READERS && forms.is_new {
+                kept.message = Outgoing::for_crowd(kept.message.bytes.clone());
+            }
+            return kept.message.clone();
         }
-        let message = filter.encode(&forms.frame);
+        let message = Outgoing::from(filter.encode(&forms.frame));
         if forms.kept_bytes < KEPT_COPIES * self.size_bytes {
-            forms.kept_bytes += message.len();
-            forms.messages.push((filter.clone(), message.clone()));
+            forms.kept_bytes += message.bytes.len();
+            forms.messages.push(Kept {
+                filter: filter.clone(),
+                message: message.clone(),
+                readers: 1,
+            });
         }
         message
+    }
+
+    /// Lets go of what is worth keeping only while a crowd is being sent the frame.
+    pub(super) fn age(&self) {
+        let forms = &mut *self.forms.lock();
+        forms.is_new = false;
+        forms.messages.iter_mut().for_each(|it| it.message.unfile());
     }
 
     /// Takes out the body of entry `seq`, and forgets every message that held it.
@@ -107,7 +136,7 @@ impl SharedFrame {
         let mut bodies = section.bodies().unwrap_or_default();
         bodies.retain(|(pinned_by, _)| *pinned_by != seq);
         section.bodies = Section::pack_bodies(bodies);
-        forms.messages.retain(|(filter, _)| !filter.bodies);
-        forms.kept_bytes = forms.messages.iter().map(|(_, kept)| kept.len()).sum();
+        forms.messages.retain(|kept| !kept.filter.bodies);
+        forms.kept_bytes = forms.messages.iter().map(|it| it.message.bytes.len()).sum();
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 
 use super::{Caller, Confirmed};
-use crate::api::Part;
+use crate::api::{Outgoing, Part};
 use crate::feed::{Feed, Follower};
 
 /// Groups that one connection may follow, and probes that it may have unanswered. A relay has
@@ -41,7 +41,7 @@ pub(crate) struct Session {
     caller: Arc<Caller>,
     followed: HashMap<GroupId, Followed>,
     /// Each follower's messages. One that was stopped is here until it is next polled.
-    streams: SelectAll<Abortable<BoxStream<'static, Result<Bytes, Ended>>>>,
+    streams: SelectAll<Abortable<BoxStream<'static, Result<Outgoing, Ended>>>>,
     calls: JoinSet<Finished>,
     probes: FuturesUnordered<BoxFuture<'static, Option<Head>>>,
     /// One permit for each byte.
@@ -195,13 +195,13 @@ impl Part for Session {
     }
 
     /// Heads and replies go first: there are only as many as the client asked for.
-    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         if let Some(head) = self.poll_head(cx) {
-            return Poll::Ready(head);
+            return Poll::Ready(head.into());
         }
         while let Poll::Ready(Some(finished)) = self.calls.poll_join_next(cx) {
             if let Ok((message, _room)) = finished {
-                return Poll::Ready(message);
+                return Poll::Ready(message.into());
             }
         }
         match self.streams.poll_next_unpin(cx) {
@@ -228,7 +228,7 @@ fn messages_of(
     group: GroupId,
     follower: Follower,
     admit: watch::Sender<bool>,
-) -> BoxStream<'static, Result<Bytes, Ended>> {
+) -> BoxStream<'static, Result<Outgoing, Ended>> {
     let next = move |mut state: Box<(Follower, watch::Sender<bool>)>| async move {
         let (follower, admit) = &mut *state;
         let message = async {

@@ -24,8 +24,8 @@ use hearth_core::{Wait, limits};
 use tokio::time::{Sleep, sleep, timeout};
 use tokio_websockets::Message;
 
-use crate::api::Part;
 use crate::api::xrpc::{Failure, input};
+use crate::api::{Outgoing, Part};
 use crate::read::Caller;
 use crate::upstream::Upstream;
 
@@ -116,11 +116,15 @@ impl Part for Forwarder {
         None
     }
 
-    fn poll_send(&mut self, cx: &mut Context) -> Poll<Bytes> {
-        Poll::Ready(ready!(self.poll_pipe(cx)).unwrap_or_else(|problem| {
-            (self.stage, self.unsent, self.unsent_bytes) = (Stage::Idle, Vec::new(), 0);
-            ServerMessage::Error(problem).encode().into()
-        }))
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        Poll::Ready(
+            ready!(self.poll_pipe(cx))
+                .map(Outgoing::from)
+                .unwrap_or_else(|problem| {
+                    (self.stage, self.unsent, self.unsent_bytes) = (Stage::Idle, Vec::new(), 0);
+                    ServerMessage::Error(problem).encode().into()
+                }),
+        )
     }
 
     fn is_full(&self) -> bool {

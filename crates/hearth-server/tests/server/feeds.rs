@@ -257,3 +257,25 @@ async fn a_reader_keeps_its_place_while_its_node_is_rebuilt_from_a_snapshot() {
     reader.reach(last).await;
     assert!(before < last && reader.entries.keys().copied().eq(1..=last));
 }
+
+#[tokio::test]
+async fn long_frames_reach_a_crowd_whole_between_other_messages_and_through_full_sockets() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let mut crowd = Vec::new();
+    for _ in 0..20 {
+        crowd.push(cluster.reader(1, group).await);
+    }
+    let mut slow = cluster.reader(1, group).await;
+    // Messages of under and of over 64 KiB, whose WebSocket headers differ.
+    for size_bytes in [40_000, 65_500].repeat(75) {
+        let (_, seq) = writer.post(&owner, group, &vec![7; size_bytes]).await;
+        slow.send_probe(seq).await;
+        for reader in &mut crowd {
+            reader.reach(seq).await;
+            assert_eq!(reader.bodies.remove(&seq).unwrap().len(), size_bytes);
+            reader.frames.clear();
+        }
+    }
+    slow.reach(152).await;
+    assert_eq!(slow.entries, crowd[0].entries);
+}

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -14,8 +15,14 @@ use hearth_core::{ChannelNo, Did, EditId, Effect, Frame, FrameHeader, Invalid, S
 
 use super::shared::SharedFrame;
 
-/// How long a frame is kept: enough for a reader to move here from a server that died.
+/// How long a frame is kept after a reader last took it: enough for one to move here from a server
+/// that died. So a crowd that falls behind together is still served from memory, where it would
+/// otherwise turn to the nodes for the log and for every body, and never catch up.
 pub(super) const KEEP: Duration = Duration::from_secs(5);
+/// How long a frame is kept at most.
+const KEEP_AT_MOST: Duration = Duration::from_secs(30);
+/// How many of the newest frames a crowd may still be being sent.
+const NEW_FRAMES: usize = 32;
 
 /// An entry after which some reader may have lost access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +45,10 @@ pub(super) enum Admittance {
 struct Held {
     frame: Arc<SharedFrame>,
     since: Instant,
+    /// When a reader was last known to have taken it.
+    wanted: Instant,
+    /// Whether one has since.
+    taken: AtomicBool,
     /// The posts that it has a body for.
     posts: Vec<EditId>,
 }
@@ -50,6 +61,8 @@ pub(super) struct Buffer {
     public: bool,
     frames: VecDeque<Held>,
     size_bytes: usize,
+    /// When it was last noted which frames had been taken.
+    reviewed: Instant,
     /// Every exclusion after `base`, in order.
     exclusions: VecDeque<Exclusion>,
     /// The newest exclusion that may have been forgotten.
@@ -67,6 +80,7 @@ impl Buffer {
             public,
             frames: VecDeque::new(),
             size_bytes: 0,
+            reviewed: Instant::now(),
             exclusions: VecDeque::new(),
             forgotten: head,
             bodies: HashMap::default(),
@@ -109,6 +123,8 @@ impl Buffer {
         self.frames.push_back(Held {
             frame: frame.clone(),
             since: now,
+            wanted: now,
+            taken: AtomicBool::new(false),
             posts: Vec::new(),
         });
         let mut posts = Vec::new();
@@ -138,6 +154,9 @@ impl Buffer {
             }
         }
         self.frames.back_mut().expect("just pushed").posts = posts;
+        if let Some(held) = self.frames.iter().nth_back(NEW_FRAMES) {
+            held.frame.age();
+        }
         self.head = header.last;
         Ok(())
     }
@@ -173,9 +192,18 @@ impl Buffer {
     /// Lets go of frames that are old, or that take the buffer past `most_bytes`. The newest stays
     /// until it is old, so that readers who keep up never go to the log.
     pub(super) fn trim(&mut self, most_bytes: usize, now: Instant) {
+        if now.duration_since(self.reviewed) >= KEEP / 5 {
+            self.reviewed = now;
+            for held in &mut self.frames {
+                if std::mem::take(held.taken.get_mut()) {
+                    held.wanted = now;
+                }
+            }
+        }
         while let Some(oldest) = self.frames.front() {
             let crowded = self.size_bytes > most_bytes && self.frames.len() > 1;
-            if !crowded && now.duration_since(oldest.since) < KEEP {
+            let is_wanted = oldest.taken.load(Relaxed) || now.duration_since(oldest.wanted) < KEEP;
+            if !crowded && is_wanted && now.duration_since(oldest.since) < KEEP_AT_MOST {
                 break;
             }
             let Held { frame, posts, .. } = self.frames.pop_front().expect("just seen");
@@ -219,7 +247,9 @@ impl Buffer {
             Some(held) if held.frame.last <= cursor => self.frames.len() - 1,
             _ => self.frames.partition_point(|it| it.frame.last <= cursor),
         };
-        Some(&self.frames[next].frame)
+        let held = &self.frames[next];
+        held.taken.store(true, Relaxed);
+        Some(&held.frame)
     }
 }
 

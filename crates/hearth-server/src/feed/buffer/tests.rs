@@ -74,7 +74,7 @@ fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Resu
 fn bodies_after(buffer: &Buffer, mut cursor: Seq) -> Vec<Seq> {
     let mut numbers = Vec::new();
     while let Some(shared) = buffer.after(cursor) {
-        let message = ServerMessage::decode(&shared.message(&Filter::new(None, true)));
+        let message = ServerMessage::decode(&shared.message(&Filter::new(None, true)).bytes);
         let Ok(Some(ServerMessage::Frame(frame))) = message else {
             panic!("not a frame");
         };
@@ -93,7 +93,11 @@ fn readers_with_the_same_filter_get_the_same_memory() {
     let mut buffer = Buffer::new(0, true);
     push(&mut buffer, &[post()], 1..=1).unwrap();
     let frame = buffer.after(0).unwrap();
-    let memory = |channels: &[u16]| frame.message(&Filter::new(Some(channels.into()), true));
+    let memory = |channels: &[u16]| {
+        frame
+            .message(&Filter::new(Some(channels.into()), true))
+            .bytes
+    };
     assert_eq!(memory(&[0, 3]).as_ptr(), memory(&[3, 0, 0]).as_ptr());
     assert!(memory(&[3]).len() < memory(&[0]).len());
 }
@@ -136,7 +140,7 @@ fn however_frames_overlap_each_live_body_is_sent_once_and_no_retracted_one() {
             let held = live.iter().copied().filter(|seq| *seq > buffer.base());
             assert_eq!(bodies_after(&buffer, buffer.base()), Vec::from_iter(held));
         }
-        buffer.trim(usize::MAX, Instant::now() + KEEP);
+        buffer.trim(usize::MAX, Instant::now() + KEEP_AT_MOST);
         assert_eq!((buffer.size_bytes(), buffer.bodies.len()), (0, 0));
     }
 }
@@ -156,4 +160,16 @@ fn a_reader_who_slept_through_a_ban_is_checked_again_even_after_it_is_forgotten(
         Admittance::InDoubt(None)
     );
     assert_eq!(buffer.admittance(2, Some(&did(8))), Admittance::Holds);
+}
+
+#[test]
+fn frames_stay_for_a_reader_who_is_behind_but_not_for_one_who_has_stopped() {
+    let (mut buffer, log) = (Buffer::new(0, true), [post(), post(), post()]);
+    (1..=3).for_each(|seq| push(&mut buffer, &log, seq..=seq).unwrap());
+    let start = Instant::now();
+    buffer.after(1);
+    buffer.trim(usize::MAX, start + KEEP);
+    assert_eq!(buffer.base(), 1);
+    buffer.trim(usize::MAX, start + 2 * KEEP);
+    assert_eq!(buffer.base(), 3);
 }
