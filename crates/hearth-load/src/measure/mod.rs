@@ -5,6 +5,8 @@
 
 mod scoreboard;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod visible;
 
 use foldhash::HashMap;

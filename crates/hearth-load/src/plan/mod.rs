@@ -14,6 +14,8 @@ mod posts;
 mod presence;
 mod props;
 mod readers;
+#[cfg(test)]
+pub(crate) mod rehearsal;
 mod storm;
 mod traffic;
 mod world;

@@ -1,0 +1,125 @@
+//! Traces that are made up, to show that nothing in them is read in the product's favour.
+
+use super::*;
+use crate::clock::MILLISECOND;
+use crate::control::Step;
+use crate::plan::draw_readers;
+use crate::plan::rehearsal::Rehearsal;
+
+/// One reader of one group, which has every entry 3 ms after its scheduled time.
+struct Story {
+    run: Rehearsal,
+    plans: Vec<ReaderPlan>,
+    trace: Trace,
+}
+
+impl Story {
+    fn new() -> Self {
+        let workload = include_str!("../../../../workloads/small/crashes.toml");
+        let run = Rehearsal::of(
+            &workload
+                .replace("groups = 6", "groups = 1")
+                .replace("group = 2", ""),
+        );
+        let steps = run.world.samples().map(|(timing, flight)| Step {
+            last: flight.seq,
+            at: timing.scheduled + 3 * MILLISECOND,
+            jumped: false,
+        });
+        let steps: Vec<_> = steps.collect();
+        let final_seq = steps.last().map(|step| step.last);
+        let trace = Trace {
+            steps,
+            final_seq,
+            ended: 60 * SECOND,
+            ..Trace::default()
+        };
+        Self {
+            plans: draw_readers(&run.workload, &run.world),
+            run,
+            trace,
+        }
+    }
+
+    /// The body of the hundredth timed entry comes this long after it.
+    fn delay_body(&mut self, delay: Micros) {
+        let (Step { last, at, .. }, (.., op)) = (self.trace.steps[100], &self.run.sent[100]);
+        let (owner, until) = (
+            keys::did(self.run.workload.seed, op.member),
+            at.saturating_add(delay),
+        );
+        self.trace.waits.push(BodyWait {
+            shown_in: ShownIn::Entry(last),
+            owner,
+            since: at,
+            until,
+        });
+    }
+
+    fn outcome(&self) -> Outcome<'_> {
+        let Rehearsal {
+            workload,
+            world,
+            schedule,
+            ..
+        } = &self.run;
+        Outcome::new(
+            workload.seed,
+            world,
+            schedule,
+            &self.plans,
+            std::slice::from_ref(&self.trace),
+        )
+    }
+
+    /// The slowest `verdict_ms`, `visible_ms` and `hide_ms`.
+    fn slowest(&self) -> Vec<f64> {
+        let mut board = Scoreboard::new(&self.run.workload);
+        self.outcome().score(&mut board);
+        board.checks().iter().map(|check| check.figure.0).collect()
+    }
+}
+
+#[test]
+fn each_metric_runs_between_its_own_two_moments() {
+    let story = Story::new();
+    assert_eq!(story.slowest(), [1.0, 3.0, 2.0]);
+    assert!(story.outcome().violations(&[]).is_empty());
+}
+
+#[test]
+fn a_post_is_not_visible_until_its_body_is() {
+    let mut story = Story::new();
+    story.delay_body(SECOND);
+    assert_eq!(story.slowest()[1], 1003.0);
+    assert!(story.outcome().violations(&[]).is_empty());
+}
+
+#[test]
+fn a_body_withheld_for_five_seconds_is_a_violation_unless_nothing_was_reachable() {
+    let mut story = Story::new();
+    story.delay_body(6 * SECOND);
+    assert!(story.outcome().violations(&[])[0].contains("unavailable"));
+    assert!(
+        story
+            .outcome()
+            .violations(&[(SECOND, 4 * SECOND)])
+            .is_empty()
+    );
+}
+
+#[test]
+fn an_entry_that_was_jumped_over_was_never_visible() {
+    let mut story = Story::new();
+    story.trace.steps[100].jumped = true;
+    assert_eq!(story.slowest()[1], f64::INFINITY);
+}
+
+#[test]
+fn a_reader_that_stops_short_is_infinitely_late_and_has_not_settled() {
+    let mut story = Story::new();
+    story.trace.steps.truncate(100);
+    story.trace.final_seq = Some(story.trace.steps[99].last);
+    assert_eq!(story.slowest()[1..], [f64::INFINITY; 2]);
+    assert!(story.outcome().violations(&[])[0].contains("did not settle"));
+}
