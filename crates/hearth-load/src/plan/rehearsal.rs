@@ -110,9 +110,18 @@ impl Rehearsal {
     fn save(&mut self, op: &Op, at: Micros) {
         let head = &mut self.heads[op.group as usize];
         *head += 1;
-        let settled = |carrier| Settled { op: op.id, id: id_of(op), at, fate: Fate::Saved(*head), carrier };
+        let settled = |carrier| Settled {
+            op: op.id,
+            id: id_of(op),
+            at,
+            fate: Fate::Saved(*head),
+            carrier,
+        };
         self.world.settle(&settled(None), at);
-        self.carried.extend(op.duplicate.map(|duplicate| settled(Some(duplicate.carrier))));
+        self.carried.extend(
+            op.duplicate
+                .map(|duplicate| settled(Some(duplicate.carrier))),
+        );
     }
 }
 

@@ -221,8 +221,9 @@ impl Office {
                     &self.listener.local_addr()?.to_string(),
                 ])
                 .env(TOKEN_VARIABLE, &self.token);
-            // Memory that was given back to the system is slow to get again, in the midst of a storm.
-            worker.command().env("MIMALLOC_PURGE_DELAY", "-1");
+            // Fresh memory is slow to touch, huge pages above all, and that would delay clients.
+            let allocator = [("MIMALLOC_PURGE_DELAY", "-1"), ("MIMALLOC_ALLOW_THP", "0")];
+            worker.command().envs(allocator);
             worker.start()?;
             self.workers.push(worker);
         }
