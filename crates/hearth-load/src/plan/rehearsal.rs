@@ -65,13 +65,13 @@ impl Rehearsal {
 
     fn load(&mut self) {
         let channels = self.workload.population.channels;
-        let furnishings = |world: &mut World| world.furnishings(channels);
-        let stages: [&dyn Fn(&mut World) -> Vec<Op>; 3] =
-            [&World::foundings, &furnishings, &World::appointments];
-        for stage in stages {
-            stage(&mut self.world)
-                .iter()
-                .for_each(|op| self.save(op, 0));
+        for stage in 0..3 {
+            let ops = match stage {
+                0 => self.world.foundings(),
+                1 => self.world.furnishings(channels),
+                _ => self.world.appointments(),
+            };
+            ops.iter().for_each(|op| self.save(op, 0));
         }
         for place in 0..self.workload.history.len() {
             let mut chronicler = Chronicler::new(&self.workload, place);

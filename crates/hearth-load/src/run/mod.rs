@@ -12,7 +12,7 @@ mod options;
 mod site;
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::Instant;
 
@@ -279,9 +279,15 @@ impl<'a> Run<'a> {
         work: impl Fn(&mut Copy<'c>) -> Result<T> + Sync,
         mut faults: Option<&mut Faults>,
     ) -> Result<Vec<T>> {
-        let (abandoned, mut cause) = (self.abandoned, None);
+        // The first failure gives the run up, and so makes the other copies fail too.
+        let cause = OnceLock::new();
+        let abandoned = self.abandoned;
+        let give_up = |why: String| {
+            cause.get_or_init(|| why);
+            abandoned.store(true, Ordering::Relaxed);
+        };
         let results: Vec<Result<T>> = thread::scope(|scope| {
-            let work = |copy| work(copy).inspect_err(|_| abandoned.store(true, Ordering::Relaxed));
+            let work = |copy| work(copy).inspect_err(|error| give_up(format!("{error:#}")));
             let threads: Vec<_> = copies
                 .iter_mut()
                 .map(|copy| scope.spawn(move || work(copy)))
@@ -292,11 +298,10 @@ impl<'a> Run<'a> {
                     let mut deaths = cluster.deaths();
                     match &mut faults {
                         Some(faults) => next = faults.advance(cluster, &mut self.report),
-                        None => cause = cause.take().or(deaths.pop()),
+                        None => deaths.drain(..).for_each(give_up),
                     }
                     self.report.violations.extend(deaths);
                 }
-                abandoned.fetch_or(cause.is_some(), Ordering::Relaxed);
                 thread::sleep(self.clock.until(next.min(self.clock.now() + WATCH)));
             }
             threads
@@ -304,7 +309,7 @@ impl<'a> Run<'a> {
                 .map(|thread| thread.join().expect("a planner does not panic"))
                 .collect()
         });
-        match cause.or_else(|| self.office.failure()) {
+        match self.office.failure().or(cause.into_inner()) {
             Some(cause) => bail!("{cause}"),
             None => results.into_iter().collect(),
         }
