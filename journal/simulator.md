@@ -1,0 +1,72 @@
+# The simulator
+
+## The problem
+
+The bugs that lose data need several faults in a narrow order: a crash between two writes, during a swap,
+after a move. Tests on real processes reach few such orders, and cannot replay one. `docs/simulator.md` says
+what the simulator does. This is why it is so, and what it has shown.
+
+## Choices
+
+- **Decisions live on the side with no I/O.** Checkpoints, snapshots, compaction and healing are all in
+  `Consensus`, so the simulator's driver decides nothing, and what it tests is what ships.
+- **Fixed steps of a millisecond,** not a queue of events. It wastes some time on idle steps, and is much
+  easier to read.
+- **Two workloads on one cluster.** Signatures make a run of real edits about four times as slow, so
+  consensus is also run alone, under a machine that stores only an index.
+- **Each seed draws a subset of the faults.** With all of them in every run, a rare pair seldom meets.
+- **A stand-in for the server's front.** The real one is built on Tokio. The cost is that admission, access
+  and bodies are not simulated, and that the stand-in can be wrong: see below.
+
+## What it found
+
+| Finding | Seeds | Told in |
+|---|---|---|
+| Resuming imposed an empty placement; former identities were forgotten | 44 of the first 1,500 | `disks-that-lie.md` |
+| A leader counted a given-up voter, and was stuck | 2704, 4473 | `shards.md` |
+| Resuming was refused for a loss that no longer mattered | 4132 | `disks-that-lie.md` |
+| A learner could not outrun the writers | 8208 | `shards.md` |
+| A flush onto a full disk stopped the node | `edits` 113, 184 | `disks-that-lie.md` |
+
+Each stopped a shard or a node. None gave a wrong answer. Seed numbers are those of the code at the time.
+
+Three changes after a failure were to the simulator and not to the product:
+
+- Its front answered "no majority", with a fixed delay, when the leader was busy. Clients then sent the same
+  burst in the same order for ever, and its tail starved (`edits` 311, 329). The server holds such runs, and
+  now the front does too.
+- The ledger missed the entries that a machine applied in the millisecond that it was killed (`edits` 879).
+- It excused a node that stopped with under 8 KiB free. It now excuses one whose write failed for lack of
+  space, which is the limit that remains in the product.
+
+RUNS
+
+## Planted bugs
+
+Each is a patch in `experiments/planted-bugs/`, whose `run` script applies it and runs the tests. The last
+two columns count failing seeds. The fixed seeds are the same 100 and 24, so `cargo test` catches all fifteen.
+
+| Bug | Stories that fail | `commands`, of 100 | `edits`, of 24 |
+|---|---|---|---|
+| A follower acknowledges before its sync | 1 | 1 | 1 |
+| The log skips its sync | 4 | 72 | 19 |
+| An empty disk keeps its identity, and votes | 6 | 15 | 3 |
+| A copied folder keeps its vote | 2 | 0 | 0 |
+| Peers' memory of an old disk is ignored | 2 | 0 | 0 |
+| A vote is forgotten at a restart | 0 | 1 | 0 |
+| Damage is cut off as a torn tail | 3 | 0 | 0 |
+| A leader answers a read without a majority | 0 | 27 | 4 |
+| Compaction passes the machine's flush | 0 | 35 | 9 |
+| Resuming picks any log | 3 | 37 | 13 |
+| Resuming ignores a lost majority | 1 | 0 | 0 |
+| A snapshot's position is not saved first | 1 | 0 | 0 |
+| The duplicate check is skipped | 0 | 0 | 24 |
+| A retraction hides nothing | 0 | 0 | 24 |
+| A view stays fresh for ever | 0 | 0 | 8 |
+
+The snapshot bug survived at first. A crash in its window makes the node rebuild the shard under a new
+identity, which is safe, and costs a vote for a while. We added a story that crashes at each step of an install.
+
+Five bugs are caught by no random seed, and two by only one or two. Some of the five are covered by a second
+defence, and one needs a loss that the random runs never cause. So the seeds do not replace the stories.
+The simulator has no bodies, so "a body served after retraction" is for the tests on real processes.
