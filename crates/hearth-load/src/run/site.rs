@@ -21,8 +21,11 @@ use crate::workload::{FaultKind, Workload};
 /// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
 const CLIENTS_PER_WORKER: usize = 16_000;
 
-/// Fewer clients than this are not worth another process.
-const LEAST_CLIENTS_PER_WORKER: usize = 50;
+/// Fewer personal servers than this are not worth another process.
+const LEAST_HOMES_PER_WORKER: usize = 50;
+
+/// The same for readers. Fifty full views of a hot group are more than one core can keep up.
+const LEAST_READERS_PER_WORKER: usize = 12;
 
 /// The `hearth-load` and `hearth` programs.
 pub(super) struct Programs {
@@ -136,16 +139,21 @@ pub(super) struct Staffing {
 impl Staffing {
     /// For workers on this machine. They keep apart, so that busy readers do not delay verdicts.
     pub(super) fn for_cores(workload: &Workload, cores: usize) -> Self {
-        let workers = |clients: usize, cores: usize| {
+        let workers = |clients: usize, least: usize, cores: usize| {
             clients
-                .div_ceil(LEAST_CLIENTS_PER_WORKER)
+                .div_ceil(least)
                 .min(cores.max(1))
                 .max(clients.div_ceil(CLIENTS_PER_WORKER))
         };
         // Few of either kind are busy all the time, so together they may outnumber the cores.
-        let readers = workers(reader_count(workload), cores - cores / 4);
+        let readers = workers(
+            reader_count(workload),
+            LEAST_READERS_PER_WORKER,
+            cores - cores / 4,
+        );
         let homes = workers(
             workload.population.personal_servers as usize,
+            LEAST_HOMES_PER_WORKER,
             cores.saturating_sub(readers + 1).max(cores * 2 / 3),
         );
         Self { homes, readers }
