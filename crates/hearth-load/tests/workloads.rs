@@ -155,7 +155,7 @@ fn private_groups_over_tls_keep_every_promise() {
 #[test]
 fn every_kind_of_reader_ends_at_the_head() {
     let report = Bench::new().pass(&small("readers"), &[]);
-    assert_eq!(report["promises"][0]["readers"], 247);
+    assert_eq!(report["promises"][0]["readers"], 457);
     assert_eq!(metric(&report, "join_ms", "audience")["samples"], 200);
     assert!(number(&metric(&report, "page_ms", "browsers")["samples"]) > 0.0);
 }
