@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use axum::Router;
 use hearth_core::wire::Hello;
+use hearth_store::tables::DiskTables;
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,7 @@ use crate::api::{self, Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
-use crate::node::{Dialer, Node, Observer, Opened, Threads};
+use crate::node::{Dialer, Node, Observer, Opened, TABLES, Threads};
 use crate::read::{self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source};
 use crate::{Config, admin};
 
@@ -131,7 +132,7 @@ impl Running {
         })
     }
 
-    fn serve(&self, stop: oneshot::Receiver<bool>) -> Result<()> {
+    fn serve(&self, stop: &mut oneshot::Receiver<bool>) -> Result<()> {
         let node = &self.host.node;
         let stopped = async {
             if stop.await == Ok(true) {
@@ -159,14 +160,28 @@ impl Server {
     /// Recovers the data folder and starts listening. The node is ready a little later, once it has
     /// found its peers.
     pub fn start(config: Config) -> Result<Self> {
-        let (stop, stop_asked) = oneshot::channel();
+        let (stop, mut stop_asked) = oneshot::channel();
         let (is_serving, serving) = watch::channel(());
         let (report, reports) = mpsc::channel();
         let run = move || match Running::start(&config) {
             Err(error) => drop(report.send(Err(error))),
-            Ok(running) => {
+            Ok(mut running) => {
                 report.send(Ok(())).ok();
-                report.send(running.serve(stop_asked)).ok();
+                let mut served = running.serve(&mut stop_asked);
+                // Damaged tables are moved aside only while closed, so the node starts over.
+                while let Err(error) = &served
+                    && !stop_asked.is_terminated()
+                    && DiskTables::are_condemned(config.data.join(TABLES))
+                {
+                    tracing::error!("{error:#}; starting again");
+                    drop(running);
+                    running = match Running::start(&config) {
+                        Ok(running) => running,
+                        Err(error) => return drop(report.send(Err(error))),
+                    };
+                    served = running.serve(&mut stop_asked);
+                }
+                report.send(served).ok();
                 drop(is_serving);
             }
         };

@@ -12,6 +12,9 @@ use super::{Error, Machine};
 use crate::ShardId;
 use crate::consensus::Report;
 
+/// Steps of scrubbing in each upkeep, on the first round. Damage is most likely just after a start.
+const FIRST_ROUND_STEPS: usize = 16;
+
 /// Work on one shard that waits for the disk.
 pub(super) enum Job {
     Flush(Flush),
@@ -32,6 +35,8 @@ pub(super) struct Worker {
     exports: BTreeMap<(ShardId, u64), Export>,
     imports: BTreeMap<ShardId, Import>,
     scrub: Option<(ShardId, Scrub)>,
+    /// Whether the scrub has been round every shard since the start.
+    has_scrubbed: bool,
 }
 
 impl Machine {
@@ -46,7 +51,20 @@ impl Machine {
     /// once a second. An error means that the node must stop.
     pub fn upkeep(&self) -> Result<(), Error> {
         let mut worker = self.worker.lock();
-        let replicas = self.all_replicas();
+        let steps = if worker.has_scrubbed {
+            1
+        } else {
+            FIRST_ROUND_STEPS
+        };
+        (0..steps).try_for_each(|_| self.scrub(&mut worker))?;
+        for replica in self.all_replicas().values() {
+            replica.lock().report_damage(&*self.listener);
+        }
+        self.trim();
+        Ok(())
+    }
+
+    fn scrub(&self, worker: &mut Worker) -> Result<(), Error> {
         let stepped = worker
             .scrub
             .as_mut()
@@ -56,14 +74,12 @@ impl Machine {
                 .scrub
                 .take()
                 .map_or(Unbounded, |(id, _)| Excluded(id));
+            let replicas = self.all_replicas();
             let next = replicas.range((passed, Unbounded)).next();
             worker.scrub =
                 next.map(|(id, replica)| (*id, Scrub::new(replica.lock().shard.clone())));
+            worker.has_scrubbed |= next.is_none();
         }
-        for replica in replicas.values() {
-            replica.lock().report_damage(&*self.listener);
-        }
-        self.trim();
         Ok(())
     }
 

@@ -76,10 +76,9 @@ fn a_damaged_block_is_neither_served_nor_exported() {
 
     let (_, node) = flushed();
     flip(&*log_file(&node), 100);
-    assert_eq!(
-        node.ask(Task::Export { export: 1 }).unwrap(),
-        Report::Damaged
-    );
+    let mut reports = std::iter::repeat_with(|| node.ask(Task::Export { export: 1 }).unwrap());
+    let end = reports.find(|report| !matches!(report, Report::Exported { last: false, .. }));
+    assert_eq!(end, Some(Report::Damaged));
 }
 
 #[test]

@@ -41,7 +41,7 @@ use hearth_store::disk::Disk;
 pub use link::Lane;
 pub(crate) use mesh::Dialer;
 pub use peers::{Message, Peers, Request, Unreachable};
-pub(crate) use threads::{Opened, Threads};
+pub(crate) use threads::{Opened, TABLES, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;

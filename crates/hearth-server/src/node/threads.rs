@@ -24,6 +24,9 @@ use super::{Folder, Node, Observer, Peers, audit};
 use crate::credentials::Credentials;
 use crate::{Config, api};
 
+/// The tables' folder, inside the data folder.
+pub(crate) const TABLES: &str = "tables";
+
 /// A node that has recovered its files, and does nothing yet. This is the time to register
 /// handlers with its peers.
 pub(crate) struct Opened {
@@ -53,7 +56,7 @@ impl Opened {
         let herald = Arc::new(Herald::new(sender.clone()));
 
         let recover = || {
-            let tables = Arc::new(DiskTables::open(folder.path.join("tables"))?);
+            let tables = Arc::new(DiskTables::open(folder.path.join(TABLES))?);
             let logs = folder.disk.folder("logs")?;
             let machine = Machine::open(tables, logs, Budget::default(), herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);

@@ -40,9 +40,8 @@ fn only_file(folder: &Path, extension: &str) -> PathBuf {
     paths.next().expect("a file")
 }
 
-/// Starts node 1, and waits until it serves the same log as node 2.
-async fn heals(cluster: &mut Cluster, group: Group) {
-    cluster.start_node(1);
+/// Waits until node 1 serves the same log as node 2.
+async fn serves_the_log(cluster: &Cluster, group: Group) {
     let log = async |node: usize| {
         let call = GetLog {
             group: group.id,
@@ -79,7 +78,8 @@ async fn a_flipped_bit_in_an_old_block_is_found_by_the_scrub_and_mended() {
     })
     .await;
     cluster.stop(1);
-    heals(&mut cluster, group).await;
+    cluster.start_node(1);
+    serves_the_log(&cluster, group).await;
 }
 
 #[tokio::test]
@@ -87,5 +87,41 @@ async fn tables_that_lost_their_journal_are_filled_again() {
     let (mut cluster, group) = flushed().await;
     let journal = only_file(&cluster.configs[&1].data.join("tables"), "jnl");
     fs::write(journal, b"not a journal").unwrap();
-    heals(&mut cluster, group).await;
+    cluster.start_node(1);
+    serves_the_log(&cluster, group).await;
+}
+
+#[tokio::test]
+async fn a_node_that_meets_damaged_rows_starts_over_by_itself() {
+    let (mut cluster, group) = flushed().await;
+    let tables = cluster.configs[&1].data.join("tables");
+    // Rows reach a file of their own only by the megabyte, so they are pushed there.
+    let database = fjall::Database::builder(&tables).open().unwrap();
+    let pages = database.keyspace("pages", Default::default).unwrap();
+    // These lie between the shards' rows and those that a start reads.
+    for number in 0..100u8 {
+        pages.insert([0xfe, number], [number; 1000]).unwrap();
+    }
+    pages.rotate_memtable_and_wait().unwrap();
+    let mut files = fs::read_dir(pages.path().join("tables")).unwrap();
+    let file = files.next().unwrap().unwrap().path();
+    drop((pages, database));
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    cluster.start_node(1);
+    let aside = tables.with_added_extension("damaged");
+    assert!(!aside.exists());
+    eventually("the tables are moved aside", async || {
+        aside.exists().then_some(())
+    })
+    .await;
+    let listens = async || {
+        tokio::net::TcpStream::connect(cluster.configs[&1].admin_listen)
+            .await
+            .ok()
+    };
+    eventually("node 1 listens again", listens).await;
+    serves_the_log(&cluster, group).await;
 }

@@ -1,6 +1,6 @@
 //! Copying a shard's flushed state to another node, in chunks.
 //!
-//! The chunks are the file of blocks, then each table's rows, and last the head. Each carries its
+//! The chunks are each table's rows, then the file of blocks, and last the head. Each carries its
 //! number and a checksum. They go into a space that is marked as waste until the last has come, so
 //! half of a snapshot is never used, and is swept away after a crash.
 
@@ -44,12 +44,6 @@ impl Walk {
         head: &Head,
         limit_bytes: usize,
     ) -> Result<Option<(u8, Vec<u8>)>, Error> {
-        if self.log_bytes < head.log_bytes {
-            let span = self.log_bytes..head.log_bytes;
-            let blocks = space.file.read_span(span, limit_bytes as u64)?;
-            self.log_bytes += blocks.len() as u64;
-            return Ok(Some((BLOCKS, blocks)));
-        }
         while let Some(&table) = Table::ALL.get(self.table) {
             let from = self
                 .from
@@ -70,6 +64,12 @@ impl Walk {
             if !bytes.is_empty() {
                 return Ok(Some((table as u8, bytes)));
             }
+        }
+        if self.log_bytes < head.log_bytes {
+            let span = self.log_bytes..head.log_bytes;
+            let blocks = space.file.read_span(span, limit_bytes as u64)?;
+            self.log_bytes += blocks.len() as u64;
+            return Ok(Some((BLOCKS, blocks)));
         }
         Ok(None)
     }

@@ -11,6 +11,8 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, slice};
 
 use fjall::config::{
@@ -27,8 +29,8 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// The key of the newest commit's number, and the prefix of the links.
 const OWN: u8 = 0xff;
-/// A file whose presence makes the next start read every row.
-const SUSPECT: &str = "suspect";
+/// A file that says that damage was met while the tables were in use.
+const CONDEMNED: &str = "condemned";
 
 /// Tables in a real folder.
 pub struct DiskTables {
@@ -42,6 +44,8 @@ struct Shared {
     keyspaces: Vec<Keyspace>,
     database: Database,
     path: PathBuf,
+    /// Set by the first damage. Commits and scans fail after it, so the node notices, whoever met it.
+    condemned: AtomicBool,
 }
 
 struct View {
@@ -69,7 +73,15 @@ impl DiskTables {
         .map_err(|error| explain(path, &error))
     }
 
+    /// Whether the tables at `path` were found damaged in use, so that opening them again mends it.
+    pub fn are_condemned(path: impl AsRef<Path>) -> bool {
+        path.as_ref().join(CONDEMNED).exists()
+    }
+
     fn recover(path: &Path) -> fjall::Result<Self> {
+        if Self::are_condemned(path) {
+            return Err(damage("a row could not be read"));
+        }
         let database = Database::builder(path)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -81,13 +93,9 @@ impl DiskTables {
             keyspaces: keyspaces.into_iter().collect::<Result<_, _>>()?,
             database,
             path: path.into(),
+            condemned: AtomicBool::new(false),
         });
         let commits = shared.count_commits()?;
-        if path.join(SUSPECT).exists() {
-            let mut rows = shared.keyspaces.iter().flat_map(Keyspace::iter);
-            rows.try_for_each(|row| row.key().map(drop))?;
-            fs::remove_file(path.join(SUSPECT))?;
-        }
         Ok(Self {
             latest: Mutex::new(shared.view()),
             commits: Mutex::new(commits),
@@ -123,19 +131,32 @@ impl Shared {
             let links: Vec<_> = links.collect::<Result<_, _>>()?;
             let found = links.iter().map(|key| &key[..]);
             if stated(keyspace)? != commits || !found.eq(expected) {
-                return Err(io::Error::new(ErrorKind::InvalidData, "commits are missing").into());
+                return Err(damage("commits are missing"));
             }
         }
         Ok(commits)
     }
 
-    /// Explains a failure, and has the next start look for damage if that may be its cause.
-    fn failed(&self, error: fjall::Error) -> io::Error {
-        if is_damage(&error) || matches!(error, fjall::Error::Poisoned) {
+    /// Explains a failure, and condemns the tables if damage is its cause.
+    fn failed(&self, mut error: fjall::Error) -> io::Error {
+        if matches!(error, fjall::Error::Poisoned) {
+            // A compaction failed, and `fjall` does not say why. Damage would be met again.
+            let mut rows = self.keyspaces.iter().flat_map(Keyspace::iter);
+            error = rows.find_map(|row| row.key().err()).unwrap_or(error);
+        }
+        if is_damage(&error) {
             // If this fails too, the damage is met again after the restart.
-            let _ = fs::write(self.path.join(SUSPECT), b"");
+            let _ = fs::write(self.path.join(CONDEMNED), b"");
+            self.condemned.store(true, Relaxed);
         }
         explain(&self.path, &error)
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if self.condemned.load(Relaxed) {
+            return Err(explain(&self.path, &damage("a row could not be read")));
+        }
+        Ok(())
     }
 }
 
@@ -146,6 +167,7 @@ impl Tables for DiskTables {
 
     fn commit(&self, batch: &Batch) -> io::Result<()> {
         let shared = &self.shared;
+        shared.check()?;
         let mut commits = self.commits.lock();
         let mut writes = shared
             .database
@@ -182,6 +204,7 @@ impl Snapshot for View {
     }
 
     fn scan(&self, table: Table, from: &[u8], to: &[u8], visit: Visit) -> io::Result<()> {
+        self.shared.check()?;
         let keyspace = &self.shared.keyspaces[table as usize];
         for row in self.snapshot.range(keyspace, from..to) {
             let (key, value) = row
@@ -225,6 +248,10 @@ fn options(table: Table) -> KeyspaceCreateOptions {
         .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
 }
 
+fn damage(what: &str) -> fjall::Error {
+    io::Error::new(ErrorKind::InvalidData, what).into()
+}
+
 fn is_damage(error: &fjall::Error) -> bool {
     use fjall::{Error, LsmError};
     match error {
@@ -244,7 +271,7 @@ fn is_damage(error: &fjall::Error) -> bool {
 fn explain(path: &Path, error: &fjall::Error) -> io::Error {
     let advice = match error {
         fjall::Error::Locked => "are in use by another process; stop it, or use another folder",
-        _ if is_damage(error) => "are damaged; start the node again to rebuild them from its peers",
+        _ if is_damage(error) => "are damaged, and will be rebuilt from the node's peers",
         _ => "cannot be used; check the disk and its free space, and start the node again",
     };
     io::Error::other(format!(

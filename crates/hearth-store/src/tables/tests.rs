@@ -155,7 +155,7 @@ fn rows_that_fail_their_checksum_are_an_error_and_the_next_start_moves_them_asid
     fs::write(&file, bytes).unwrap();
 
     let error = keys(&*DiskTables::open(&path).unwrap().snapshot(), Table::Pages).unwrap_err();
-    assert!(error.to_string().contains("start the node again"));
+    assert!(error.to_string().contains("are damaged") && DiskTables::are_condemned(&path));
     let rows = DiskTables::open(&path).unwrap().snapshot();
     assert!(keys(&*rows, Table::Pages).unwrap().is_empty());
     assert!(folder.path().join("tables.damaged").exists());
