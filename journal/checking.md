@@ -62,6 +62,8 @@ Each was put into a copy of the product, and one or two stories were run with th
 - With a bit flipped in a sorted table, a node started and voted, and exited two minutes later, when a peer
   asked it for a snapshot. The small stories could not find this: their state never leaves the key-value
   store's journal, which takes some 400,000 edits.
+- A node with an empty disk and no majority answered `unknown_group`, which a client does not leave a node
+  for. It now answers `no_majority`.
 
 No story has found a lost, renumbered or revived entry.
 

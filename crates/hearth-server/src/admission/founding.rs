@@ -74,7 +74,13 @@ impl<'a> Foundings<'a> {
         } else if let Some(shard) = catalog.shard_of(&group) {
             return Some((shard, ticket));
         } else if !ticket.founds {
-            courier.answer(ticket, retry(Wait::UnknownGroup, RETRY_DELAY_MS));
+            // A node that is cut off from the catalog cannot know that the group is unknown: its own
+            // copy may be old, or lost with its disk. `no_majority` sends the client to another node.
+            let why = match self.node.route(ShardId::CATALOG).leader {
+                Some(_) => Wait::UnknownGroup,
+                None => Wait::NoMajority,
+            };
+            courier.answer(ticket, retry(why, RETRY_DELAY_MS));
         } else if self.waiting.len() >= FOUNDINGS {
             courier.answer(ticket, retry(Wait::Busy, RETRY_DELAY_MS));
         } else if let Err(problem) = self.check(&ticket) {

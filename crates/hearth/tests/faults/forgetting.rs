@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use hearth_core::Wait;
 
 use crate::scene::files::{self, Image};
-use crate::scene::{Fault, Line, Scene, pass_seconds};
+use crate::scene::{Fault, Line, Scene, pass_seconds, wait_for};
 
 stories! {
     an_empty_node_makes_no_majority_with_those_that_lag,
@@ -14,6 +14,7 @@ stories! {
     a_node_whose_write_ahead_log_lost_its_tail_makes_no_majority_with_those_that_lag,
     a_node_with_a_flipped_bit_in_its_write_ahead_log_makes_no_majority_with_those_that_lag,
     a_leader_returns_empty_as_an_old_copy_and_rolled_back,
+    a_member_leaves_an_empty_node_that_is_cut_off,
     all_folders_are_moved_to_new_disks,
 }
 
@@ -112,6 +113,18 @@ fn a_leader_returns_empty_as_an_old_copy_and_rolled_back(replicas: usize) {
         scene.recover();
         scene.inspect(leader);
     }
+    scene.finish();
+}
+
+fn a_member_leaves_an_empty_node_that_is_cut_off(replicas: usize) {
+    let mut scene = Scene::new(replicas);
+    scene.inject(&[0], Fault::Isolate);
+    scene.inject(&[0], Fault::Wipe);
+    scene.undo(&[0], Fault::Wipe);
+    wait_for("the node to start", || scene.cluster.nodes[0].status().ok());
+    // The member tries that node first, and has joined every group by the time that this returns.
+    scene.member(&Line::default(), 0);
+    scene.undo(&[0], Fault::Isolate);
     scene.finish();
 }
 
