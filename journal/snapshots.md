@@ -34,7 +34,8 @@ Updating the trie was 3% of applying and flushing in the profile with the most s
 ## Old pages
 
 A timeline page is rebuilt from the log when it is opened. In a group of 3 million entries, with the files in the page cache and the machine's
-load average over 100, a random page with its marks and proof took 0.2–0.3 ms at the median and 0.4–0.9 ms at p99. The limit is 150 ms.
+load average over 100, a random page with its marks and proof took 0.2–0.3 ms at the median and 0.4–0.9 ms at p99. With 50 million entries,
+at low priority, it took 0.65 ms and 39 ms; we did not separate waits for the CPU from waits for the disk. The limit is 150 ms.
 In a quiet channel of a busy group a page can need 64 blocks, which we have not measured on a cold disk.
 
 ## Copying a shard

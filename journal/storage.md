@@ -57,6 +57,16 @@ Leaves have a weak case that we did not measure: a thin backlog whose times fall
 look-up needs a scan, which has no filter to help it. In a group of 15 million entries those scans were 20% of all CPU time. Ending the scan
 just past the expected leaf, so that it skips newer files, is in the code; our runs before and after it were too noisy to show a gain.
 
+## Fifty million entries
+
+One group, runs of 16, at low priority: 132 bytes of disk for each entry, a peak of 1,429 MiB, and 0.75 s to open again. With runs of one we
+stopped at about 18 million entries, with 3.02 GB of log and 0.99 GB of tables: about 218 bytes each. Those limits hold.
+
+The cost of an edit does not stay level. It was 7.6 µs over the first 5 million, 12.4 over the next, and 15 to 18 from 20 million on. Once the
+group outgrows the cache, an edit that names an old post reads its verdict and its page of marks from the tables, on the applying thread. A
+cluster pays for signatures and consensus on top, which do not grow, so whether its last million run at 70% of its first is for the whole
+workload to show. Reading those rows on other threads ahead of applying is the next thing to try.
+
 ## Wrong guesses
 
 - **That rows were what made small groups dear.** With a checkpoint every 50,000 edits, flushing and compaction are half of the cost, and a
@@ -70,6 +80,8 @@ just past the expected leaf, so that it skips newer files, is in the code; our r
   majority. Now only that read fails, until the peers can carry the shard.
 - **That `fjall` reports a damaged folder as damage.** Without its version file it reports "already exists", and the node never started
   again. A fault test found it.
+- **That a node could stop on a bad row and be started again.** The row was met while a peer was being rebuilt from it, so the group stopped
+  until an operator came. The node now starts over by itself. Our first mend missed damage that recovery meets, and the same test caught that.
 
 ## What is left
 

@@ -66,8 +66,13 @@ impl Opened {
                 machine,
             ))
         };
+        // Recovery may be the first to meet damaged tables. Opening them again moves them aside.
+        let recovered = match recover() {
+            Err(_) if DiskTables::are_condemned(folder.path.join(TABLES)) => recover(),
+            recovered => recovered,
+        };
         let ((mut consensus, wal), machine) =
-            recover().with_context(|| format!("cannot recover {}", folder.path.display()))?;
+            recovered.with_context(|| format!("cannot recover {}", folder.path.display()))?;
         let plan = folder.plan()?;
         let has_plan = plan.is_some();
         match plan {

@@ -40,6 +40,24 @@ fn only_file(folder: &Path, extension: &str) -> PathBuf {
     paths.next().expect("a file")
 }
 
+/// Damages the first rows of one table.
+fn flip_first_row(tables: &Path, name: &str) {
+    // Rows reach a file of their own only by the megabyte, so they are pushed there.
+    let database = fjall::Database::builder(tables).open().unwrap();
+    let table = database.keyspace(name, Default::default).unwrap();
+    // These lie between the shards' rows and those that a start reads.
+    for number in 0..100u8 {
+        table.insert([0xfe, number], [number; 1000]).unwrap();
+    }
+    table.rotate_memtable_and_wait().unwrap();
+    let mut files = fs::read_dir(table.path().join("tables")).unwrap();
+    let file = files.next().unwrap().unwrap().path();
+    drop((table, database));
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&file, bytes).unwrap();
+}
+
 /// Waits until node 1 serves the same log as node 2.
 async fn serves_the_log(cluster: &Cluster, group: Group) {
     let log = async |node: usize| {
@@ -95,20 +113,7 @@ async fn tables_that_lost_their_journal_are_filled_again() {
 async fn a_node_that_meets_damaged_rows_starts_over_by_itself() {
     let (mut cluster, group) = flushed().await;
     let tables = cluster.configs[&1].data.join("tables");
-    // Rows reach a file of their own only by the megabyte, so they are pushed there.
-    let database = fjall::Database::builder(&tables).open().unwrap();
-    let pages = database.keyspace("pages", Default::default).unwrap();
-    // These lie between the shards' rows and those that a start reads.
-    for number in 0..100u8 {
-        pages.insert([0xfe, number], [number; 1000]).unwrap();
-    }
-    pages.rotate_memtable_and_wait().unwrap();
-    let mut files = fs::read_dir(pages.path().join("tables")).unwrap();
-    let file = files.next().unwrap().unwrap().path();
-    drop((pages, database));
-    let mut bytes = fs::read(&file).unwrap();
-    bytes[100] ^= 1;
-    fs::write(&file, bytes).unwrap();
+    flip_first_row(&tables, "pages");
 
     cluster.start_node(1);
     let aside = tables.with_added_extension("damaged");
@@ -123,5 +128,13 @@ async fn a_node_that_meets_damaged_rows_starts_over_by_itself() {
             .ok()
     };
     eventually("node 1 listens again", listens).await;
+    serves_the_log(&cluster, group).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_recovery_meets_damaged_rows_starts_all_the_same() {
+    let (mut cluster, group) = flushed().await;
+    flip_first_row(&cluster.configs[&1].data.join("tables"), "groups");
+    cluster.start_node(1);
     serves_the_log(&cluster, group).await;
 }
