@@ -129,7 +129,7 @@ fn a_wrong_workload_is_refused_with_the_key_named() {
         ("conflict_share = 0.09", "", "conflict_share"),
         ("cut_share = 0.1", "cut_share = 10", "cut_share"),
         (r#"of = "outage""#, r#"of = "outrage""#, "outrage"),
-        ("servers = [11, 60]", "servers = [101, 200]", "servers"),
+        ("servers = [11, 260]", "servers = [401, 500]", "servers"),
     ] {
         let error = Workload::parse(&small("storm").replace(right, wrong)).unwrap_err();
         assert!(format!("{error:#}").contains(named), "{error:#}");
@@ -166,6 +166,7 @@ fn a_storm_meets_all_three_conflicts_and_a_cut_server_waits_five_seconds() {
     for reason in ["retracted", "channel_closed", "hidden"] {
         assert!(number(&report["sent"]["outage"]["rejected"][reason]) > 0.0);
     }
+    assert_eq!(metric(&report, "join_ms", "outage")["samples"], 200);
     assert!(number(&metric(&report, "drain_ms", "outage")["max"]) >= 5000.0);
 }
 

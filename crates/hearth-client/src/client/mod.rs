@@ -158,6 +158,12 @@ impl Client {
         Some(follower.view)
     }
 
+    /// Makes a follower [light](Following::light) from now on. The server sends it the same.
+    pub fn lighten(&mut self, group: GroupId) {
+        self.skims = true;
+        self.with_follower(group, |follower, _| follower.lighten());
+    }
+
     /// Changes which channels are followed. The pages of the others are dropped.
     pub fn set_channels(&mut self, group: GroupId, channels: Option<Vec<ChannelNo>>) {
         self.with_follower(group, |follower, _| follower.set_channels(channels));

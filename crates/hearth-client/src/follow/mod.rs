@@ -100,6 +100,11 @@ impl Follower {
         }
     }
 
+    pub(crate) fn lighten(&mut self) {
+        self.options.light = true;
+        self.view.clear();
+    }
+
     pub(crate) fn is_light(&self) -> bool {
         self.options.light
     }

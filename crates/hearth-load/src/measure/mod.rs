@@ -84,7 +84,7 @@ impl<'a> Outcome<'a> {
             if let Some(&last) = last_verdicts.get(&(block, absentee.home)) {
                 board.add_span(Metric::DrainMs, block, absentee.returns, last);
             }
-            if let Some(caught_up) = absentee.caught_up {
+            if let Some(caught_up) = absentee.caught_up.filter(|_| absentee.sampled) {
                 board.add_span(Metric::JoinMs, block, absentee.returns, caught_up);
             }
         }
@@ -130,6 +130,14 @@ impl<'a> Outcome<'a> {
     /// What readers saw that breaks a requirement of every run. In `outages` nothing is reachable.
     pub(crate) fn violations(&self, outages: &[(Micros, Micros)]) -> Vec<String> {
         let (mut found, heads) = (Vec::new(), self.world.heads());
+        for (_, absentee) in self.schedule.absentees() {
+            if absentee.caught_up == Some(NEVER) {
+                let rank = absentee.home + 1;
+                found.push(format!(
+                    "a returning server never had its views: server {rank}"
+                ));
+            }
+        }
         for &(plan, trace) in self
             .readers
             .iter()

@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn a_storm_has_its_share_of_each_conflict_made_during_the_absence() {
-        let run = Rehearsal::of(&STORM.replace("[100, 300, 400]", "[1000, 1000, 1000]"));
+        let run = Rehearsal::of(&STORM.replace("[30, 100, 400]", "[300, 300, 300]"));
         let mut spoilt = BTreeSet::new();
         for (at, op) in &run.changes {
             if let Act::Retract {
@@ -242,7 +242,7 @@ mod tests {
         );
         let mut counts: BTreeMap<Home, BTreeMap<_, u32>> = BTreeMap::new();
         for (at, home, op) in &run.sent {
-            assert!((10..60).contains(home) && (2 * SECOND..=5 * SECOND / 2).contains(at));
+            assert!((10..260).contains(home) && (2 * SECOND..=5 * SECOND / 2).contains(at));
             *counts
                 .entry(*home)
                 .or_default()

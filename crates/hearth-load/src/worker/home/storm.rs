@@ -33,6 +33,8 @@ pub(super) struct Storm {
     /// The queue's duplicates, until they are handed on.
     copies: Vec<SealedCopy>,
     first_views: HashMap<GroupId, FirstView>,
+    /// Whether it builds those views in full.
+    sampled: bool,
     /// The storms whose views are loading.
     catching_up: Vec<BlockId>,
 }
@@ -121,6 +123,7 @@ impl PersonalServer {
         drop(records);
         if !order.views.is_empty() {
             self.storm.catching_up.push(order.block);
+            self.storm.sampled = order.sampled;
         }
         self.hand_on_copies();
         self.tend_link();
@@ -175,7 +178,11 @@ impl PersonalServer {
         let client = self.connection.client();
         self.storm.first_views.retain(|&group, view| {
             // A private group shuts out a member who has been banned.
-            let done = view.advance(client, event).is_some() || view.is_forbidden(event);
+            let done = view.is_forbidden(event)
+                || match self.storm.sampled {
+                    true => view.advance(client, event).is_some(),
+                    false => view.skim(client, event),
+                };
             if done {
                 client.unfollow(group);
             }

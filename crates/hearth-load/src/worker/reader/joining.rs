@@ -146,9 +146,7 @@ impl Reader {
                 self.old_posts = window.posts.last().map_or(0, |post| post.index + 1);
                 if self.plan.mode == Mode::Cold && !self.plan.sampled {
                     self.missing = MissingBodies::default();
-                    // The view may be ahead of this reader, whose events are still to be taken.
-                    let status = self.connection.peek().status(self.group);
-                    self.follow(Start::After(status.map_or(self.seq, |status| status.seq)));
+                    self.connection.client().lighten(self.group);
                 }
             }
             _ => return,
