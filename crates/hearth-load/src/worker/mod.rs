@@ -5,6 +5,7 @@
 
 mod dial;
 mod first_view;
+mod held;
 mod home;
 mod homes;
 mod pacer;

@@ -11,6 +11,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
+
+use super::held::Held;
 use tokio_util::io::poll_read_buf;
 
 /// A link reads this little at first, since most are quiet, and more as it fills its reads.
@@ -50,7 +52,11 @@ pub(super) fn shape(
         let _ = tokio::io::copy(&mut Delayed::new(far, one_way, None), &mut outgoing).await;
         let _ = outgoing.shutdown().await;
     });
-    tokio::io::join(Delayed::new(incoming, one_way, throttle), near)
+    let incoming: Box<dyn AsyncRead + Send + Unpin> = match throttle {
+        Some(_) => Box::new(Delayed::new(incoming, one_way, throttle)),
+        None => Box::new(Held::new(incoming, one_way)),
+    };
+    tokio::io::join(incoming, near)
 }
 
 /// Takes bytes from its source as they come, and hands each on when it is due.
