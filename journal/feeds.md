@@ -4,7 +4,7 @@
 write, and to 5,000 from two 3-core relays. 60,000 readers take 100 a second from four 2-core relays.
 
 **How far to trust the figures.** They are single runs of 10 to 40 seconds on a 32-core Intel Xeon VM that was shared with compilers and other
-tests, at load averages of 50 to 170. The same build gave a visible p99 of 72 and of 176 ms in two runs. Medians and CPU times moved far
+tests, at load averages of 50 to 170. The same settings gave a visible p99 of 72 and of 176 ms in two runs. Medians and CPU times moved far
 less. So this file records choices; it does not show that a limit is met. Variants were switched in a scratch copy.
 
 | Short name | Workload |
@@ -46,10 +46,11 @@ hand to the three workloads, and then tried the factor. For 1,000 readers, 333 o
 | 24 ms | 28.4 | 74 | 26 | 15.6 s |
 
 In an earlier series the load tool's readers were starved for seconds, so it is left out. The median moves by about
-half the interval, as it should. The p99 column is noise: 12 ms gave 72 to 100 ms in four later runs. CPU hardly falls, because the nodes were
+half the interval, as it should. The p99 column is noise: 12 ms gave 72 to 111 ms in six later runs. CPU hardly falls, because the nodes were
 nearly saturated and the write path's batches shrink to use whatever is freed. I kept 12 ms, which leaves room under 40 ms for a round of
 sends. For 60,000 readers, 61 ms in place of 152 gave a median of 358 ms in place of 293: once a round of sends is longer than the
-interval, shorter frames only add messages.
+interval, shorter frames only add messages. For 5,000, 23 ms in place of 46 gave 228 ms in place of 116, with the load tool's readers
+further behind.
 
 **Not shown:** hot-group's limits (10 and 40 ms) and full-house's (400 ms). The best p99s were 21 ms saved and 72 ms visible, in different
 runs, and 454 ms. The 5,000 readers got 208 ms, with no storm.
@@ -60,14 +61,14 @@ I expected the sends to be the whole problem. Three other things came first.
 
 1. **A missing body costs a thousand calls.** Bodies from other nodes were read on the threads that were busy sending, and so missed their
    frames. Every reader then asked for them, which delayed the next bodies. Visible p99 was 7.0 s and saved p99 298 ms. Now a connection that
-   joins a crowd moves to send threads, and a frame waits up to twice its interval, 30 ms at most, for a body. Either change alone stopped
-   the spiral (visible p99 80 and 117 ms). I kept both: the first protects writes, and the second does not depend on who is scheduled when.
+   joins a crowd moves to send threads, and a frame waits up to twice its interval, 30 ms at most, for a body. With either change alone there was
+   no spiral (visible p99 80 and 117 ms, though in shorter runs at a higher priority). I kept both: the first protects writes, and the second does not depend on who is scheduled when.
 2. **Probes cost as much as frames.** With a task and a timer for each, they took two fifths of a relay's time at 15,000 readers. They are
    now futures of the connection, and a round's answer is held until the frame that reaches it, so both can go in one write. A relay's sockets
    are also watched on the threads that write them. Visible p50 for 60,000 went from 417 to 246 ms.
 3. **Falling out of the buffer fed itself.** At 10,000 entries a second, more than the load tool could read, all 5,000 readers passed the
    5-second buffer and turned to the nodes for the log and for each body. A node used 66 s of CPU. Frames now stay while anyone is still
-   taking them, up to 30 s and 64 MiB; the node used 27 s, and readers got 94 GB in place of 53. They still did not catch up in that run.
+   taking them, up to 30 s and 64 MiB; the node used 27 s, and readers got 94 GB in place of 53. That run also had `sendfile` and CUBIC, and its readers still did not catch up.
    Past the buffer, reads of the log are not shared between readers.
 
 ## Smaller choices

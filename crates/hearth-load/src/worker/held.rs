@@ -45,14 +45,19 @@ impl Held {
     fn note_arrivals(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
         let socket = self.socket.as_ref();
         while !self.ended && socket.poll_read_ready(cx)?.is_ready() {
-            let ready = socket.ready(Interest::READABLE).now_or_never().transpose()?;
+            let ready = socket
+                .ready(Interest::READABLE)
+                .now_or_never()
+                .transpose()?;
             self.ended = ready.is_some_and(|ready| ready.is_read_closed());
             // Saying "would block" is how to be woken by the next arrival and not by this one.
-            let _ = socket.try_io::<()>(Interest::READABLE, || Err(io::ErrorKind::WouldBlock.into()));
+            let _ =
+                socket.try_io::<()>(Interest::READABLE, || Err(io::ErrorKind::WouldBlock.into()));
             let held_bytes = rustix::io::ioctl_fionread(socket)? as usize;
             let due = Instant::now() + self.one_way;
             if held_bytes > self.noted_bytes {
-                self.arrivals.push_back((due, held_bytes - self.noted_bytes));
+                self.arrivals
+                    .push_back((due, held_bytes - self.noted_bytes));
                 self.noted_bytes = held_bytes;
             }
             self.arrivals.extend(self.ended.then_some((due, 0)));

@@ -27,9 +27,10 @@ impl SendThreads {
 }
 
 impl Drop for SendThreads {
-    /// The owner may be dropped by a task, which must not wait for threads to end.
+    /// Waits for the connections to be dropped, since they keep the node's data folder locked. Only
+    /// inside another runtime, where nothing may wait, are the threads left to end by themselves.
     fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
+        if let Some(runtime) = self.0.take_if(|_| Handle::try_current().is_ok()) {
             runtime.shutdown_background();
         }
     }
