@@ -36,6 +36,14 @@ was 7.5% of their profile). The three changes were made together, and p99 fell t
 that will be cut off writes its second half only at the cut, because a large credit would otherwise
 let the whole queue leave in one flush.
 
+## Views for returning servers
+
+With `catch_up`, 8,000 servers each load a view of about ten groups, and most belong to the hot one.
+Building all of those in full, beside 7,200 readers, put the tool 4 s behind at p99 in a shortened
+worst day, with workers at 3.4 GB. The schema lets full views be sampled, so 200 servers now build
+theirs and are timed. The rest ask for the same pages, bodies and frames, and check only order. The
+worst day was not timed again after this change, so how much of the 4 s it removes is not known.
+
 ## A cut server is not online
 
 A server that is cut off for 5 s hosts members of the hot group too. Had it gone on taking live
