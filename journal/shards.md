@@ -39,7 +39,18 @@ links and syncs (`tests/stories/failover.rs`). This is the protocol's share only
 | has a stalled disk | 1,315 ms |
 | can send but not hear | 2,125 ms at first; 1,129 ms once it told followers of its resignation |
 
-REAL
+On real processes, `workloads/failover.toml` (4,000 edits/s, 200 full readers, three 2-core nodes) passed three
+runs of three, on a shared Intel Xeon VM with a load average of 50–140. These include the clients' own timers.
+
+| Slowest | Limit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Verdict across the kill | 550 ms | 202 | 290 | 350 |
+| Verdict across the freeze and the cut | 2,000 ms | 1,327 | 1,418 | 1,279 |
+| Retraction hidden | 5,000 ms | 433 | 840 | 461 |
+
+A run before those failed: 20.5 s to hide, and bodies that came late, though its verdicts met their limits.
+The load tool had put the 200 readers on four workers, which were 6 s behind before any fault. It now uses 17.
+We did not find out why readers that far behind then stalled for so long after the kill.
 
 ## Wrong guesses
 
@@ -47,7 +58,8 @@ REAL
   new one is alive. The leader counted both, and so neither committed nor stepped down (2 of 12,000 seeds
   were traced to it).
 - *One batch from disk for each round trip will catch a follower up.* With small batches the writers were
-  faster, and a learner stayed a learner (seed 8208). Lagging followers now share eight batches at a time.
+  faster, and a learner stayed a learner (seed 8208). Eight batches at a time, shared, still lost to a
+  storm of retries (`edits` 4160, 10755). A follower now gets at least what the shard wrote in the last 100 ms.
 - *`raft` needs only Rust to build.* Its build script runs a bundled `protoc`, and has none for Apple Silicon.
   `patches/protobuf-build` parses the definitions in Rust. We could try it only on x86-64 Linux.
 

@@ -25,10 +25,11 @@ what the simulator does. This is why it is so, and what it has shown.
 | Resuming imposed an empty placement; former identities were forgotten | 44 of the first 1,500 | `disks-that-lie.md` |
 | A leader counted a given-up voter, and was stuck | 2704, 4473 | `shards.md` |
 | Resuming was refused for a loss that no longer mattered | 4132 | `disks-that-lie.md` |
-| A learner could not outrun the writers | 8208 | `shards.md` |
+| A learner could not outrun the writers | 8208; `edits` 4160, 10755 | `shards.md` |
+| A founding made offline was moved behind its own backlog, which then waited for the group for ever | `edits` 3233, 3613, 5633, 11278 | |
 | A flush onto a full disk stopped the node | `edits` 113, 184 | `disks-that-lie.md` |
 
-Each stopped a shard or a node. None gave a wrong answer. Seed numbers are those of the code at the time.
+Each stopped a shard, a node or an outbox. None gave a wrong answer. Seed numbers are those of the code at the time.
 
 Three changes after a failure were to the simulator and not to the product:
 

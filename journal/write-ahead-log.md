@@ -29,7 +29,18 @@ power cut on all nodes would look like a lost majority. From inside one file, a 
 the same; it takes a second file to tell them apart. We had guessed that the default would swallow most flipped
 bits in the last file. It reported most.
 
-SPEED
+The same program writes batches of 300-byte items, each with a sync, for two seconds (`speed`). These are
+three alternating runs each, on a shared Intel Xeon VM with a load average near 90 and other work on the disk,
+so only large differences mean anything.
+
+| Items in a batch | Ours, items/s | `raft-engine`, items/s |
+|---|---|---|
+| 1 | 394–788 | 413–642 |
+| 256 | 86,000–214,000 | 147,000–294,000 |
+| 4,096 | 903,000–1,399,000 | 1,041,000–1,164,000 |
+
+So ours is not faster. It lost all three pairs at 256, by 27–42%, and we did not find out why; `raft-engine`
+preallocates its files, and we do not. We keep ours for the first table, and because batches grow with load.
 
 ## What we chose
 

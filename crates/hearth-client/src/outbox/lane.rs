@@ -181,6 +181,10 @@ impl Lane {
     /// Moves the live chain behind the backlog. Nothing may be in flight.
     pub(super) fn demote(&mut self) {
         let [_, _, live, old] = &mut self.queues;
+        // Until a founding is in, the backlog halts on `unknown_group`, and would never reach it.
+        if live.newest(Topic::Founding).is_some() {
+            return;
+        }
         old.edits.append(&mut live.edits);
         live.cursor = live.base;
     }

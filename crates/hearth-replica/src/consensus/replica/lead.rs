@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hearth_store::wal::Load;
+use hearth_store::wal::{Item, Load};
 use raft::eraftpb::MessageType;
 use raft::{Progress, ProgressState};
 
@@ -31,6 +31,8 @@ pub(super) struct Lead {
     last_at_beat: u64,
     /// The commit index then. A follower that has reached it is keeping up.
     pub(super) commit_at_beat: u64,
+    /// The size of the items logged between the last two heartbeats.
+    bytes_per_beat: usize,
     /// When the present hand-over ends, or else when the next may start.
     hand_over_ms: u64,
     pub(super) unflushed: Unflushed,
@@ -64,6 +66,7 @@ impl Replica {
                 identities: BTreeMap::new(),
                 followers: BTreeMap::new(),
                 last_at_beat: 0,
+                bytes_per_beat: 0,
                 commit_at_beat: self.raft.raft_log.committed,
                 hand_over_ms: 0,
                 unflushed: Unflushed::of(self.log(), host.now_ms),
@@ -143,6 +146,11 @@ impl Replica {
         self.hand_over_if_due(host);
         let (last, commit) = (self.log().last(), self.raft.raft_log.committed);
         if let Some(lead) = &mut self.lead {
+            let logged = (lead.commit_at_beat.max(lead.last_at_beat) + 1..=last)
+                .filter_map(|at| self.raft.store().stub(at));
+            lead.bytes_per_beat = logged
+                .map(|stub| size_of::<Item>() + stub.size_bytes as usize)
+                .sum();
             (lead.last_at_beat, lead.commit_at_beat) = (last, commit);
         }
     }
@@ -242,8 +250,13 @@ impl Replica {
     }
 
     pub(super) fn load_for_followers(&self, host: &mut Host) {
+        let Some(lead) = &self.lead else { return };
+        // A heartbeat's worth of writes for each round trip outruns the writers, however fast.
+        let max_bytes = host
+            .catch_up_bytes
+            .max(lead.bytes_per_beat.min(host.config.backlog_bytes / 4));
         for (_, first_index) in self.followers_fed_from_disk(host) {
-            self.load(host, first_index, host.catch_up_bytes);
+            self.load(host, first_index, max_bytes);
         }
     }
 
