@@ -74,6 +74,29 @@ a turn of each of that group's thousands of senders. So a backlog of up to 16 ed
 `workloads/overload/latecomers.toml`, the slowest of 188 such servers took 303 ms, while the storm around
 them ran at 96,000 to 136,000 edits/s and took 6.7 s.
 
+## Gathering live runs
+
+I expected the gate to waste time on tiny rounds in a hot group, and had it wait up to 3 ms between rounds
+when runs came fast ([patch](experiments/admission/gather-live-runs-by-load.patch)). On `hot-ceiling.toml`
+cut to 7 seconds and 10,000 members, it saved 60,400 and 59,500 edits/s, against 61,400 and 58,600 without,
+in alternate runs. The p99 was over a second in all four. Saturated nodes batch by themselves, so I left it
+out. The gate does wait 3 ms between live rounds while backlog is queued.
+
+## What is still slow
+
+Neither speed limit was met on this machine. With all of the above, the short storm saved 36,000 and 37,000
+edits/s in two runs, had not drained when they ended (32 and 49 s), and left the hot p99 at 270 and 216 ms.
+So the changes that tripled the small storm's rate did not visibly help the large one, and I do not know the
+whole reason. What I saw:
+
+- The first five seconds went to the queued retractions: 1,300 to 5,400 runs a second on each node.
+- Later, a node's time went to applying (31 to 34%), clients and the body cache's upkeep (17 to 23%),
+  flushing (16 to 20%), consensus (11 to 12%), the gate (4 to 10%), and the write-ahead log (5 to 8%). No
+  function had over 4%. Applying now reads the tables, which hardly showed in the small storm.
+- Single commands took 75 to 224 ms to apply every few seconds. Each time the window fell to about a third,
+  and took two or three seconds to recover.
+- The node that I profiled used only 1.4 of its 2 cores, on cores that other work was also using.
+
 ## Choices that I reasoned about and did not measure
 
 | Question | Chosen | Not chosen, and why |
