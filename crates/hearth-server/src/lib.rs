@@ -14,6 +14,7 @@ mod credentials;
 mod feed;
 mod loss;
 pub mod node;
+mod priority;
 mod read;
 pub mod relay;
 mod server;

@@ -192,6 +192,7 @@ impl<'a> Gate<'a> {
             retry(Wait::Busy, wait.as_millis() as u32)
         } else {
             ticket.paced = true;
+            self.courier.note_turn(&ticket, now);
             return Some(ticket);
         };
         self.courier.answer(ticket, outcome);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hearth_core::wire::{Answered, Outcome, Submission};
 use hearth_core::{Answer, GroupId, Retry, Wait};
@@ -44,6 +44,11 @@ impl Class {
         matches!(self, Self::Urgent | Self::UrgentBacklog)
     }
 }
+
+/// It is a storm when backlog waits this long for its turn.
+const STORM_WAIT: Duration = Duration::from_millis(250);
+/// The longest that a storm puts off an edit which waits for another.
+const MAX_PUT_OFF: Duration = Duration::from_secs(6);
 
 /// How many classes there are.
 pub(super) const CLASSES: usize = 4;
@@ -128,15 +133,36 @@ pub(super) struct Ticket {
 pub(super) struct Courier {
     pacer: Arc<Pacer>,
     wakers: Vec<Waker>,
+    /// How long backlog has lately waited for its turn, and when that was last seen.
+    backlog_wait: (Duration, Instant),
 }
 
 impl Courier {
     pub(super) fn new(pacer: Arc<Pacer>) -> Self {
-        let wakers = Vec::new();
-        Self { pacer, wakers }
+        Self {
+            pacer,
+            wakers: Vec::new(),
+            backlog_wait: (Duration::ZERO, Instant::now()),
+        }
     }
 
-    pub(super) fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+    /// Notes that a run of a long backlog has had its turn.
+    pub(super) fn note_turn(&mut self, ticket: &Ticket, now: Instant) {
+        let waited = now.saturating_duration_since(ticket.arrived);
+        self.backlog_wait = ((self.backlog_wait.0 * 63 + waited) / 64, now);
+    }
+
+    /// How long backlog now waits for its turn, if that is long enough to call a storm.
+    fn storm_wait(&self) -> Option<Duration> {
+        let (wait, seen) = self.backlog_wait;
+        (wait >= STORM_WAIT && seen.elapsed() < wait).then_some(wait)
+    }
+
+    pub(super) fn answer(&mut self, ticket: Ticket, mut outcome: Outcome) {
+        let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);
+        if let (Some(wait), Outcome::Answers(answers)) = (storm_wait, &mut outcome) {
+            put_off(answers, wait);
+        }
         if ticket.paced {
             let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
             let saved = match &outcome {
@@ -151,12 +177,32 @@ impl Courier {
         let mut mailbox = ticket.sender.mailbox.lock();
         let unanswered = &mut mailbox.unanswered[class as usize];
         ticket.sender.budget.release(class, ticket.size, unanswered);
+        // In a storm a sender goes on only once all its backlog is answered, so one message will do.
+        let more_to_come = storm_wait.is_some() && unanswered.edits > 0 && !ticket.short;
         mailbox.answers.push(Answered { token, outcome });
-        self.wakers.extend(mailbox.waker.take());
+        if !more_to_come {
+            self.wakers.extend(mailbox.waker.take());
+        }
     }
 
     pub(super) fn wake(&mut self) {
         self.wakers.drain(..).for_each(Waker::wake);
+    }
+}
+
+/// In a storm, what a queued edit waits for is itself in a queue. Asking again before that has had
+/// its turn would cost a signature and a trip through the log for nothing.
+fn put_off(answers: &mut [Answer], storm_wait: Duration) {
+    let longest_ms = (storm_wait * 2).min(MAX_PUT_OFF).as_millis() as u32;
+    for answer in answers {
+        if let Answer::Retry(
+            retry @ Retry {
+                why: Wait::Waiting, ..
+            },
+        ) = answer
+        {
+            retry.delay_ms = rand::random_range(longest_ms / 2..=longest_ms);
+        }
     }
 }
 

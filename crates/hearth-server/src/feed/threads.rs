@@ -8,6 +8,8 @@ use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::priority::give_way;
+
 /// A runtime for connections that follow crowded groups.
 pub(crate) struct SendThreads(Option<Runtime>);
 
@@ -34,10 +36,4 @@ impl Drop for SendThreads {
             runtime.shutdown_background();
         }
     }
-}
-
-/// Only Linux keeps a priority for each thread.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    rustix::process::nice(5).ok();
 }

@@ -103,6 +103,7 @@ impl Applier {
 
 /// Flushes, moves snapshots and sweeps, until the apply thread stops.
 pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Result<()> {
+    crate::priority::give_way();
     let mut upkeep_at = Instant::now();
     loop {
         if Instant::now() >= upkeep_at {

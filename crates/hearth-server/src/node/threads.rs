@@ -56,7 +56,8 @@ impl Opened {
         let herald = Arc::new(Herald::new(sender.clone()));
 
         let recover = || {
-            let tables = Arc::new(DiskTables::open(folder.path.join(TABLES))?);
+            let open_tables = || DiskTables::open(folder.path.join(TABLES));
+            let tables = Arc::new(crate::priority::giving_way(open_tables)?);
             let logs = folder.disk.folder("logs")?;
             let machine = Machine::open(tables, logs, Budget::default(), herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
