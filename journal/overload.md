@@ -53,6 +53,29 @@ Retractions that were queued offline first shared a class with live ones. There 
 nearly each with its own signature, and at the start they take seconds. They now say that they are backlog,
 and go first only within that.
 
+## Duplicates that wait
+
+With 8,000 servers, the threads that talk to clients took 52% of a node's time, mostly in small sends. The
+storm's 48,000 carried duplicates name an `after` that is still in its author's outbox, so each was told to wait,
+and came back within two seconds through a signature check, the log and two system calls. While backlog
+waits over 250 ms for its turn, such an edit is now put off by one to two times that wait, 6 s at most, and a
+sender's backlog answers go in one message. Those threads then took 17%. The bulk links moved to a thread of
+their own (5%) between the two profiles, so not all of that is this change's.
+
+It did not show in the drain time here, which the machine's other work decided. Three runs of the full storm,
+with 22 s of live traffic:
+
+| Shards | Checkpoint | Cache | Least credit | Duplicates put off | Drain | Peak memory | Memory in huge pages |
+|---|---|---|---|---|---|---|---|
+| 12 | 8 s | 800 MiB, nothing returned to the system | 512 | no | 29 s | 2,723 MiB | 99% |
+| 64 | 2 s | 384 MiB | 64 | yes | over 60 s | 1,295 MiB | 17% |
+| 12 | 4 s | 640 MiB | 128 | yes | 45 s | 1,788 MiB | 37% |
+
+Too much differs to name a cause. In the second run, a third of the apply thread's time went to reading back
+from the tables; in the first, a tenth. Serving 3,000 groups in turn touches every group's pages once between
+evictions, which is the worst order for the cache. That is the next thing to try: evict verdicts before pages and
+authors, and serve fewer senders at a time. Checkpoints went from 2 s to 4 s on the evidence in `storage.md`.
+
 ## A group that floods
 
 `workloads/overload/flood.toml` offers one group 200,000 live edits a second, from thousands of connections.

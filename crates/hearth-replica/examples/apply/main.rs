@@ -47,7 +47,7 @@ struct Args {
     /// Edits under each signature.
     #[arg(long, default_value_t = 64)]
     run_edits: usize,
-    /// Edits between checkpoints: two seconds' worth.
+    /// Edits between checkpoints.
     #[arg(long, default_value_t = 300_000)]
     checkpoint_edits: usize,
     /// Each run claims a time up to this many seconds ago, as a backlog does.

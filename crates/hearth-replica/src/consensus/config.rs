@@ -43,7 +43,7 @@ impl Default for Config {
             backlog_bytes: 32 << 20,
             batch_bytes: 1 << 20,
             reserve_bytes: 256 << 20,
-            checkpoint_ms: 2_000,
+            checkpoint_ms: 4_000,
             checkpoint_bytes: 32 << 20,
         }
     }

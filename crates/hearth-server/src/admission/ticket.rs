@@ -219,3 +219,68 @@ pub(super) fn retry(why: Wait, delay_ms: u32) -> Outcome {
 pub(super) fn busy() -> Outcome {
     retry(Wait::Busy, 500)
 }
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::EditId;
+
+    use super::*;
+
+    const WAITING: Answer = Answer::Retry(Retry {
+        why: Wait::Waiting,
+        delay_ms: 50,
+        edit: Some(EditId([1; 28])),
+    });
+
+    fn ticket(sender: &Arc<Sender>, class: Class) -> Ticket {
+        let size = Size { edits: 1, bytes: 1 };
+        assert!(sender.budget.take(
+            class,
+            size,
+            &mut sender.mailbox.lock().unanswered[class as usize]
+        ));
+        Ticket {
+            sender: sender.clone(),
+            submission: Submission {
+                token: 0,
+                run: Default::default(),
+                bodies: Vec::new(),
+                backlog: class == Class::Backlog,
+            },
+            group: GroupId([1; 20]),
+            founds: false,
+            class,
+            short: false,
+            size,
+            arrived: Instant::now(),
+            paced: false,
+        }
+    }
+
+    /// Tells two runs of `class` to wait. Gives the first one's delay, and whether each woke the sender.
+    fn tell_two(backlog_wait: Duration, class: Class) -> (u32, [bool; 2]) {
+        let (mut courier, sender) = (Courier::new(Arc::default()), Sender::new(1, Arc::default()));
+        courier.backlog_wait = (backlog_wait, Instant::now());
+        let woken = [ticket(&sender, class), ticket(&sender, class)].map(|ticket| {
+            sender.mailbox.lock().waker = Some(Waker::noop().clone());
+            courier.answer(ticket, Outcome::Answers(vec![WAITING]));
+            sender.mailbox.lock().waker.is_none()
+        });
+        match &sender.mailbox.lock().answers[0].outcome {
+            Outcome::Answers(answers) if let [Answer::Retry(retry)] = answers[..] => {
+                (retry.delay_ms, woken)
+            }
+            other => panic!("not a retry: {other:?}"),
+        }
+    }
+
+    #[test]
+    fn only_backlog_in_a_storm_is_put_off_and_answered_in_one_message() {
+        let storm = Duration::from_secs(3600);
+        let (delay_ms, woken) = tell_two(storm, Class::Backlog);
+        assert!((3000..=6000).contains(&delay_ms));
+        assert_eq!(woken, [false, true]);
+        assert_eq!(tell_two(storm, Class::Live), (50, [true, true]));
+        assert_eq!(tell_two(Duration::ZERO, Class::Backlog), (50, [true, true]));
+    }
+}
