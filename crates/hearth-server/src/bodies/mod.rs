@@ -188,11 +188,13 @@ impl Bodies {
             return;
         };
         let ticket = shelf.ticket();
-        let posts: Vec<_> = bodies.iter().map(|(post, _)| *post).collect();
-        for ((post, body), shown) in bodies.iter().zip(self.shown(shard, group, &posts)) {
-            if shown.is_some_and(|shown| shown.matches(body))
-                && shelf.get(post).is_none_or(|held| held != body.0)
-            {
+        // Most are duplicates, and a post's state is dearer to read than its body.
+        let is_new =
+            |(post, body): &&(EditId, Blob)| shelf.get(post).is_none_or(|held| held != body.0);
+        let new: Vec<_> = bodies.iter().filter(is_new).collect();
+        let posts: Vec<_> = new.iter().map(|(post, _)| *post).collect();
+        for ((post, body), shown) in new.into_iter().zip(self.shown(shard, group, &posts)) {
+            if shown.is_some_and(|shown| shown.matches(body)) {
                 shelf.refill(ticket, post, body);
             }
         }

@@ -22,6 +22,8 @@ use crate::node::Message;
 const TRANSIT_BYTES: usize = 128 << 20;
 /// How often the bodies that are still here are checked against their edits' verdicts.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// A body that no entry has taken after this long may have come behind its entry.
+const LATE: Duration = Duration::from_millis(500);
 /// How long a body waits for a verdict, and how long an uncached one is there for live readers.
 const STAY: Duration = Duration::from_secs(6);
 
@@ -141,10 +143,12 @@ impl Waiting {
         }
     }
 
-    /// If a review is due, drops what has stayed too long and gives the edits to look at.
+    /// If a review is due, drops what has stayed too long and gives the edits to look at. One look
+    /// at each is enough: if it has no verdict yet, its entry will find its body here.
     fn review(&mut self) -> HashMap<(ShardId, GroupId), Vec<(EditId, EditId)>> {
         let (now, mut due) = (Instant::now(), HashMap::<_, Vec<_>>::default());
-        if self.reviewed.is_some_and(|at| now - at < REVIEW_PERIOD) {
+        let before = self.reviewed;
+        if before.is_some_and(|at| now - at < REVIEW_PERIOD) {
             return due;
         }
         self.reviewed = Some(now);
@@ -153,10 +157,10 @@ impl Waiting {
                 self.size_bytes -= parcel.size_bytes();
                 return false;
             }
-            if now - *came > REVIEW_PERIOD / 2 && !parcel.uncached {
-                due.entry((parcel.shard, parcel.group))
-                    .or_default()
-                    .push((parcel.edit, parcel.post));
+            let late_at = *came + LATE;
+            if late_at <= now && before.is_none_or(|at| at < late_at) && !parcel.uncached {
+                let edits = due.entry((parcel.shard, parcel.group)).or_default();
+                edits.push((parcel.edit, parcel.post));
             }
             true
         });
