@@ -40,7 +40,14 @@ Three changes after a failure were to the simulator and not to the product:
 - It excused a node that stopped with under 8 KiB free. It now excuses one whose write failed for lack of
   space, which is the limit that remains in the product.
 
-RUNS
+## The long runs
+
+| Code | Workload | Seeds | Simulated time | Snapshots | Failed |
+|---|---|---|---|---|---|
+| `b001efd` | `commands` | 20,000 | 121 hours | 94,603 | 0 |
+| `b001efd` | `edits` | 10,000 | 63 hours | 39,997 | 6, all in the table above |
+| `7a539cc`, with those fixed | `commands` | 7,500 new | 46 hours | 36,024 | 0 |
+| `7a539cc` | `edits` | 2,000 new, and those 6 | 13 hours | 8,109 | 0 |
 
 ## Planted bugs
 

@@ -312,3 +312,24 @@ fn a_group_can_be_founded_and_written_to_offline() {
     world.drain();
     assert_eq!([found, channel, post].map(|id| world.seq_of(id)), [1, 2, 3]);
 }
+
+#[test]
+fn a_founding_is_not_held_up_by_the_backlog_that_follows_it() {
+    let mut world = World::with(Host::empty(), config());
+    let writing = Writing::new(founding(), 1);
+    let found = world.client.write(&device("ann"), None, writing).unwrap();
+    world.host.group = found.founded_group();
+    let channel = world.write("ann", Action::CreateChannel { name: "a".into() });
+    world.host.channels.push(channel);
+    for number in 0..50 {
+        let writing = Writing {
+            backlog: true,
+            ..world.writing(&format!("queued {number}"))
+        };
+        world.send("ann", writing);
+    }
+    world.run(60_000);
+    begin_slow_drain(&mut world);
+    world.drain();
+    assert_eq!([found, channel].map(|id| world.seq_of(id)), [1, 2]);
+}
