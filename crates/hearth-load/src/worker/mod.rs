@@ -172,6 +172,8 @@ async fn serve(
                 shared.tell(&Notice::Done(
                     Usage::of(std::process::id()).unwrap_or_default(),
                 ));
+                // Other workers' readers may still need bodies that only these servers hold.
+                while homes.is_some() && commands.recv().await.is_some() {}
                 return Ok(());
             }
             Command::Time(_) | Command::Brief(_) => bail!("the coordinator started again"),
