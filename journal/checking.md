@@ -61,7 +61,8 @@ Each was put into a copy of the product, and one or two stories were run with th
 - With the tables' `version` file missing, a node exited at every start instead of rebuilding.
 - With a bit flipped in a sorted table, a node started and voted, and exited two minutes later, when a peer
   asked it for a snapshot. The small stories could not find this: their state never leaves the key-value
-  store's journal, which takes some 400,000 edits.
+  store's journal, which takes some 400,000 edits. After the fix the node met that damage within a second
+  of starting and rebuilt itself. That run was stopped during its second damage, for lack of time.
 - A node with an empty disk and no majority answered `unknown_group`, which a client does not leave a node
   for. It now answers `no_majority`.
 

@@ -73,7 +73,7 @@ fn each_kind_of_file_goes_missing(replicas: usize) {
 
 /// State reaches sorted tables, which are read lazily, only once there is plenty of it.
 #[test]
-#[ignore = "takes several minutes and 2 GB of disk"]
+#[ignore = "takes a quarter of an hour or more, and 2 GB of disk"]
 fn the_tables_of_a_large_group_are_damaged() {
     let mut scene = Scene::with(3, 1, |_| {});
     let tables = |scene: &Scene, node| scene.data(node).join("tables/keyspaces/1/tables");
