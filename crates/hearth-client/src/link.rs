@@ -4,7 +4,7 @@
 //! then dials the others, and moves only if one says hello while the suspicion still stands. So it
 //! can look around early at little cost: it never trades a slow server for a frozen one, and when
 //! all are busy the one in use is usually heard from first. Each move that does not help doubles
-//! the patience for the next.
+//! the patience for the next, until a server works again.
 
 use std::collections::VecDeque;
 
@@ -38,6 +38,9 @@ const RETRY_MAX_MS: u64 = 3_000;
 const SETTLED_MS: u64 = 5_000;
 /// Patience doubles at most this often.
 const STRIKES_MAX: u32 = 5;
+/// The same, once a server has got something done. The patience that an outage built up must not
+/// outlive it, or the next fault would be waited out too.
+const STRIKES_WORKING: u32 = 2;
 
 /// Names one attempt to connect, and the connection that it becomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -219,9 +222,12 @@ impl Link {
     pub(crate) fn progressed(&mut self, now_ms: u64) {
         if let Some(current) = &mut self.current {
             (current.stalled_ms, current.proven) = (now_ms, true);
-            if now_ms - current.began_ms >= SETTLED_MS << self.strikes.saturating_sub(1) {
-                self.strikes = 0;
-            }
+            let has_settled = now_ms - current.began_ms >= SETTLED_MS;
+            self.strikes = if has_settled {
+                0
+            } else {
+                self.strikes.min(STRIKES_WORKING)
+            };
         }
     }
 

@@ -3,7 +3,7 @@
 //! A body is taken only while it is listed here, and a retraction takes it off the list. So a reply
 //! that was on its way cannot bring a retracted body back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{Cid, EditId, PostUri};
@@ -14,8 +14,13 @@ const FIRST_PAUSE_MS: u64 = 250;
 const DOUBLINGS: u8 = 3;
 /// How long a body is asked for after it was last wanted.
 const WANTED_MS: u64 = 600_000;
-/// The most bodies listed. Those wanted longest ago give way.
-const LISTED: usize = 4096;
+/// The most bodies listed. Those wanted longest ago give way. A server that was cut off from its
+/// peers sends all that it missed without bodies, so this must hold a busy group's half minute.
+const LISTED: usize = 1 << 17;
+/// While more than this many are listed, one that keeps missing is dropped until a window shows it.
+const POLLED: usize = 4096;
+/// The misses after which a body is taken to be nowhere, for now.
+const MISSES: u8 = 5;
 /// Bodies in one call, so that the largest reply fits in a message.
 const CALL_BODIES: usize = 200;
 /// Calls at once, so that one slow holder does not hold up the rest.
@@ -34,8 +39,8 @@ pub(super) struct Missing {
     by_post: BTreeMap<EditId, Wanted>,
     /// The posts of each unanswered call, by its token.
     calls: BTreeMap<u64, Vec<EditId>>,
-    /// No body is due before this.
-    due_ms: Option<u64>,
+    /// The posts that are not being asked for, by when they are due.
+    due: BTreeSet<(u64, EditId)>,
 }
 
 impl Missing {
@@ -58,13 +63,16 @@ impl Missing {
             due_ms: Some(now_ms),
             misses: 0,
         };
+        self.forget(&body.uri.post);
         self.by_post.insert(body.uri.post, wanted);
-        self.due_ms = Some(now_ms);
+        self.due.insert((now_ms, body.uri.post));
         false
     }
 
     pub(super) fn forget(&mut self, post: &EditId) {
-        self.by_post.remove(post);
+        if let Some(due_ms) = self.by_post.remove(post).and_then(|wanted| wanted.due_ms) {
+            self.due.remove(&(due_ms, *post));
+        }
     }
 
     /// Takes a body off the list, if it is the one that is wanted.
@@ -78,19 +86,26 @@ impl Missing {
     }
 
     pub(super) fn deadline_ms(&self) -> Option<u64> {
-        self.due_ms.filter(|_| self.calls.len() < CALLS)
+        let first = self.due.first().filter(|_| self.calls.len() < CALLS);
+        first.map(|(due_ms, _)| *due_ms)
     }
 
     /// The bodies that are due, to be asked for under `token`.
     pub(super) fn ask(&mut self, now_ms: u64, token: u64) -> Vec<BodyRef> {
         let mut refs = Vec::new();
-        self.by_post.retain(|_, wanted| {
-            if refs.len() < CALL_BODIES && wanted.due_ms.take_if(|due| *due <= now_ms).is_some() {
+        while refs.len() < CALL_BODIES
+            && let Some(&(_, post)) = self.due.first().filter(|(due_ms, _)| *due_ms <= now_ms)
+        {
+            self.due.pop_first();
+            let is_crowded = self.by_post.len() > POLLED;
+            let wanted = self.by_post.get_mut(&post).expect("what is due is listed");
+            wanted.due_ms = None;
+            if wanted.wanted_ms + WANTED_MS <= now_ms || is_crowded && wanted.misses >= MISSES {
+                self.forget(&post);
+            } else {
                 refs.push(wanted.body);
             }
-            wanted.wanted_ms + WANTED_MS > now_ms
-        });
-        self.due_ms = self.by_post.values().filter_map(|it| it.due_ms).min();
+        }
         if !refs.is_empty() {
             let posts = refs.iter().map(|body| body.uri.post).collect();
             self.calls.insert(token, posts);
@@ -110,7 +125,7 @@ impl Missing {
                 let pause_ms = FIRST_PAUSE_MS << wanted.misses.min(DOUBLINGS);
                 let due_ms = (now_ms / pause_ms + 1) * pause_ms;
                 (wanted.due_ms, wanted.misses) = (Some(due_ms), wanted.misses.saturating_add(1));
-                self.due_ms = Some(self.due_ms.map_or(due_ms, |other| other.min(due_ms)));
+                self.due.insert((due_ms, post));
             }
         }
         true
@@ -122,6 +137,6 @@ impl Missing {
         for wanted in self.by_post.values_mut() {
             (wanted.due_ms, wanted.misses) = (Some(0), 0);
         }
-        self.due_ms = (!self.by_post.is_empty()).then_some(0);
+        self.due = self.by_post.keys().map(|post| (0, *post)).collect();
     }
 }

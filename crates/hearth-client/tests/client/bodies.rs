@@ -122,3 +122,25 @@ fn a_window_with_more_bodies_than_fit_is_shortened() {
     assert!(posts.iter().all(|it| it.status == PostStatus::Available));
     assert!(posts.iter().map(|it| it.index).eq(26..30));
 }
+
+#[test]
+fn every_body_of_a_long_stretch_that_came_without_them_is_fetched() {
+    const POSTS: usize = 12_000;
+    let mut world = World::following(Host::new(), Following::default());
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Frame(frame) = message {
+            frame.sections.iter_mut().for_each(|it| it.bodies = None);
+        }
+        true
+    });
+    world.delay_ms = 200;
+    for number in 0..POSTS {
+        world.host.post("ann", 0, &format!("post {number}"));
+    }
+    world.run(5000);
+    let fetched = world.events.iter().map(|event| match event {
+        Event::Bodies { bodies, .. } => bodies.len(),
+        _ => 0,
+    });
+    assert_eq!(fetched.sum::<usize>(), POSTS);
+}

@@ -140,3 +140,29 @@ fn calls_and_offers_of_bodies_are_repeated_on_a_new_connection() {
         })
     ));
 }
+
+#[test]
+fn an_earlier_outage_does_not_keep_a_client_on_a_server_that_fails_later() {
+    for (calm_s, most_ms) in [(1, 6000), (6, 2000)] {
+        for health in [Health::CutOff, Health::Frozen] {
+            let mut world = World::online();
+            world.health = [Health::CutOff; 3];
+            world.post("ann", "during the outage");
+            world.run(90_000);
+            world.health = [Health::Up; 3];
+            for _ in 0..calm_s {
+                world.run(1000);
+                world.post("ann", "after it");
+                world.drain();
+            }
+            let server = *world.servers().last().unwrap();
+            world.health[server] = health;
+            world.post("ann", "during the next fault");
+            let waited_ms = world.drain();
+            assert!(
+                waited_ms < most_ms,
+                "{health:?} after {calm_s} s: {waited_ms}"
+            );
+        }
+    }
+}
