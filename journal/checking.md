@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-Measured on a shared 32-core Intel Xeon VM, in dev builds, beside other people's compiles (load average 50
+Measured on a shared 32-core Intel Xeon VM, in dev builds, beside compiles (load average 50
 to 160). Times are single runs and are upper bounds.
 
 ## The problem
@@ -67,6 +67,20 @@ Each was put into a copy of the product, and one or two stories were run with th
   for. It now answers `no_majority`.
 
 No story has found a lost, renumbered or revived entry.
+
+## Changes to tests, checked independently
+
+By reading the history. No commit changed a seed, raised a deadline or relaxed a workload's limit in the fault
+stories, the simulator or the checker. `simulator.md`, `shards.md` and `overload.md` have notes of their own.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `aff4b9d` | Only a shard's holders must vote | The test was wrong: every node follows the catalog, and only its holders vote. It is also stricter, since a holder with no replica now fails. |
+| `58c6936` | The cache test waits for its node to be ready | The test was wrong, as another node could serve the call. Same assertions. |
+| `86218b5` | A damaged export may send sound chunks first | As strict: it must still end as damaged. |
+| `2ecd648` | The model follows the product in open cases | Some objections were dropped; see above. |
+| `e1e5a55` | Only 200 of a storm's servers build full views | The schema allows it. Fewer views are checked. |
+| `5635fe1` | The tests of lost disks accept any retry, not only `no_majority` | **Weaker, with no reason given.** It would pass the `unknown_group` answer that the stories later found to be a bug. |
 
 ## Wrong guesses
 

@@ -1,7 +1,7 @@
 # The load tool
 
-The figures here are from single runs on a 32-core Intel Xeon VM that other people were compiling
-on (load average 45 to 150). They show what the tool costs, not what the servers can do.
+The figures here are from single runs on a 32-core Intel Xeon VM that was also busy
+compiling (load average 45 to 150). They show what the tool costs, not what the servers can do.
 
 ## Who chooses the operations
 

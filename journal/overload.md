@@ -88,7 +88,7 @@ authors, and serve fewer senders at a time. Checkpoints went from 2 s to 4 s on 
 Fair turns were not enough. The flood filled the class's budget and its senders' allowances, so other
 groups were refused before they reached the queue. The profile also showed the client threads reading the
 log, which I put down to bodies that waited behind clients, missed their entries, and were cached the slow
-way. I made both changes at once. The workload's limit of 250 ms is still missed on this machine.
+way. I made both changes at once. The workload's limit of 250 ms is still missed on that VM.
 
 ## A short backlog in a storm
 
@@ -107,7 +107,7 @@ out. The gate does wait 3 ms between live rounds while backlog is queued.
 
 ## What is still slow
 
-Neither speed limit was met on this machine. With all of the above, the short storm saved 36,000 and 37,000
+Neither speed limit was met on that VM. With all of the above, the short storm saved 36,000 and 37,000
 edits/s in two runs, had not drained when they ended (32 and 49 s), and left the hot p99 at 270 and 216 ms.
 So the changes that tripled the small storm's rate did not visibly help the large one, and I do not know the
 whole reason. What I saw:
@@ -142,3 +142,7 @@ whole reason. What I saw:
 | Memory is bounded | `memory_is_bounded_however_many_flood_…`, `overload/flood.toml` |
 | Strangers | `strangers_cannot_fill_the_verdict_table` |
 | Crowds | `a_crowd_on_one_node_slows_its_groups_backlog_on_another` |
+
+**Checked independently** (`b52c424`), by reading: the credit test asserts that credit falls while many drain, but
+its senders did not have to overlap. They now start together, with the same assertions, which is harder to pass
+without a refusal.

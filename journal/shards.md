@@ -3,8 +3,8 @@
 ## The problem
 
 3,000 groups, nearly all idle and one very hot, each need one log on three or five nodes. A Raft group for
-each was measured beforehand at 250,000–460,000 entries/s against 640,000–800,000 for 64 groups
-(RESEARCH.md), so groups share 64 shards. That still leaves 65 Raft groups on a node, and three targets: no
+each was measured beforehand at 250,000–460,000 entries/s against 640,000–800,000 for 64 groups,
+so groups share 64 shards. That still leaves 65 Raft groups on a node, and three targets: no
 cost when idle, at most 550 ms of waiting when a leader is killed, and no election from load alone.
 
 Raft's own timers pull against each other here. Timeouts short enough for 550 ms fire under load, and each
@@ -51,6 +51,10 @@ runs of three, on a shared Intel Xeon VM with a load average of 50–140. These 
 A run before those failed: 20.5 s to hide, and bodies that came late, though its verdicts met their limits.
 The load tool had put the 200 readers on four workers, which were 6 s behind before any fault. It now uses 17.
 We did not find out why readers that far behind then stalled for so long after the kill.
+
+**Checked independently** (`9c5b28a`), by reading: the workload, its seed, its limits and the checker are unchanged,
+and readers that are 6 s behind before any fault cannot meet a limit of 5 s. So the tool was wrong, and the test
+is as strict. But that explains only 6 s of the 20.5, and no test now times a lagging reader across a failover.
 
 ## Wrong guesses
 

@@ -40,6 +40,18 @@ Three changes after a failure were to the simulator and not to the product:
 - It excused a node that stopped with under 8 KiB free. It now excuses one whose write failed for lack of
   space, which is the limit that remains in the product.
 
+**Checked independently,** by reading the changes:
+
+- *The front* was wrong, and no assertion changed. But it now holds a run for ever, while the server gives up
+  after 5 s, with a fixed delay. Starvation past that point is not simulated.
+- *The ledger* was wrong, and now sees more.
+- *The full disk's excuse is weaker than before.* It covers every stop for lack of space, so it would also excuse
+  seeds 113 and 184 with their fixes taken out. No story asserts that a node stays up while a checkpoint or a
+  snapshot waits for space.
+- Two more changes followed deliberate changes to the product, which have tests of their own. A node whose only
+  copy is harmed may stop (`5635fe1`). The scrub is given two sound peers (`9205698`), so the wait for them is
+  not simulated.
+
 ## The long runs
 
 | Code | Workload | Seeds | Simulated time | Snapshots | Failed |

@@ -11,7 +11,7 @@ A checkpoint is a command in the shard's log, so every replica freezes at the sa
 the pages; a page is copied only if it changes again before the flush has encoded it. The flush computes the roots. So the durable state is
 always exactly a checkpoint, and there is no second copy of it to make, keep or throw away.
 
-The price is that pages with proofs are up to two seconds old, and the reader applies the entries since. It had to be able to do that anyway.
+The price is that pages with proofs are up to about four seconds old, and the reader applies the entries since. It had to be able to do that anyway.
 
 ## The state's root
 
