@@ -46,8 +46,9 @@ Three changes after a failure were to the simulator and not to the product:
   after 5 s, with a fixed delay. Starvation past that point is not simulated.
 - *The ledger* was wrong, and now sees more.
 - *The full disk's excuse is weaker than before.* It covers every stop for lack of space, so it would also excuse
-  seeds 113 and 184 with their fixes taken out. No story asserts that a node stays up while a checkpoint or a
-  snapshot waits for space.
+  seeds 113 and 184 with their fixes taken out. Two stories were then added, in which a node must stay up while a
+  checkpoint or a snapshot waits for space. The first fails with its fix taken out. The second covers a disk
+  that is full before the fetch; nothing covers one that fills during it.
 - Two more changes followed deliberate changes to the product, which have tests of their own. A node whose only
   copy is harmed may stop (`5635fe1`). The scrub is given two sound peers (`9205698`), so the wait for them is
   not simulated.

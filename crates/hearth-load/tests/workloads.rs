@@ -192,6 +192,10 @@ fn a_power_cut_loses_nothing_acknowledged_or_else_the_run_is_incomplete() {
     match Volume::open(&bench.folder.path().join("trial"), 64 << 20) {
         Ok(_) => drop(bench.pass(&small("power"), &[])),
         Err(why) => {
+            assert!(
+                std::env::var_os("CI").is_none(),
+                "CI must cut the power: {why:#}"
+            );
             eprintln!("skipped the power cut: {why:#}");
             let outcome = bench.run(&small("power"), &[]);
             assert_eq!(outcome.code, Some(1));

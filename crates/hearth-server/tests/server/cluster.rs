@@ -259,3 +259,23 @@ async fn clients_can_connect_over_tls() {
     let mut client = Client::over(stream.await.unwrap()).await;
     client.found(&Member::new()).await;
 }
+
+#[tokio::test]
+async fn leaders_spread_out_again_when_a_node_returns() {
+    let mut cluster = Cluster::start(3).await;
+    let until_leaders_are = async |cluster: &Cluster, nodes: &[u64]| {
+        let led = async || {
+            let status = cluster.admin(1, "/status").await;
+            let shards = status["shards"].as_array()?.iter();
+            let leaders: Option<std::collections::BTreeSet<_>> =
+                shards.map(|shard| shard["leader"].as_u64()).collect();
+            leaders?.iter().eq(nodes).then_some(())
+        };
+        eventually(&format!("the leaders are {nodes:?}"), led).await;
+    };
+    until_leaders_are(&cluster, &[1, 2, 3]).await;
+    cluster.kill(3);
+    until_leaders_are(&cluster, &[1, 2]).await;
+    cluster.start_node(3);
+    until_leaders_are(&cluster, &[1, 2, 3]).await;
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage};
-use hearth_core::{FrameHeader, SecretKey, Signed};
+use hearth_core::{FrameHeader, SecretKey, Signed, Wait};
 
 use crate::support::{Cluster, Group, Member, eventually, http};
 
@@ -48,7 +48,7 @@ async fn assert_refused(cluster: &Cluster, node: usize, owner: &Member, group: G
         .await
         .submit(&owner.posts(group, 1))
         .await;
-    assert!(matches!(outcomes[0], Outcome::Retry(_)));
+    assert!(matches!(outcomes[0], Outcome::Retry(retry) if retry.why == Wait::NoMajority));
 }
 
 async fn start_epoch(cluster: &Cluster, node: usize) {

@@ -208,6 +208,40 @@ fn full_disks_refuse_writes_and_recover_when_space_returns() {
 }
 
 #[test]
+fn a_checkpoint_waits_for_space_and_the_node_stays_up() {
+    with_3_and_5(|cluster| {
+        for id in cluster.ids() {
+            cluster.set_free_bytes(id, Some(10_000));
+        }
+        // The nodes learn of the shortage only from this write.
+        let index = write(cluster, A);
+        cluster.wait(10_000);
+        for id in cluster.ids() {
+            assert!(status(cluster, id).flushed_index < index);
+        }
+        cluster.heal();
+        cluster.wait_until("it is flushed", |cluster| {
+            status(cluster, A).flushed_index > index
+        });
+    });
+}
+
+#[test]
+fn a_snapshot_waits_for_space_and_the_node_stays_up() {
+    with_3_and_5(|cluster| {
+        let before = status(cluster, C);
+        cluster.kill(C);
+        while status(cluster, A).first_index <= before.last_index + 1 {
+            write_many(cluster, A, 100);
+        }
+        cluster.set_free_bytes(C, Some(10_000));
+        cluster.start(C);
+        cluster.wait(10_000);
+        assert!(status(cluster, C).flushed_index <= before.last_index);
+    });
+}
+
+#[test]
 fn a_failed_sync_stops_the_node_and_loses_nothing() {
     with_3_and_5(|cluster| {
         cluster.fail_disk_after(A, 1);

@@ -90,6 +90,10 @@ impl Scene {
         let folder = tempfile::tempdir().unwrap();
         if let Err(why) = hearth_load::cluster::Volume::open(&folder.path().join("probe"), 1 << 30)
         {
+            assert!(
+                std::env::var_os("CI").is_none(),
+                "CI must run this story: {why:#}"
+            );
             // Written past the test harness, which would hide it.
             let notice = format!("SKIPPED {}: {why:#}\n", std::thread::current().name()?);
             std::io::Write::write_all(&mut std::io::stderr(), notice.as_bytes()).unwrap();
