@@ -113,6 +113,15 @@ impl Witness {
         said: Testimony,
         nonce: impl FnOnce() -> u64,
     ) -> Finding {
+        // A late packet from an earlier run may remember what the peer itself has since forgotten,
+        // and this node has moved past. A peer that is really old takes a higher run when it hears.
+        if self
+            .peers
+            .get(&peer)
+            .is_some_and(|known| said.mine.run < known.run)
+        {
+            return Finding::Unchecked;
+        }
         if let Some(point) = said.yours {
             self.checked.insert(peer, point);
             if self.has_forgotten(point) {
@@ -143,5 +152,37 @@ impl Witness {
         let covers =
             |end: &Point| (end.run, end.nonce) == (point.run, point.nonce) && end.job >= point.job;
         point.run >= self.runs[0].run && !self.runs.iter().any(covers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_packet_from_a_peers_earlier_run_condemns_no_disk() {
+        let (me, peer) = (NodeId(1), NodeId(2));
+        let [mut lost, mut mine, mut theirs] = [1, 2, 3].map(|nonce| {
+            let mut witness = Witness::default();
+            witness.start_run(nonce);
+            witness
+        });
+        // The peer hears of a disk that is then wiped, and loses power before it stores that.
+        let mut forgetful = theirs.clone();
+        lost.start_run(4);
+        forgetful.hear(me, lost.testify(peer), || 5);
+        let late = forgetful.testify(me);
+        theirs.start_run(6);
+
+        assert_eq!(
+            mine.hear(peer, theirs.testify(me), || 7),
+            Finding::Restarted
+        );
+        assert_eq!(mine.hear(peer, late, || 8), Finding::Unchecked);
+        forgetful.start_run(9);
+        assert_eq!(
+            mine.hear(peer, forgetful.testify(me), || 10),
+            Finding::IAmOld
+        );
     }
 }
