@@ -63,3 +63,29 @@ took 18.1 s, and 1.3 s without the first fault.
 sent during one 18 s cut of a follower, and two of the three printed violations begin as it healed. The
 likely cause, from reading the code, is that a reader listed at most 4,096 missing bodies and forgot the
 rest. The third printed violation began a second after a majority returned, and that body did come.
+
+## Second run, at b4d3892: passed
+
+That commit lets a client's patience shrink as soon as a server works again, and lists up to 131,072
+missing bodies. The run had new machines and empty disks, and the same workload, seed and 35 faults.
+
+| | First run | Second run |
+|---|---|---|
+| Edits saved, and rejected | 3,542,397 and 56,301 | 3,542,424 and 56,274 |
+| Entries and views checked, with no finding | 3,602,409 and 83,982 | 3,602,436 and 84,403 |
+| Readers that broke the rule on bodies | 7 | 0 |
+| Bodies that never came | 137,787 | 0 |
+| Slowest verdict during a fault of one node | 19.3 s | 3.5 s |
+| Acknowledged in whole seconds without a majority | 0 | 0 |
+| Nodes that exited or logged an error | 0 | 0 |
+| From a replaced node's start until it voted on every shard | 4–12 s | 4–14 s |
+
+Again each fault shows in the nodes' records. The two runs and the rehearsals took 19 core-hours.
+
+## What this does not show
+
+- It is one schedule, passed once, after fixes that the same schedule prompted.
+- The late body just after a majority returned was not explained. It did not recur in the second run.
+- In 7 of the 25 faults of one node, the slowest edit took over the 2 s that `failover.toml` allows.
+- The draw never replaced the hot group's leader, and no fault struck while a node was rebuilding.
+- A replaced node's own records end up to 10 s before it was destroyed.
