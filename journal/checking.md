@@ -89,3 +89,14 @@ stories, the simulator or the checker. `simulator.md`, `shards.md` and `overload
   not recover within a minute was not traced further.
 - That a reader could go on recording during the final check. It blocked on the history's lock and stalled
   the runtime that the check itself needed.
+
+## Fuzzing
+
+Each of the nine targets in `fuzz/` ran for 60 s: from 22,000 inputs (Raft packets, where each input is a whole cluster's run) to 3.9 million
+(saved views). One found a panic. Recovery checked the committed memberships in the write-ahead log, and trusted the uncommitted ones. Only
+damage that also passes the checksum could reach it; the replica is now rebuilt instead. That is a short run, and shows little beyond the
+shallow paths.
+
+## The large group's tables
+
+The story that damages the sorted tables of a large group passed whole once, in a release build at `b4d3892`: 2.5 million entries, in 16 minutes.

@@ -61,6 +61,13 @@ Three changes after a failure were to the simulator and not to the product:
 | `b001efd` | `edits` | 10,000 | 63 hours | 39,997 | 6, all in the table above |
 | `7a539cc`, with those fixed | `commands` | 7,500 new | 46 hours | 36,024 | 0 |
 | `7a539cc` | `edits` | 2,000 new, and those 6 | 13 hours | 8,109 | 0 |
+| `ed8ceca` | `commands` | 20,000 new | 121 hours | 94,431 | 1 |
+| `29b1c31`, with that fixed | `commands` | the same 20,000 | 121 hours | 94,441 | 0 |
+| `29b1c31` | `edits` | 2,000 new | 13 hours | 8,187 | 0 |
+
+The one failure, seed 107459, was a shard that stopped for good. A packet arrived three seconds late from a peer's earlier run, and held a
+memory of this node that the peer had since lost in a power cut. The node took its sound disk for an old one, and with one real loss beside it
+that made a majority. A packet from an earlier run than the one remembered is now ignored whole.
 
 ## Planted bugs
 
