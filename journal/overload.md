@@ -76,6 +76,15 @@ from the tables; in the first, a tenth. Serving 3,000 groups in turn touches eve
 evictions, which is the worst order for the cache. That is the next thing to try: evict verdicts before pages and
 authors, and serve fewer senders at a time. Checkpoints went from 2 s to 4 s on the evidence in `storage.md`.
 
+Flushing and compaction were given a lower priority in the same change, on a guess. Against the baseline, the hot p99
+in the storm was then worse on three seeds of three. The run that was meant to compare the two priorities built
+the same binary twice, through a shared build folder. It showed only that one binary's p99 runs from 347 to
+2,454 ms, so whether the priority helps or harms is not known.
+
+The worst day collapses: 5,200 edits saved a second, with every node's four cores nearly full. It differs from
+the storm in its readers, and in the views that 8,000 returning servers load. Admission is fair among writes,
+but nothing puts writes before reads. That is our guess at the cause; it has not been profiled.
+
 ## A group that floods
 
 `workloads/overload/flood.toml` offers one group 200,000 live edits a second, from thousands of connections.
