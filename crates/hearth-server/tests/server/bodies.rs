@@ -114,6 +114,22 @@ async fn until_copies(cluster: &Cluster, text: &[u8], count: usize) {
     eventually(&format!("the files hold {count} copies"), found).await;
 }
 
+/// Asserts that no disk holds [`TEXT`]. A later body on the disks shows that they have had their turn.
+async fn assert_never_cached(cluster: &Cluster, client: &mut Client, owner: &Member, group: Group) {
+    let later = owner.edit(group.id, group.post(REVISED)).1;
+    client.save(&[attach(later, REVISED, false)]).await;
+    until_copies(cluster, REVISED, 3).await;
+    assert_eq!(copies(cluster.folder.path(), TEXT), 0);
+}
+
+/// Saves a post without its body, and offers to supply that. Gives the post and its number.
+async fn post_and_hold(client: &mut Client, owner: &Member, group: Group) -> (BodyRef, u64) {
+    let (reference, run) = post(owner, group);
+    let (seq, own_pass) = (client.save(&[run]).await[0], pass(client, owner));
+    hold(client, own_pass).await;
+    (reference, seq)
+}
+
 async fn hold(client: &mut Client, pass: Pass) {
     client
         .send(ClientMessage::Hold(Hold {
@@ -284,24 +300,13 @@ async fn uncached_and_rejected_bodies_never_reach_a_disk() {
         supply(&mut client, want, TEXT, true).await;
     });
     assert_eq!(&*read, TEXT);
-    // A later body on the disks shows that they have had their turn.
-    client
-        .save(&[attach(
-            owner.edit(group.id, group.post(REVISED)).1,
-            REVISED,
-            false,
-        )])
-        .await;
-    until_copies(&cluster, REVISED, 3).await;
-    assert_eq!(copies(cluster.folder.path(), TEXT), 0);
+    assert_never_cached(&cluster, &mut client, &owner, group).await;
 }
 
 #[tokio::test]
 async fn many_misses_make_one_fetch_from_an_owner_on_another_node() {
     let (cluster, mut client, owner, group) = setting().await;
-    let (reference, run) = post(&owner, group);
-    let (seq, own_pass) = (client.save(&[run]).await[0], pass(&client, &owner));
-    hold(&mut client, own_pass).await;
+    let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
 
     let readers = join_all((0..20).map(|_| body(&cluster, 2, group, seq, reference)));
     let (read, ()) = tokio::join!(readers, async {
@@ -316,9 +321,7 @@ async fn many_misses_make_one_fetch_from_an_owner_on_another_node() {
 #[tokio::test]
 async fn wrong_bytes_are_refused_and_a_forged_offer_is_never_asked() {
     let (cluster, mut client, owner, group) = setting().await;
-    let (reference, run) = post(&owner, group);
-    let (seq, own_pass) = (client.save(&[run]).await[0], pass(&client, &owner));
-    hold(&mut client, own_pass).await;
+    let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
     let mut forger = cluster.connect(1).await;
     let forged = Pass {
         author: owner.device.author,
@@ -337,9 +340,7 @@ async fn wrong_bytes_are_refused_and_a_forged_offer_is_never_asked() {
 #[tokio::test]
 async fn a_body_in_flight_during_a_retraction_is_neither_served_nor_cached() {
     let (cluster, mut client, owner, group) = setting().await;
-    let (reference, run) = post(&owner, group);
-    let (seq, own_pass) = (client.save(&[run]).await[0], pass(&client, &owner));
-    hold(&mut client, own_pass).await;
+    let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
 
     let (read, ()) = tokio::join!(body(&cluster, 2, group, seq, reference), async {
         let want = want(&mut client).await;
@@ -348,15 +349,7 @@ async fn a_body_in_flight_during_a_retraction_is_neither_served_nor_cached() {
         supply(&mut client, want, TEXT, false).await;
     });
     assert_eq!(read, None);
-    client
-        .save(&[attach(
-            owner.edit(group.id, group.post(REVISED)).1,
-            REVISED,
-            false,
-        )])
-        .await;
-    until_copies(&cluster, REVISED, 3).await;
-    assert_eq!(copies(cluster.folder.path(), TEXT), 0);
+    assert_never_cached(&cluster, &mut client, &owner, group).await;
 }
 
 #[tokio::test]
