@@ -31,15 +31,17 @@ use self::transit::{Parcels, Transit};
 use crate::Config;
 use crate::node::{Node, Observer};
 
-/// How often the cache's disk work is done, and late bodies are seen to.
-const TEND_PERIOD: Duration = Duration::from_millis(100);
+/// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
+/// sooner never reaches the disk.
+const TEND_PERIOD: Duration = Duration::from_millis(500);
 /// One request is given bodies until they reach this size.
 const REQUEST_BYTES: usize = 8 << 20;
 
 /// A node's bodies.
 pub(crate) struct Bodies {
-    node: Arc<Node>,
+    /// Dropped first, so that its last writes are made while the node has the folder locked.
     cache: BodyCache,
+    node: Arc<Node>,
     transit: Transit,
     flights: Flights,
     /// The connections that have offered their members' bodies.
@@ -77,7 +79,10 @@ impl Bodies {
         });
         let this = bodies.clone();
         node.peers()
-            .on_message(move |_, Parcels(parcels)| this.transit.receive(parcels));
+            .on_message(move |_, Parcels::<true>(parcels)| this.transit.receive(parcels));
+        let this = bodies.clone();
+        node.peers()
+            .on_message(move |_, Parcels::<false>(parcels)| this.transit.receive(parcels));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().answer(ask));

@@ -1,25 +1,31 @@
 //! Bodies on their way from the node that took an edit to the replicas that will apply it.
 //!
-//! A body takes one hop and its entry at least two, so it is nearly always there first. What the
-//! entry does not take is looked at once more and dropped within seconds: a body that came late, a
-//! duplicate's, a rejected edit's, or one that its owner forbids to cache.
+//! A body takes one hop and its entry at least two. Short bodies share the link that carries Raft,
+//! so they cost no send of their own and cannot fall behind it. What the entry does not take is
+//! looked at once more and dropped within seconds: a body that came late, a duplicate's, a rejected
+//! edit's, or one that its owner forbids to cache.
 
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use foldhash::HashMap;
+use hearth_core::rules::Decided;
 use hearth_core::wire::AttachedBody;
 use hearth_core::{Action, Blob, EditId, GroupId, OpenRun};
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::Bodies;
-use crate::node::Message;
+use crate::node::{Lane, Message};
 
 /// Past this much memory, bodies that arrive are dropped.
 const TRANSIT_BYTES: usize = 128 << 20;
+/// What a body that waits takes beside its bytes.
+const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>() + size_of::<Parcel>();
+/// A load is light if it is within this size, and this much more for each body.
+const LIGHT_BYTES: (usize, usize) = (8 << 10, 1 << 10);
 /// How often the bodies that are still here are checked against their edits' verdicts.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// A body that no entry has taken after this long may have come behind its entry.
@@ -28,72 +34,84 @@ const LATE: Duration = Duration::from_millis(500);
 const STAY: Duration = Duration::from_secs(6);
 
 /// One edit's body, already checked against that edit.
-#[derive(Clone, Serialize_tuple, Deserialize_tuple)]
-pub(super) struct Parcel {
+#[derive(Serialize, Deserialize)]
+struct Parcel<'a> {
+    edit: EditId,
+    label: Label,
+    #[serde(with = "serde_bytes")]
+    body: &'a [u8],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Label {
     shard: ShardId,
     group: GroupId,
     post: EditId,
-    edit: EditId,
-    body: Blob,
     uncached: bool,
 }
 
+/// Encoded parcels, back to back. A light load goes with Raft, which a heavy one would hold up.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Parcels(pub(super) Vec<Parcel>);
+pub(super) struct Parcels<const LIGHT: bool>(pub(super) Blob);
 
-impl Message for Parcels {
-    const NAME: &'static str = "bodies";
+impl<const LIGHT: bool> Message for Parcels<LIGHT> {
+    const NAME: &'static str = if LIGHT { "bodies" } else { "long bodies" };
+    const LANE: Lane = if LIGHT { Lane::Quick } else { Lane::Bulk };
 }
 
 /// The bodies of one round of admission.
 #[derive(Default)]
-pub(crate) struct Shipment(HashMap<ShardId, Vec<Parcel>>);
+pub(crate) struct Shipment(HashMap<ShardId, Load>);
+
+#[derive(Default)]
+struct Load {
+    parcels: Vec<u8>,
+    count: usize,
+}
 
 #[derive(Default)]
 pub(super) struct Transit(Mutex<Waiting>);
 
 #[derive(Default)]
 pub(super) struct Waiting {
-    /// By edit, each with the time that it came.
-    parcels: HashMap<EditId, (Parcel, Instant)>,
+    by_edit: HashMap<EditId, Held>,
     size_bytes: usize,
     reviewed: Option<Instant>,
 }
 
-impl Parcel {
-    fn size_bytes(&self) -> usize {
-        2 * size_of::<Self>() + self.body.len()
-    }
+struct Held {
+    /// Until it is late, a slice of the message that brought it.
+    body: Bytes,
+    label: Label,
+    came: Instant,
 }
 
 impl Shipment {
     /// Adds the bodies that came with a genuine run. One that its edit does not pin is ignored, so a
     /// carrier's damage costs the edit nothing.
     pub(crate) fn add(&mut self, shard: ShardId, run: &OpenRun, bodies: Vec<AttachedBody>) {
-        let parcel = |AttachedBody {
-                          edit,
-                          bytes,
-                          uncached,
-                      }| {
-            let (id, edit) = run.edits.get(usize::from(edit))?;
-            let post = match edit.action {
-                Action::Revise { post, .. } => post,
-                _ => *id,
+        for attached in bodies {
+            let Some((id, edit)) = run.edits.get(usize::from(attached.edit)) else {
+                continue;
             };
-            let pinned = edit.action.content()?.matches(&bytes);
-            pinned.then_some(Parcel {
+            let body = &attached.bytes[..];
+            if !edit.action.content().is_some_and(|it| it.matches(body)) {
+                continue;
+            }
+            let label = Label {
                 shard,
                 group: run.group,
-                post,
-                edit: *id,
-                body: bytes,
-                uncached,
-            })
-        };
-        self.0
-            .entry(shard)
-            .or_default()
-            .extend(bodies.into_iter().filter_map(parcel));
+                post: match edit.action {
+                    Action::Revise { post, .. } => post,
+                    _ => *id,
+                },
+                uncached: attached.uncached,
+            };
+            let (edit, load) = (*id, self.0.entry(shard).or_default());
+            postcard::to_io(&Parcel { edit, label, body }, &mut load.parcels)
+                .expect("memory takes every byte");
+            load.count += 1;
+        }
     }
 }
 
@@ -102,14 +120,16 @@ impl Transit {
         self.0.lock()
     }
 
-    pub(super) fn receive(&self, parcels: Vec<Parcel>) {
-        let (mut waiting, now) = (self.lock(), Instant::now());
-        for parcel in parcels {
-            if waiting.size_bytes < TRANSIT_BYTES {
-                waiting.size_bytes += parcel.size_bytes();
-                if let Some((old, _)) = waiting.parcels.insert(parcel.edit, (parcel, now)) {
-                    waiting.size_bytes -= old.size_bytes();
-                }
+    pub(super) fn receive(&self, Blob(parcels): Blob) {
+        let (mut waiting, came, mut rest) = (self.lock(), Instant::now(), &parcels[..]);
+        while waiting.size_bytes < TRANSIT_BYTES
+            && let Ok((Parcel { edit, label, body }, after)) = postcard::take_from_bytes(rest)
+        {
+            rest = after;
+            let body = parcels.slice_ref(body);
+            waiting.size_bytes += HELD_BYTES + body.len();
+            if let Some(old) = waiting.by_edit.insert(edit, Held { body, label, came }) {
+                waiting.size_bytes -= HELD_BYTES + old.body.len();
             }
         }
     }
@@ -121,10 +141,8 @@ impl Transit {
     ) -> Vec<Option<(Blob, bool)>> {
         let waiting = self.lock();
         let body = |edit| {
-            waiting
-                .parcels
-                .get(edit)
-                .map(|(parcel, _)| (parcel.body.clone(), parcel.uncached))
+            let held = waiting.by_edit.get(edit)?;
+            Some((Blob(held.body.clone()), held.label.uncached))
         };
         edits.map(body).collect()
     }
@@ -133,11 +151,11 @@ impl Transit {
 impl Waiting {
     /// Takes an edit's body, unless it is uncached.
     pub(super) fn take_cacheable(&mut self, edit: &EditId) -> Option<Blob> {
-        match self.parcels.entry(*edit) {
-            Entry::Occupied(held) if !held.get().0.uncached => {
-                let (parcel, _) = held.remove();
-                self.size_bytes -= parcel.size_bytes();
-                Some(parcel.body)
+        match self.by_edit.entry(*edit) {
+            Entry::Occupied(held) if !held.get().label.uncached => {
+                let Held { body, .. } = held.remove();
+                self.size_bytes -= HELD_BYTES + body.len();
+                Some(Blob(body))
             }
             _ => None,
         }
@@ -152,15 +170,19 @@ impl Waiting {
             return due;
         }
         self.reviewed = Some(now);
-        self.parcels.retain(|_, (parcel, came)| {
+        self.by_edit.retain(|edit, Held { body, label, came }| {
             if now - *came > STAY {
-                self.size_bytes -= parcel.size_bytes();
+                self.size_bytes -= HELD_BYTES + body.len();
                 return false;
             }
             let late_at = *came + LATE;
-            if late_at <= now && before.is_none_or(|at| at < late_at) && !parcel.uncached {
-                let edits = due.entry((parcel.shard, parcel.group)).or_default();
-                edits.push((parcel.edit, parcel.post));
+            if late_at <= now && before.is_none_or(|at| at < late_at) {
+                // It must not keep the bodies that came with it in memory.
+                *body = Bytes::copy_from_slice(body);
+                if !label.uncached {
+                    let edits = due.entry((label.shard, label.group)).or_default();
+                    edits.push((*edit, label.post));
+                }
             }
             true
         });
@@ -171,25 +193,29 @@ impl Waiting {
 impl Bodies {
     /// Sends bodies to their shards' replicas. Call it before forwarding their runs.
     pub(crate) fn ship(&self, shipment: Shipment) {
-        // Shards with the same replicas share one message, encoded once.
-        let mut loads = HashMap::<Vec<NodeId>, Vec<Parcel>>::default();
-        for (shard, parcels) in shipment
-            .0
-            .into_iter()
-            .filter(|(_, parcels)| !parcels.is_empty())
-        {
+        // Shards with the same replicas share one message.
+        let mut loads = HashMap::<Vec<NodeId>, Load>::default();
+        for (shard, load) in shipment.0 {
             let mut replicas = self.node.replicas(shard);
             replicas.sort_unstable();
-            loads.entry(replicas).or_default().extend(parcels);
+            match loads.entry(replicas) {
+                Entry::Vacant(room) => drop(room.insert(load)),
+                Entry::Occupied(mut all) => {
+                    all.get_mut().parcels.extend(load.parcels);
+                    all.get_mut().count += load.count;
+                }
+            }
         }
-        for (replicas, parcels) in loads {
-            let (me, parcels) = (self.node.id(), Parcels(parcels));
-            self.node.peers().send_to_all(
-                replicas.iter().copied().filter(|node| *node != me),
-                &parcels,
-            );
+        let (me, peers) = (self.node.id(), self.node.peers());
+        for (replicas, Load { parcels, count }) in loads {
+            let others = replicas.iter().copied().filter(|node| *node != me);
+            let parcels = Blob::from(parcels);
+            match parcels.len() <= LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
+                true => peers.send_to_all(others, &Parcels::<true>(parcels.clone())),
+                false => peers.send_to_all(others, &Parcels::<false>(parcels.clone())),
+            }
             if replicas.contains(&me) {
-                self.transit.receive(parcels.0);
+                self.transit.receive(parcels);
             }
         }
     }
@@ -203,12 +229,15 @@ impl Bodies {
             let Ok((_, verdicts)) = reader.and_then(|reader| reader.decided(&edits)) else {
                 continue;
             };
-            let decided = parcels
-                .into_iter()
-                .zip(verdicts)
-                .filter(|(_, verdict)| verdict.is_some());
-            let take = |((edit, post), _)| Some((post, self.transit.lock().take_cacheable(&edit)?));
-            self.refill(shard, group, &decided.filter_map(take).collect::<Vec<_>>());
+            let (mut saved, mut waiting) = (Vec::new(), self.transit.lock());
+            for ((edit, post), verdict) in parcels.into_iter().zip(verdicts) {
+                let body = verdict.and_then(|_| waiting.take_cacheable(&edit));
+                if let (Some(Decided::Saved { .. }), Some(body)) = (verdict, body) {
+                    saved.push((post, body));
+                }
+            }
+            drop(waiting);
+            self.refill(shard, group, &saved);
         }
     }
 }

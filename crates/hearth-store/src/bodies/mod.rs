@@ -52,7 +52,7 @@ impl BodyCache {
     }
 
     /// Does the disk work that has built up, and keeps within the limit by dropping the oldest
-    /// files of the largest shelf. Call it several times a second, on a thread that may block.
+    /// files of the largest shelf. Call it often, on a thread that may block.
     pub fn tend(&self) -> io::Result<()> {
         let shelves: Vec<_> = self.shelves.read().values().cloned().collect();
         shelves.iter().try_for_each(|shelf| shelf.tend())?;
@@ -61,5 +61,12 @@ impl BodyCache {
             largest.expect("a size needs a shelf").evict()?;
         }
         Ok(())
+    }
+}
+
+impl Drop for BodyCache {
+    /// Keeps the newest bodies across a restart, if that can be done.
+    fn drop(&mut self) {
+        self.tend().ok();
     }
 }

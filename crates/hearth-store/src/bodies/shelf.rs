@@ -59,13 +59,19 @@ struct Segment {
     file: Option<Arc<dyn File>>,
     /// The length that is in the file.
     written: usize,
-    /// The records that follow it.
+    /// The records that follow it, while they are being written.
+    writing: Bytes,
+    /// The records that follow those.
     unwritten: Vec<u8>,
 }
 
 impl Segment {
     fn len(&self) -> usize {
-        self.written + self.unwritten.len()
+        self.unwritten_from() + self.unwritten.len()
+    }
+
+    fn unwritten_from(&self) -> usize {
+        self.written + self.writing.len()
     }
 }
 
@@ -145,7 +151,12 @@ impl Shelf {
         let place = *state.index.get(&key(post))?;
         let segment = state.segments.get(&place.segment())?;
         let record = match place.offset().checked_sub(segment.written) {
-            Some(offset) => Bytes::copy_from_slice(&segment.unwritten[offset..][..place.len()]),
+            Some(offset) => {
+                Bytes::copy_from_slice(match offset.checked_sub(segment.writing.len()) {
+                    Some(offset) => &segment.unwritten[offset..][..place.len()],
+                    None => &segment.writing[offset..][..place.len()],
+                })
+            }
             None => {
                 let (file, mut record) = (segment.file.clone()?, vec![0; place.len()]);
                 drop(state);
@@ -161,7 +172,7 @@ impl Shelf {
     /// after that a restart no longer replays the retractions.
     pub fn settle(&self) -> io::Result<()> {
         let mut unsynced = self.files.lock();
-        self.work(&mut unsynced)?;
+        self.erase_from_files(&mut unsynced)?;
         for number in mem::take(&mut *unsynced) {
             if self.file(number).is_some_and(|file| file.sync().is_err()) {
                 self.remove(number)?;
@@ -199,7 +210,17 @@ impl Shelf {
     }
 
     pub(super) fn tend(&self) -> io::Result<()> {
-        self.work(&mut self.files.lock())
+        let mut unsynced = self.files.lock();
+        self.erase_from_files(&mut unsynced)?;
+        let state = self.state.lock();
+        let waiting = state.segments.iter();
+        let waiting = waiting.filter(|(_, segment)| !segment.unwritten.is_empty());
+        let numbers: Vec<u32> = waiting.map(|(&number, _)| number).collect();
+        drop(state);
+        for number in numbers {
+            self.write_out(number).or_else(|_| self.remove(number))?;
+        }
+        Ok(())
     }
 
     /// Drops the oldest file.
@@ -209,9 +230,9 @@ impl Shelf {
         oldest.map_or(Ok(()), |oldest| self.remove(oldest))
     }
 
-    /// Reads the old files, writes the new records, and zeroes the erased ones. A file that fails
-    /// is removed, so a full or faulty disk costs bodies but never an erasure.
-    fn work(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
+    /// Reads the old files, and zeroes the erased records. A file that fails is removed, so a full
+    /// or faulty disk costs bodies but never an erasure.
+    fn erase_from_files(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
         while let Some(number) = { self.state.lock().unread.last().copied() } {
             // What the last run zeroed may not have been synced.
             unsynced.insert(number);
@@ -222,20 +243,7 @@ impl Shelf {
                 state.erased_unread = HashSet::default();
             }
         }
-        let waiting = |state: &State| -> Vec<u32> {
-            state
-                .segments
-                .iter()
-                .filter(|(_, segment)| !segment.unwritten.is_empty())
-                .map(|(&number, _)| number)
-                .collect()
-        };
-        // Taken first, so that each of these records is in its file before it is zeroed.
         let erased = mem::take(&mut self.state.lock().erased);
-        let numbers = waiting(&self.state.lock());
-        for number in numbers {
-            self.write_out(number).or_else(|_| self.remove(number))?;
-        }
         for place in erased {
             let Some(file) = self.file(place.segment()) else {
                 continue;
@@ -257,7 +265,7 @@ impl Shelf {
         let segment = Segment {
             file: Some(file),
             written: sound,
-            unwritten: Vec::new(),
+            ..Segment::default()
         };
         self.state.lock().segments.insert(number, segment);
         // Newest first, so that of two records for one post the later stays.
@@ -279,20 +287,22 @@ impl Shelf {
             Some(file) => file,
             None => self.disk.create(&number.to_string())?.into(),
         };
-        let (offset, records) = {
-            let segment = &self.state.lock().segments[&number];
-            (segment.written, segment.unwritten.clone())
-        };
+        let (offset, records) = self.with_segment(number, |segment| {
+            segment.writing = mem::take(&mut segment.unwritten).into();
+            (segment.written, segment.writing.clone())
+        });
         file.write_at(offset as u64, &records)?;
-        let mut state = self.state.lock();
-        let segment = state
-            .segments
-            .get_mut(&number)
-            .expect("only a holder of the files lock removes");
-        segment.file = Some(file);
-        segment.written += records.len();
-        segment.unwritten = segment.unwritten.split_off(records.len());
+        self.with_segment(number, |segment| {
+            segment.file = Some(file);
+            segment.written += mem::take(&mut segment.writing).len();
+        });
         Ok(())
+    }
+
+    fn with_segment<T>(&self, number: u32, work: impl FnOnce(&mut Segment) -> T) -> T {
+        let segments = &mut self.state.lock().segments;
+        let segment = segments.get_mut(&number);
+        work(segment.expect("only a holder of the files lock removes"))
     }
 
     /// Removes a file, durably, and its records from the index.
@@ -301,9 +311,10 @@ impl Shelf {
         let segment = state.segments.remove(&number).unwrap_or_default();
         state.newest += u32::from(state.newest == number);
         drop(state);
+        let size_bytes = segment.len();
         // The file says which rows are its own, which spares a scan of the whole index.
         match segment.file.and_then(|file| walk(number, &*file).ok()) {
-            Some((live, sound)) if sound == segment.written && segment.unwritten.is_empty() => {
+            Some((live, sound)) if sound == size_bytes => {
                 for batch in live.chunks(1024) {
                     let index = &mut self.state.lock().index;
                     for (post, place) in batch {
@@ -365,14 +376,14 @@ impl State {
         }
     }
 
-    /// Zeroes a record in memory at once. It is queued for the file in any case, since a copy of
-    /// it may be on its way there.
+    /// Zeroes a record in memory, or queues that if it is in its file or on its way there.
     fn zero(&mut self, place: Place) {
-        if let Some(segment) = self.segments.get_mut(&place.segment())
-            && let Some(offset) = place.offset().checked_sub(segment.written)
-        {
-            segment.unwritten[offset..][LENGTH_BYTES..place.len()].fill(0);
+        let Some(segment) = self.segments.get_mut(&place.segment()) else {
+            return;
+        };
+        match place.offset().checked_sub(segment.unwritten_from()) {
+            Some(offset) => segment.unwritten[offset..][LENGTH_BYTES..place.len()].fill(0),
+            None => self.erased.push(place),
         }
-        self.erased.push(place);
     }
 }
