@@ -26,6 +26,7 @@ pub use format::signed::{Signable, Signed};
 pub use log::checkpoint::Checkpoint;
 pub use log::entry::{Effect, Entry, PostAt, Standing};
 pub use log::frame::{Frame, FrameHeader, Section};
+pub use log::receipt::Receipt;
 pub use page::{Page, PageKey};
 pub use rules::verdict::{Answer, Reason, Rejection, Retry, Verdict, Wait};
 

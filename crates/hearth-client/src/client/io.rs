@@ -127,8 +127,11 @@ impl Client {
         self.session.switch(hello);
         let passes = self.held.values().filter_map(|it| self.session.pass(it));
         for passes in passes.collect::<Vec<_>>().chunks(limits::CALL_ITEMS) {
-            let (passes, dropped) = (passes.to_vec(), Vec::new());
-            (self.session).send(ClientMessage::Hold(Hold { passes, dropped }));
+            let passes = passes.to_vec();
+            (self.session).send(ClientMessage::Hold(Hold {
+                passes,
+                ..Hold::default()
+            }));
         }
         for group in self.followers.keys().copied().collect::<Vec<_>>() {
             self.with_follower(group, |follower, _| follower.reconnected());

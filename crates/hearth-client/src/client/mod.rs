@@ -1,6 +1,7 @@
 //! The client as its caller sees it. `io` has the side that faces the sockets.
 
 mod io;
+mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -233,8 +234,11 @@ impl Client {
     /// Offers a member's bodies to the server, which asks for them with [`Want`](crate::Event::Want).
     pub fn hold(&mut self, member: Device) {
         if let Some(pass) = self.session.pass(&member) {
-            let (passes, dropped) = (vec![pass], Vec::new());
-            (self.session).send(ClientMessage::Hold(Hold { passes, dropped }));
+            let passes = vec![pass];
+            (self.session).send(ClientMessage::Hold(Hold {
+                passes,
+                ..Hold::default()
+            }));
         }
         self.held.insert(member.author, member);
     }
@@ -242,8 +246,11 @@ impl Client {
     /// Ends the offer of a member's bodies.
     pub fn release(&mut self, member: Did) {
         if self.held.remove(&member).is_some() {
-            let (passes, dropped) = (Vec::new(), vec![member]);
-            (self.session).send(ClientMessage::Hold(Hold { passes, dropped }));
+            let dropped = vec![member];
+            (self.session).send(ClientMessage::Hold(Hold {
+                dropped,
+                ..Hold::default()
+            }));
         }
     }
 

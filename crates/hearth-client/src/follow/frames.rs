@@ -52,7 +52,7 @@ impl Follower {
         }
     }
 
-    fn advance(
+    pub(super) fn advance(
         &mut self,
         session: &mut Session,
         header: FrameHeader,
@@ -96,6 +96,9 @@ impl Follower {
             self.view.bodies.trim(self.options.max_body_bytes);
         }
         (self.view.seq, self.view.epoch) = (last, Some(header.epoch));
+        if let Some(frame) = frame.as_ref().filter(|_| self.options.max_frame_bytes > 0) {
+            (self.view.recent).push(frame, self.options.max_frame_bytes);
+        }
         self.view.seen = frame.map(|frame| frame.header);
         session.link.progressed(session.now_ms);
         let posts = self.track_bodies(session, &mut entries);

@@ -7,6 +7,7 @@ mod frames;
 mod freshness;
 mod loading;
 mod missing;
+mod offered;
 mod options;
 
 use hearth_core::log::frame::follows;

@@ -25,6 +25,8 @@ pub struct Following {
     pub max_pages: usize,
     /// The most bytes of bodies to hold.
     pub max_body_bytes: usize,
+    /// The most bytes of the newest frames to hold, for peers that lack them.
+    pub max_frame_bytes: usize,
     /// How many entries a jump to a checkpoint must save for it to be made.
     pub jump_entries: u64,
 }
@@ -40,6 +42,7 @@ impl Default for Following {
             member: None,
             max_pages: 1024,
             max_body_bytes: 8 << 20,
+            max_frame_bytes: 0,
             jump_entries: 100_000,
         }
     }

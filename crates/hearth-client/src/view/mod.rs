@@ -3,6 +3,7 @@
 mod bodies;
 mod history;
 mod pages;
+mod recent;
 mod saved;
 
 use std::ops::Range;
@@ -19,6 +20,7 @@ use hearth_core::{
 pub(crate) use self::bodies::Bodies;
 use self::history::History;
 use self::pages::Pages;
+use self::recent::Recent;
 use crate::Applied;
 
 /// The pages and bodies of a group that a reader holds. Whether it is fresh is for the
@@ -39,6 +41,7 @@ pub struct View {
     pub(crate) history: Option<History>,
     pub(crate) pages: Pages,
     pub(crate) bodies: Bodies,
+    pub(crate) recent: Recent,
 }
 
 impl View {
@@ -54,6 +57,7 @@ impl View {
             history: Some(History::default()),
             pages: Pages::default(),
             bodies: Bodies::default(),
+            recent: Recent::default(),
         }
     }
 
@@ -136,7 +140,7 @@ impl View {
     /// Forgets all that is held, but not the number.
     pub(crate) fn clear(&mut self) {
         (self.pages, self.bodies) = (Pages::at(self.seq), Bodies::default());
-        self.history = None;
+        (self.history, self.recent) = (None, Recent::default());
     }
 
     /// Begins anew from a checkpoint.

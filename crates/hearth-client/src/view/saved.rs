@@ -7,7 +7,7 @@ use hearth_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{History, Pages, View};
+use super::{History, Pages, Recent, View};
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -21,6 +21,7 @@ struct Saved {
     log: Option<LogTree>,
     pages: Vec<(PageKey, Blob)>,
     bodies: Vec<(EditId, Blob)>,
+    recent: Recent,
 }
 
 impl View {
@@ -41,6 +42,7 @@ impl View {
             log: self.history.as_ref().map(History::tree),
             pages,
             bodies: self.bodies.cacheable().collect(),
+            recent: self.recent.clone(),
         });
         [&Hash::of(&[&saved]).0, &saved[..]].concat()
     }
@@ -60,6 +62,7 @@ impl View {
             channels: saved.channels,
             history: saved.log.map(History::new),
             pages: Pages::at(saved.seq),
+            recent: saved.recent,
             ..Self::new(saved.group)
         };
         for (key, bytes) in saved.pages {

@@ -3,3 +3,4 @@
 pub mod checkpoint;
 pub mod entry;
 pub mod frame;
+pub mod receipt;

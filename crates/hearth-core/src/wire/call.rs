@@ -8,7 +8,7 @@ use super::{PostView, Problem};
 use crate::page::{Core, Member};
 use crate::{
     Blob, ChannelNo, Checkpoint, Cid, Did, EditId, Frame, GroupId, Hash, MemberNo, PageKey,
-    PostUri, Seq, Signed, Verdict,
+    PostUri, PublicKey, Receipt, Seq, Signed, Verdict,
 };
 
 macro_rules! calls {
@@ -135,6 +135,9 @@ pub struct GetMembers {
     /// Only this member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub did: Option<Did>,
+    /// With `did`: only if they are a current member, and have not revoked this key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PublicKey>,
     /// The first number.
     #[serde(default)]
     pub from: MemberNo,
@@ -303,6 +306,14 @@ pub struct BodyRef {
     pub cid: Cid,
 }
 
+impl BodyRef {
+    /// Names this body to those who know of it, and to nobody else.
+    pub fn digest(&self, group: GroupId) -> Hash {
+        let (owner, post) = (self.uri.owner.as_str().as_bytes(), &self.uri.post.0);
+        Hash::of(&[b"hearth.kept.1\0", &group.0, post, &self.cid.0.0, owner])
+    }
+}
+
 /// The body of one version of one post.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Body {
@@ -346,6 +357,9 @@ pub struct GetVerdicts {
     /// Encoded runs.
     #[serde(default)]
     pub runs: Vec<Blob>,
+    /// Whether to send each verdict under the host's signature too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub signed: bool,
 }
 
 /// The verdicts that are stored. An edit that is missing had none at this number.
@@ -357,6 +371,9 @@ pub struct Verdicts {
     pub stale: bool,
     /// The verdicts.
     pub verdicts: Vec<EditVerdict>,
+    /// The same, signed, if that was asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub receipts: Vec<Signed<Receipt>>,
 }
 
 /// The verdict on one edit.

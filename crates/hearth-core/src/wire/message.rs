@@ -128,6 +128,13 @@ pub struct Hello {
     pub epoch: Option<u32>,
 }
 
+impl Hello {
+    /// The server's clock, in milliseconds since 1970. A challenge begins with it, in seconds.
+    pub fn time_ms(&self) -> Option<u64> {
+        u64::from_be_bytes(*self.challenge.first_chunk()?).checked_mul(1000)
+    }
+}
+
 /// Runs to decide. It is also the input of `example.hearth.submit`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {
@@ -230,13 +237,16 @@ pub struct Response {
 }
 
 /// An offer to supply bodies.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     /// One for each member whose own records the client holds.
     pub passes: Vec<Pass>,
     /// Members whose records it no longer holds.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped: Vec<Did>,
+    /// The [digests](BodyRef::digest) of bodies that it keeps for their owners.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept: Vec<crate::Hash>,
 }
 
 /// Bodies that the server lacks.

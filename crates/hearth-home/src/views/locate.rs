@@ -85,6 +85,7 @@ impl Home {
             group,
             ids: vec![edit],
             runs: Vec::new(),
+            signed: false,
         };
         match self
             .call(&member.device, request)

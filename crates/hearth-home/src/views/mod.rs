@@ -133,6 +133,7 @@ impl Home {
         let request = GetMembers {
             group,
             did: Some(did),
+            key: None,
             from: 0,
             limit: Some(1),
         };

@@ -3,6 +3,9 @@
 //! A connection offers to hold a member's bodies by showing that member's pass. Few offers are ever
 //! used, so a pass is checked only when its holder is about to be asked: a reconnect storm then
 //! costs no signature here.
+//!
+//! Someone who keeps another's body offers it by its digest. That needs no pass: they are asked only
+//! for a body that they have shown that they know of.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hearth_core::wire::call::Body;
 use hearth_core::wire::{ClientMessage, Hold, Pass, ServerMessage, Want};
-use hearth_core::{Did, GroupId, limits};
+use hearth_core::{Did, GroupId, Hash, limits};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -23,7 +26,7 @@ use super::Shown;
 use super::fetch::genuine;
 use crate::api::{Outgoing, Part};
 
-/// Members that one connection may hold for. Further offers are ignored.
+/// Members, and single bodies, that one connection may hold. Further offers are ignored.
 const CONNECTION_MEMBERS: usize = 1 << 16;
 /// The same for the whole node.
 const NODE_MEMBERS: usize = 1 << 20;
@@ -37,9 +40,12 @@ const WANT_BODIES: usize = limits::CLIENT_MESSAGE_BYTES / (limits::BODY_BYTES + 
 /// Says whether a pass that came on a connection is good.
 type Verify = Box<dyn Fn(&Pass) -> bool + Send + Sync>;
 
-/// The offers for each member, oldest first.
+/// The offers for each member, and those for single bodies by digest, oldest first.
 #[derive(Default)]
-pub(crate) struct Holders(Mutex<HashMap<Did, Vec<Offer>>>);
+pub(crate) struct Holders(
+    Mutex<HashMap<Did, Vec<Offer>>>,
+    Mutex<HashMap<Hash, Vec<Arc<Holder>>>>,
+);
 
 #[derive(Clone)]
 struct Offer {
@@ -67,6 +73,7 @@ pub(crate) struct Supplier {
     holders: Arc<Holders>,
     holder: Arc<Holder>,
     members: HashSet<Did>,
+    kept: HashSet<Hash>,
 }
 
 impl Holders {
@@ -83,6 +90,7 @@ impl Holders {
             holders: self.clone(),
             holder,
             members: HashSet::default(),
+            kept: HashSet::default(),
         }
     }
 
@@ -96,16 +104,18 @@ impl Holders {
                 .or_default()
                 .push(*shown);
         }
-        let mut replies = FuturesUnordered::new();
+        let mut asked = self.keepers(group, wanted);
         for (owner, wanted) in &by_owner {
-            for holder in self.of(owner) {
-                let ask = |part| {
-                    let reply = holder.want(group, part)?;
-                    Some(async move { (part, reply.await.unwrap_or_default()) })
-                };
-                replies.extend(wanted.chunks(WANT_BODIES).filter_map(ask));
-            }
+            asked.extend(self.of(owner).into_iter().map(|it| (it, wanted.clone())));
             tokio::task::coop::consume_budget().await;
+        }
+        let mut replies = FuturesUnordered::new();
+        for (holder, wanted) in &asked {
+            let ask = |part| {
+                let reply = holder.want(group, part)?;
+                Some(async move { (part, reply.await.unwrap_or_default()) })
+            };
+            replies.extend(wanted.chunks(WANT_BODIES).filter_map(ask));
         }
         let mut found = HashMap::default();
         while found.len() < wanted.len()
@@ -114,6 +124,20 @@ impl Holders {
             found.extend(genuine(part, bodies));
         }
         found.into_values().collect()
+    }
+
+    /// The connections that keep some of `wanted` for their owners, and which.
+    fn keepers(&self, group: GroupId, wanted: &[Shown]) -> Vec<(Arc<Holder>, Vec<Shown>)> {
+        let (kept, mut asked) = (self.1.lock(), HashMap::default());
+        for shown in wanted.iter().filter(|_| !kept.is_empty()) {
+            let keepers = kept.get(&shown.reference.digest(group));
+            for holder in keepers.into_iter().flatten().take(ASKED_HOLDERS) {
+                let theirs = asked.entry(Arc::as_ptr(holder));
+                let (_, theirs) = theirs.or_insert_with(|| (holder.clone(), Vec::new()));
+                theirs.push(*shown);
+            }
+        }
+        asked.into_values().collect()
     }
 
     /// The connections to ask for a member's bodies. An offer with a bad pass is dropped.
@@ -158,7 +182,21 @@ impl Holder {
 }
 
 impl Supplier {
-    fn hold(&mut self, Hold { passes, dropped }: Hold) {
+    fn hold(
+        &mut self,
+        Hold {
+            passes,
+            dropped,
+            kept,
+        }: Hold,
+    ) {
+        for digest in kept {
+            let mut all = self.holders.1.lock();
+            let has_room = self.kept.len() < CONNECTION_MEMBERS && all.len() < NODE_MEMBERS;
+            if has_room && self.kept.insert(digest) {
+                all.entry(digest).or_default().push(self.holder.clone());
+            }
+        }
         let mut offers = self.holders.0.lock();
         for member in dropped.iter().chain(passes.iter().map(|pass| &pass.author)) {
             if self.members.remove(member) {
@@ -194,7 +232,7 @@ impl Part for Supplier {
     }
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
-        if self.members.is_empty() {
+        if self.members.is_empty() && self.kept.is_empty() {
             return Poll::Pending;
         }
         let mut wants = self.holder.wants.lock();
@@ -212,6 +250,14 @@ impl Drop for Supplier {
             closed: true,
             ..Wants::default()
         };
+        for digest in &self.kept {
+            let mut all = self.holders.1.lock();
+            let keepers = all.entry(*digest).or_default();
+            keepers.retain(|holder| !Arc::ptr_eq(holder, &self.holder));
+            if keepers.is_empty() {
+                all.remove(digest);
+            }
+        }
         let mut offers = self.holders.0.lock();
         for member in &self.members {
             withdraw(&mut offers, member, &self.holder);

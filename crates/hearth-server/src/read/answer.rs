@@ -11,7 +11,8 @@ use hearth_core::wire::call::{
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
-    Blob, ChannelNo, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run, SecretKey, Seq, Signed,
+    Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Receipt, Run,
+    SecretKey, Seq, Signed,
 };
 use hearth_replica::machine::GroupReader;
 
@@ -74,7 +75,12 @@ impl Answerer<'_> {
     }
 
     fn members(&self, get: &GetMembers) -> Result<Members, Problem> {
+        let lacks_key = |did| match get.key {
+            Some(key) => Ok(!self.group.is_member(did, key).map_err(unreadable)?.1),
+            None => Ok::<_, Problem>(false),
+        };
         let wanted = || match &get.did {
+            Some(did) if lacks_key(did)? => Ok(0..0),
             Some(did) => match self.group.member(did).map_err(unreadable)? {
                 Some(number) => Ok::<_, Problem>(number..number + 1),
                 None => Ok(0..0),
@@ -221,10 +227,22 @@ impl Answerer<'_> {
             let verdict = decided?.verdict();
             Some(EditVerdict { id, verdict })
         });
+        let verdicts: Vec<_> = verdicts.collect();
+        let sign = |&EditVerdict { id, verdict }: &EditVerdict| {
+            let receipt = Receipt {
+                v: FORMAT_VERSION,
+                group: self.id,
+                epoch: self.epoch,
+                id,
+                verdict,
+            };
+            Signed::new(&receipt, self.host)
+        };
         Ok(Verdicts {
             seq,
             stale: self.stale,
-            verdicts: verdicts.collect(),
+            receipts: verdicts.iter().filter(|_| get.signed).map(sign).collect(),
+            verdicts,
         })
     }
 }

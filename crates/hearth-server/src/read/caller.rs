@@ -148,6 +148,7 @@ fn nothing_of(group: GroupId) -> Call {
     Call::GetMembers(GetMembers {
         group,
         did: None,
+        key: None,
         from: 0,
         limit: Some(0),
     })

@@ -134,7 +134,7 @@ async fn hold(client: &mut Client, pass: Pass) {
     client
         .send(ClientMessage::Hold(Hold {
             passes: vec![pass],
-            dropped: Vec::new(),
+            ..Hold::default()
         }))
         .await;
     no_want(client).await;

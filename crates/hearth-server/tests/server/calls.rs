@@ -91,6 +91,7 @@ async fn members_are_found_by_number_and_by_did() {
         let get = GetMembers {
             group,
             did,
+            key: None,
             from,
             limit,
         };
@@ -144,11 +145,25 @@ async fn whoever_holds_a_signed_run_may_ask_for_its_verdict() {
     client.close(&owner, group).await;
     let (id, run) = owner.edit(group.id, group.post(b"hello"));
     client.save(std::slice::from_ref(&run)).await;
-    let group = group.id;
-    let mut ask = async |ids, runs| client.call(GetVerdicts { group, ids, runs }, None).await;
+    let (group, host) = (group.id, client.hello.host);
+    let mut ask = async |ids, runs| {
+        client
+            .call(
+                GetVerdicts {
+                    group,
+                    ids,
+                    runs,
+                    signed: true,
+                },
+                None,
+            )
+            .await
+    };
 
     let found = ask(vec![], vec![run.run.clone()]).await.unwrap();
     assert_eq!(found.verdicts[0].verdict, Verdict::Saved(4));
+    let receipt = found.receipts[0].verify(host).unwrap();
+    assert_eq!((receipt.id, receipt.verdict), (id, Verdict::Saved(4)));
     let by_id = ask(vec![id], vec![run.run.clone()]).await.unwrap_err();
     assert_eq!(by_id.error, ProblemCode::AuthRequired);
     let forged = ask(vec![], vec![crate::support::forged(&run).run]).await;

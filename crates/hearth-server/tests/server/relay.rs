@@ -232,8 +232,12 @@ async fn a_member_writes_and_supplies_bodies_through_a_chain() {
     let far = cluster.relay(&[near.address()]);
     let mut home = connect(far.address()).await;
     let (passes, dropped) = (vec![home.pass(&owner.device)], Vec::new());
-    home.send(ClientMessage::Hold(Hold { passes, dropped }))
-        .await;
+    home.send(ClientMessage::Hold(Hold {
+        passes,
+        dropped,
+        kept: Vec::new(),
+    }))
+    .await;
     let (post, _) = home.act(&owner, group, group.post(b"kept at home")).await;
 
     let supply = async {

@@ -71,6 +71,7 @@ impl Scene {
                     group: group.id,
                     ids: ids.to_vec(),
                     runs: Vec::new(),
+                    signed: false,
                 };
                 for stored in self.logs.call(node, call).unwrap().verdicts {
                     let now_us = self.book.now_us();

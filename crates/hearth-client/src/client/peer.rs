@@ -1,0 +1,42 @@
+//! What peer sync needs of a client.
+
+use hearth_core::wire::{ClientMessage, Hold};
+use hearth_core::{Device, Frame, GroupId, Hash, Invalid, limits};
+
+use super::Client;
+
+impl Client {
+    /// Gives a view a frame that came from a peer. It is checked as one from a server is, and never
+    /// makes the view fresh. One that does not go on from the view's number is passed over.
+    pub fn offer_frame(&mut self, group: GroupId, frame: Frame) -> Result<(), Invalid> {
+        let taken = self.with_follower(group, |it, session| it.offered_frame(session, frame));
+        taken.unwrap_or(Ok(()))
+    }
+
+    /// Tells the server in use that the bodies with these digests can be had here. The offer ends
+    /// with the connection.
+    pub fn keep(&mut self, digests: &[Hash]) {
+        for kept in digests.chunks(limits::CALL_ITEMS) {
+            let kept = kept.to_vec();
+            (self.session).send(ClientMessage::Hold(Hold {
+                kept,
+                ..Hold::default()
+            }));
+        }
+    }
+
+    /// Whose pass a group is followed with.
+    pub fn reader(&self, group: GroupId) -> Option<&Device> {
+        self.followers.get(&group)?.member()
+    }
+
+    /// The clock of the server in use when it said hello, in milliseconds since 1970.
+    pub fn greeted_at_ms(&self) -> Option<u64> {
+        self.session.hello.as_ref()?.time_ms()
+    }
+
+    /// The time that was last [set](Client::set_time).
+    pub fn now_ms(&self) -> u64 {
+        self.session.now_ms
+    }
+}
