@@ -17,7 +17,8 @@ use crate::api::{self, Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
-use crate::node::{Dialer, Node, Observer, Opened, TABLES, Threads};
+use crate::node::{Dialer, Node, Observer, Opened, Pressure, TABLES, Threads};
+use crate::priority::Priority;
 use crate::read::{self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source};
 use crate::{Config, admin};
 
@@ -84,10 +85,14 @@ impl Running {
     fn start(config: &Config) -> Result<Self> {
         config.check()?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let pressure = Arc::new(Pressure::default());
+        let felt = pressure.clone();
+        runtime.on_thread_park(move || felt.rest());
+        runtime.on_thread_start(|| Priority::Working.take());
         let runtime = runtime.thread_name("clients").enable_all().build()?;
         let entered = runtime.enter();
 
-        let opened = Opened::open(config)?;
+        let opened = Opened::open(config, pressure)?;
         let node = opened.node.clone();
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         let admin_listener = api::bind(config.admin_listen)?;

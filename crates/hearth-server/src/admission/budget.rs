@@ -23,14 +23,14 @@ const SENDER_EDITS: [usize; CLASSES] = [
 ];
 /// What counts as little, in the second half of a budget.
 const LITTLE: Size = Size {
-    edits: MIN_CREDIT,
+    edits: 64,
     bytes: 64 << 10,
 };
 
 /// The backlog edits that credit aims to have waiting, among all senders.
 const CREDIT_POOL: usize = 32_768;
-/// Less credit would cut runs short, and so cost more signatures.
-const MIN_CREDIT: usize = 64;
+/// Enough for a short backlog, or to keep a long one's place in the lobby.
+const MIN_CREDIT: usize = 32;
 const MAX_CREDIT: usize = 8192;
 
 /// What is unanswered on the whole node.
@@ -98,6 +98,16 @@ impl Budget {
         share.clamp(MIN_CREDIT, MAX_CREDIT) as u32
     }
 
+    /// The credit of a sender with `unanswered` backlog edits, and `turn_edits` left of its turn.
+    pub(super) fn credit_in_turn(&self, unanswered: usize, turn_edits: usize) -> u32 {
+        let backlog = Class::Backlog as usize;
+        if turn_edits == 0 || self.bytes[backlog].load(Relaxed) > CLASS_BYTES[backlog] / 3 {
+            return self.credit();
+        }
+        let credit = (unanswered + turn_edits).min(MAX_CREDIT);
+        self.credit().max(credit as u32)
+    }
+
     pub(super) fn load(&self) -> Load {
         Load {
             unanswered_bytes: self.bytes.iter().map(|bytes| bytes.load(Relaxed)).sum(),
@@ -145,7 +155,7 @@ mod tests {
     #[test]
     fn credit_falls_as_senders_drain_and_returns_when_they_are_done() {
         let budget = Budget::default();
-        let mut senders = vec![Size::default(); 1000];
+        let mut senders = vec![Size::default(); 2000];
         assert_eq!(budget.credit() as usize, MAX_CREDIT);
         senders
             .iter_mut()

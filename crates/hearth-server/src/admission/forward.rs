@@ -26,7 +26,7 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// own shards.
 const OVERDUE: Duration = Duration::from_millis(300);
 /// The most backlog that is sent at once to a shard with live edits, which cannot pass it there.
-const LIVE_SHARD_EDITS: usize = 256;
+const LIVE_SHARD_EDITS: usize = 512;
 /// How long a shard counts as having live edits after the last one.
 const LIVE_SPELL: Duration = Duration::from_millis(500);
 const NO_MAJORITY_DELAY_MS: u32 = 100;

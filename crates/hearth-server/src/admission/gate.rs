@@ -13,6 +13,7 @@ use super::check::Checker;
 use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::inbox::Inbox;
+use super::lobby::Lobby;
 use super::queue::Queue;
 use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
 use crate::bodies::Shipment;
@@ -23,9 +24,6 @@ const ROUND: Size = Size {
     edits: 1024,
     bytes: 1 << 20,
 };
-/// While backlog waits, live runs are gathered for this long, so that they share their signature
-/// checks, messages and syncs.
-const LIVE_GAP: Duration = Duration::from_millis(3);
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
 /// For each tempo, how long a run may wait for its turn before it goes back to its outbox. Its
@@ -41,6 +39,7 @@ pub(super) struct Gate<'a> {
     inbox: &'a Inbox,
     /// One for each tempo.
     queues: [Queue; 2],
+    lobby: Lobby,
     /// Whether all the backlog that waits is for shards with no room. Any mail or review ends that.
     is_blocked: bool,
     foundings: Foundings<'a>,
@@ -55,6 +54,7 @@ impl<'a> Gate<'a> {
             admission,
             inbox: &admission.inboxes[number],
             queues: Default::default(),
+            lobby: Lobby::default(),
             is_blocked: false,
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
@@ -65,16 +65,18 @@ impl<'a> Gate<'a> {
 
     pub(super) fn run(mut self) {
         let start = Instant::now();
-        let (mut review_at, mut expire_at, mut live_at) = (start, start, start);
+        let (mut review_at, mut expire_at) = (start, start);
         loop {
             let is_waiting =
                 self.is_blocked || !self.forwarder.is_idle() || !self.foundings.is_empty();
-            let deadlines = [
-                is_waiting.then_some(review_at),
-                self.can_send(Tempo::Live).then_some(live_at),
-                self.can_send(Tempo::Backlog).then_some(start),
-            ];
-            let mail = self.inbox.take(deadlines.into_iter().flatten().min());
+            let has_work = self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog);
+            if !has_work {
+                self.admission.node.pressure.rest();
+            }
+            let deadline = has_work.then_some(start);
+            let mail = self
+                .inbox
+                .take(deadline.or(is_waiting.then_some(review_at)));
             if mail.stop {
                 return;
             }
@@ -84,9 +86,8 @@ impl<'a> Gate<'a> {
             }
             self.courier.wake();
             for ticket in mail.tickets {
-                if let Some(refused) = self.queues[ticket.class.tempo() as usize].push(ticket) {
-                    self.admission.budget.note_refusal();
-                    self.courier.answer(refused, busy());
+                if let Some(ticket) = self.lobby.enter(ticket) {
+                    self.enqueue(ticket);
                 }
             }
 
@@ -99,25 +100,29 @@ impl<'a> Gate<'a> {
                 expire_at = now + EXPIRY_PERIOD;
                 self.expire(now);
             }
-            if now >= live_at && self.can_send(Tempo::Live) {
-                self.round(Tempo::Live, now);
-                let [live, backlog] = self.queues.each_ref().map(|queue| !queue.is_empty());
-                live_at = if backlog && !live {
-                    now + LIVE_GAP
-                } else {
-                    now
-                };
-            }
-            if self.can_send(Tempo::Backlog) {
-                self.round(Tempo::Backlog, now);
+            for tempo in [Tempo::Live, Tempo::Backlog] {
+                if self.can_send(tempo) {
+                    self.round(tempo, now);
+                }
             }
             self.courier.wake();
         }
     }
 
+    fn enqueue(&mut self, ticket: Ticket) {
+        if let Some(refused) = self.queues[ticket.class.tempo() as usize].push(ticket) {
+            self.admission.budget.note_refusal();
+            self.courier.answer(refused, busy());
+        }
+    }
+
     fn can_send(&mut self, tempo: Tempo) -> bool {
-        let is_blocked = tempo == Tempo::Backlog && self.is_blocked;
-        !is_blocked && !self.queues[tempo as usize].is_empty() && self.forwarder.room(tempo) > 0
+        let is_queued = !self.queues[tempo as usize].is_empty();
+        let has_next = match tempo {
+            Tempo::Live => is_queued,
+            Tempo::Backlog => is_queued && !self.is_blocked || !self.lobby.is_empty(),
+        };
+        has_next && self.forwarder.room(tempo) > 0
     }
 
     fn review(&mut self) {
@@ -136,9 +141,15 @@ impl<'a> Gate<'a> {
     }
 
     fn expire(&mut self, now: Instant) {
-        for (queue, wait) in self.queues.iter_mut().zip(QUEUE_WAITS) {
-            let expired = now.checked_sub(wait).map(|limit| queue.expire(limit));
-            for ticket in expired.unwrap_or_default() {
+        for tempo in [Tempo::Live, Tempo::Backlog] {
+            let Some(limit) = now.checked_sub(QUEUE_WAITS[tempo as usize]) else {
+                continue;
+            };
+            let mut expired = self.queues[tempo as usize].expire(limit);
+            if tempo == Tempo::Backlog {
+                expired.extend(self.lobby.expire(limit));
+            }
+            for ticket in expired {
                 self.courier.answer(ticket, busy());
             }
         }
@@ -157,6 +168,13 @@ impl<'a> Gate<'a> {
                     .shard_of(&group)
                     .is_none_or(|shard| rooms.get(&shard) != Some(&0))
             };
+            while tempo == Tempo::Backlog
+                && !self.queues[tempo as usize].has_ordinary(is_open)
+                && let Some(tickets) = self.lobby.admit()
+            {
+                self.courier.note_turn(&tickets[0], now);
+                tickets.into_iter().for_each(|ticket| self.enqueue(ticket));
+            }
             let queue = &mut self.queues[tempo as usize];
             let Some(ticket) = queue.pop(is_open) else {
                 self.is_blocked |= !queue.is_empty();
@@ -192,7 +210,6 @@ impl<'a> Gate<'a> {
             retry(Wait::Busy, wait.as_millis() as u32)
         } else {
             ticket.paced = true;
-            self.courier.note_turn(&ticket, now);
             return Some(ticket);
         };
         self.courier.answer(ticket, outcome);

@@ -1,8 +1,8 @@
 //! Admission: from a client's socket to its shard's leader, and the answer back.
 //!
 //! ```text
-//! submitter ──► queue ──► pace ──► check ────► forward ──► leader
-//! allowances    fairness  crowds   signatures  window, resends
+//! submitter ──► lobby ──► queue ──► pace ──► check ────► forward ──► leader
+//! allowances    turns     fairness  crowds   signatures  window, resends
 //! ```
 //!
 //! Under overload the backlog stays in the clients' outboxes. A connection's [`Submitter`] gives it
@@ -19,6 +19,7 @@ mod forward;
 mod founding;
 mod gate;
 mod inbox;
+mod lobby;
 mod pace;
 mod queue;
 mod submitter;
@@ -47,6 +48,7 @@ use crate::bodies::Bodies;
 use crate::feed::Feeds;
 use crate::node::proposal::Fates;
 use crate::node::{Node, Threads};
+use crate::priority::Priority;
 
 /// A node's way in for edits.
 pub struct Admission {
@@ -94,7 +96,7 @@ impl Admission {
     pub(crate) fn start(self: &Arc<Self>, threads: &mut Threads) -> anyhow::Result<()> {
         for number in 0..self.inboxes.len() {
             let admission = self.clone();
-            threads.spawn("gate", move |_| {
+            threads.spawn("gate", Priority::Working, move |_| {
                 Gate::new(&admission, number).run();
                 Ok(())
             })?;
@@ -116,7 +118,7 @@ impl Admission {
         self.inboxes.iter().for_each(Inbox::stop);
     }
 
-    /// How many backlog edits a connection may have unanswered now.
+    /// How many backlog edits a connection may have unanswered now, outside its turn.
     pub fn credit(&self) -> u32 {
         self.budget.credit()
     }

@@ -206,6 +206,11 @@ impl Queue {
         expired
     }
 
+    /// Whether any run that is not urgent waits for a group that is open.
+    pub(super) fn has_ordinary(&self, is_open: impl Fn(GroupId) -> bool) -> bool {
+        self.ordinary.order.iter().any(|group| is_open(*group))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.urgent.is_empty() && self.short.is_empty() && self.ordinary.is_empty()
     }
@@ -215,8 +220,6 @@ impl Queue {
 mod tests {
     use std::sync::Arc;
 
-    use hearth_core::wire::Submission;
-
     use super::*;
     use crate::admission::ticket::{Class, Sender};
 
@@ -224,22 +227,10 @@ mod tests {
     fn add(queue: &mut Queue, class: Class, group: u8, sender: u64, count: u64, edits: usize) {
         let sender = Sender::new(sender, Arc::default());
         for token in 0..count {
-            let _refused = queue.push(Ticket {
-                sender: sender.clone(),
-                submission: Submission {
-                    token,
-                    run: Default::default(),
-                    bodies: Vec::new(),
-                    backlog: false,
-                },
-                group: GroupId([group; 20]),
-                founds: false,
-                class,
-                short: class == Class::Backlog && count as usize * edits <= 16,
-                size: Size { edits, bytes: 0 },
-                arrived: Instant::now(),
-                paced: false,
-            });
+            let mut ticket = Ticket::sample(&sender, class, group, edits);
+            ticket.submission.token = token;
+            ticket.short = class == Class::Backlog && count as usize * edits <= 16;
+            let _refused = queue.push(ticket);
         }
     }
 

@@ -158,7 +158,7 @@ impl Part for Submitter {
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         self.poll_answers(cx).map(|runs| {
-            let credit = self.admission.credit();
+            let credit = self.sender.credit();
             ServerMessage::Answers(Answers { runs, credit })
                 .encode()
                 .into()

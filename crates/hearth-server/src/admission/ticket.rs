@@ -1,7 +1,7 @@
 //! A submission that was let in, and the sender that awaits its answer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -84,6 +84,10 @@ pub(super) struct Sender {
     pub(super) gone: AtomicBool,
     /// Whether it has sent a bad signature. Its runs then share no batch with others'.
     pub(super) suspect: AtomicBool,
+    /// How many more backlog edits may pass the lobby. Only its gate changes this.
+    pub(super) turn_edits: AtomicUsize,
+    /// Whether it has been put ahead in the lobby for writing live.
+    pub(super) attended: AtomicBool,
 }
 
 #[derive(Default)]
@@ -104,7 +108,16 @@ impl Sender {
             mailbox: Default::default(),
             gone: false.into(),
             suspect: false.into(),
+            turn_edits: 0.into(),
+            attended: false.into(),
         })
+    }
+
+    /// How many backlog edits it may have unanswered now.
+    pub(super) fn credit(&self) -> u32 {
+        let unanswered = self.mailbox.lock().unanswered[Class::Backlog as usize];
+        let turn_edits = self.turn_edits.load(Ordering::Relaxed);
+        self.budget.credit_in_turn(unanswered.edits, turn_edits)
     }
 
     pub(super) fn is_gone(&self) -> bool {
@@ -129,6 +142,29 @@ pub(super) struct Ticket {
     pub(super) paced: bool,
 }
 
+#[cfg(test)]
+impl Ticket {
+    /// A ticket with no run in it.
+    pub(super) fn sample(sender: &Arc<Sender>, class: Class, group: u8, edits: usize) -> Self {
+        Self {
+            sender: sender.clone(),
+            submission: Submission {
+                token: 0,
+                run: Default::default(),
+                bodies: Vec::new(),
+                backlog: class.tempo() == Tempo::Backlog,
+            },
+            group: GroupId([group; 20]),
+            founds: false,
+            class,
+            short: false,
+            size: Size { edits, bytes: 0 },
+            arrived: Instant::now(),
+            paced: false,
+        }
+    }
+}
+
 /// Wakes each connection once, after all its answers of one batch are in its mailbox.
 pub(super) struct Courier {
     pacer: Arc<Pacer>,
@@ -146,10 +182,10 @@ impl Courier {
         }
     }
 
-    /// Notes that a run of a long backlog has had its turn.
+    /// Notes that the turn of this ticket's sender has come.
     pub(super) fn note_turn(&mut self, ticket: &Ticket, now: Instant) {
         let waited = now.saturating_duration_since(ticket.arrived);
-        self.backlog_wait = ((self.backlog_wait.0 * 63 + waited) / 64, now);
+        self.backlog_wait = ((self.backlog_wait.0 * 15 + waited) / 16, now);
     }
 
     /// How long backlog now waits for its turn, if that is long enough to call a storm.
@@ -233,28 +269,10 @@ mod tests {
     });
 
     fn ticket(sender: &Arc<Sender>, class: Class) -> Ticket {
-        let size = Size { edits: 1, bytes: 1 };
-        assert!(sender.budget.take(
-            class,
-            size,
-            &mut sender.mailbox.lock().unanswered[class as usize]
-        ));
-        Ticket {
-            sender: sender.clone(),
-            submission: Submission {
-                token: 0,
-                run: Default::default(),
-                bodies: Vec::new(),
-                backlog: class == Class::Backlog,
-            },
-            group: GroupId([1; 20]),
-            founds: false,
-            class,
-            short: false,
-            size,
-            arrived: Instant::now(),
-            paced: false,
-        }
+        let ticket = Ticket::sample(sender, class, 1, 1);
+        let own = &mut sender.mailbox.lock().unanswered[class as usize];
+        assert!(sender.budget.take(class, ticket.size, own));
+        ticket
     }
 
     /// Tells two runs of `class` to wait. Gives the first one's delay, and whether each woke the sender.

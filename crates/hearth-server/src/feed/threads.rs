@@ -8,7 +8,7 @@ use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::priority::give_way;
+use crate::priority::Priority;
 
 /// A runtime for connections that follow crowded groups.
 pub(crate) struct SendThreads(Option<Runtime>);
@@ -17,7 +17,7 @@ impl SendThreads {
     pub(crate) fn start() -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .thread_name("send")
-            .on_thread_start(give_way)
+            .on_thread_start(|| Priority::Sending.take())
             .enable_all()
             .build()?;
         Ok(Self(Some(runtime)))

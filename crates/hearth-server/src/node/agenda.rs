@@ -1,11 +1,10 @@
 //! Which shard the apply thread works on next.
 //!
 //! A shard's tasks keep their order, but shards need not: a live command or a read should not wait
-//! for other shards' backlog. Each task is due when it arrives, or a little later if nobody is waiting
-//! on it, and the shard with the earliest task due goes next. So backlog yields, and never starves.
+//! for other shards' backlog, however long that has waited. So live tasks go first, oldest first,
+//! and only a flood of them must stop now and then to leave the rest a share.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_replica::ShardId;
@@ -14,32 +13,38 @@ use hearth_replica::machine::Command;
 
 use super::driver::Work;
 
-/// How long a task that nobody is waiting on lets others go first.
-const PATIENCE: Duration = Duration::from_millis(150);
+/// The size of the live tasks that may go first in a row.
+const LIVE_LEAD_BYTES: usize = 256 << 10;
+/// After that, what live tasks get for each share of the others'.
+const LIVE_SHARES: usize = 3;
+/// What a task counts for, beside its command.
+const TASK_BYTES: usize = 256;
 
-/// When a task is due, its shard, and its number among that shard's tasks.
-type Due = (Instant, ShardId, u64);
+/// A task's shard, and its number among that shard's tasks.
+type Place = (ShardId, u64);
 
 #[derive(Default)]
 pub(super) struct Agenda {
     /// For each shard, how many tasks were taken, and those that are left.
     shards: HashMap<ShardId, (u64, VecDeque<Work>)>,
-    /// Both are in order of time, and neither starts with a task that was taken.
-    live: VecDeque<Due>,
-    patient: VecDeque<Due>,
+    /// Both are in order of arrival, and neither starts with a task that was taken.
+    live: VecDeque<Place>,
+    patient: VecDeque<Place>,
+    /// While both kinds wait, how far live tasks are past their share.
+    live_lead_bytes: usize,
 }
 
 impl Agenda {
-    pub(super) fn push(&mut self, work: Work, now: Instant) {
+    pub(super) fn push(&mut self, work: Work) {
         let is_live = match &work.task {
             Task::Apply { command, .. } => Command::decode(command).is_some_and(|it| it.live),
             task => matches!(task, Task::Read(_)),
         };
         let (taken, tasks) = self.shards.entry(work.shard).or_default();
-        let number = *taken + tasks.len() as u64;
+        let place = (work.shard, *taken + tasks.len() as u64);
         match is_live {
-            true => self.live.push_back((now, work.shard, number)),
-            false => self.patient.push_back((now + PATIENCE, work.shard, number)),
+            true => self.live.push_back(place),
+            false => self.patient.push_back(place),
         }
         tasks.push_back(work);
     }
@@ -47,7 +52,7 @@ impl Agenda {
     /// The next task, and whether it is live or stands in the way of one that is.
     pub(super) fn pop(&mut self) -> Option<(Work, bool)> {
         let is_live = self.is_live_next();
-        let (_, shard, _) = if is_live {
+        let (shard, _) = if is_live {
             self.live.front()
         } else {
             self.patient.front()
@@ -55,17 +60,24 @@ impl Agenda {
         let (taken, tasks) = self.shards.get_mut(shard)?;
         let work = tasks.pop_front()?;
         *taken += 1;
-        let is_taken = |(_, shard, number): &mut Due| *number < self.shards[shard].0;
+        let is_taken = |(shard, number): &mut Place| *number < self.shards[shard].0;
         while self.live.pop_front_if(is_taken).is_some() {}
         while self.patient.pop_front_if(is_taken).is_some() {}
+
+        let size_bytes = match &work.task {
+            Task::Apply { command, .. } => TASK_BYTES + command.len(),
+            _ => TASK_BYTES,
+        };
+        self.live_lead_bytes = match is_live {
+            _ if self.patient.is_empty() => 0,
+            true => self.live_lead_bytes + size_bytes,
+            false => (self.live_lead_bytes).saturating_sub(LIVE_SHARES * size_bytes),
+        };
         Some((work, is_live))
     }
 
     pub(super) fn is_live_next(&self) -> bool {
-        let patient = self.patient.front();
-        self.live
-            .front()
-            .is_some_and(|live| patient.is_none_or(|patient| live.0 <= patient.0))
+        !self.live.is_empty() && self.live_lead_bytes < LIVE_LEAD_BYTES
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -77,23 +89,20 @@ impl Agenda {
 mod tests {
     use super::*;
 
-    /// Gives commands of (shard, live, arrival) the indexes 0, 1 and so on, and takes them out.
-    fn order(commands: &[(u16, bool, Duration)]) -> Vec<u64> {
-        let (mut agenda, start) = (Agenda::default(), Instant::now());
-        for (index, &(shard, live, arrival)) in (0..).zip(commands) {
+    /// Gives commands of (shard, live) the indexes 0, 1 and so on, and takes them out.
+    fn order(commands: &[(u16, bool)]) -> Vec<u64> {
+        let mut agenda = Agenda::default();
+        for (index, &(shard, live)) in (0..).zip(commands) {
             let task = Task::Apply {
                 index,
-                command: Command::encode(0, 0, live, []),
+                command: Command::encode(0, 0, live, [&[0; 4000][..]]),
                 token: None,
             };
-            agenda.push(
-                Work {
-                    shard: ShardId(shard),
-                    task,
-                    waiter: None,
-                },
-                start + arrival,
-            );
+            agenda.push(Work {
+                shard: ShardId(shard),
+                task,
+                waiter: None,
+            });
         }
         let index_of = |(work, _): (Work, bool)| match work.task {
             Task::Apply { index, .. } => index,
@@ -106,24 +115,14 @@ mod tests {
 
     #[test]
     fn a_live_command_passes_other_shards_backlog_but_never_its_own() {
-        let now = Duration::ZERO;
-        let commands = [
-            (1, false, now),
-            (2, false, now),
-            (1, false, now),
-            (2, true, now),
-            (2, false, now),
-        ];
+        let commands = [(1, false), (2, false), (1, false), (2, true), (2, false)];
         assert_eq!(order(&commands), [1, 3, 0, 2, 4]);
     }
 
     #[test]
-    fn backlog_that_has_waited_long_goes_first() {
-        let commands = [
-            (1, false, Duration::ZERO),
-            (2, true, PATIENCE / 2),
-            (2, true, PATIENCE * 2),
-        ];
-        assert_eq!(order(&commands), [1, 0, 2]);
+    fn a_flood_of_live_commands_leaves_backlog_a_quarter() {
+        let order = order(&[[(1, false); 1000], [(2, true); 1000]].concat());
+        let backlog = |part: &[u64]| part.iter().filter(|index| **index < 1000).count();
+        assert_eq!([&order[..60], &order[100..500]].map(backlog), [0, 100]);
     }
 }

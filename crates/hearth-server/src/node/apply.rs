@@ -34,19 +34,25 @@ impl Applier {
     pub(super) fn run(&self, work: Receiver<Vec<Work>>) -> anyhow::Result<()> {
         let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
         let (mut replied, mut unreported_bytes) = (Instant::now(), 0);
+        let mut working_since = replied;
         loop {
-            let arrived = match agenda.is_empty() {
+            let was_idle = agenda.is_empty();
+            let arrived = match was_idle {
                 true => work.recv().map_err(TryRecvError::from),
                 false => work.try_recv(),
             };
             let now = Instant::now();
+            if was_idle {
+                working_since = now;
+            }
+            self.node.pressure.note_work(working_since, now);
             match arrived {
                 Ok(batch) => {
                     let more = work.try_iter().flatten();
                     batch
                         .into_iter()
                         .chain(more)
-                        .for_each(|work| agenda.push(work, now));
+                        .for_each(|work| agenda.push(work));
                 }
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => return Ok(()),
@@ -103,7 +109,6 @@ impl Applier {
 
 /// Flushes, moves snapshots and sweeps, until the apply thread stops.
 pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Result<()> {
-    crate::priority::give_way();
     let mut upkeep_at = Instant::now();
     loop {
         if Instant::now() >= upkeep_at {

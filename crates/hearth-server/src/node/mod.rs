@@ -22,6 +22,7 @@ mod herald;
 mod link;
 mod mesh;
 mod peers;
+mod pressure;
 pub(crate) mod proposal;
 mod strangers;
 mod threads;
@@ -41,6 +42,7 @@ use hearth_store::disk::Disk;
 pub use link::Lane;
 pub(crate) use mesh::Dialer;
 pub use peers::{Message, Peers, Request, Unreachable};
+pub(crate) use pressure::Pressure;
 pub(crate) use threads::{Opened, TABLES, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -82,6 +84,7 @@ pub struct Node {
     credentials: Credentials,
     peers: Arc<Peers>,
     machine: Machine,
+    pub(crate) pressure: Arc<Pressure>,
     inputs: mpsc::UnboundedSender<Input>,
     catalog: watch::Sender<Arc<Catalog>>,
     routes: watch::Sender<Routes>,

@@ -20,8 +20,9 @@ use super::driver::{self, Driver, Input};
 use super::herald::Herald;
 use super::mesh::{Dialer, Mesh};
 use super::strangers::Strangers;
-use super::{Folder, Node, Observer, Peers, audit};
+use super::{Folder, Node, Observer, Peers, Pressure, audit};
 use crate::credentials::Credentials;
+use crate::priority::Priority;
 use crate::{Config, api};
 
 /// The tables' folder, inside the data folder.
@@ -48,7 +49,7 @@ pub(crate) struct Threads {
 
 impl Opened {
     /// It must be called inside the server's runtime.
-    pub(crate) fn open(config: &Config) -> Result<Self> {
+    pub(crate) fn open(config: &Config, pressure: Arc<Pressure>) -> Result<Self> {
         let credentials = Credentials::load(&config.credentials)?;
         let folder = Folder::lock(&config.data)?;
         let listener = api::bind(config.peer_listen)?;
@@ -57,7 +58,7 @@ impl Opened {
 
         let recover = || {
             let open_tables = || DiskTables::open(folder.path.join(TABLES));
-            let tables = Arc::new(crate::priority::giving_way(open_tables)?);
+            let tables = Arc::new(Priority::Background.run(open_tables)?);
             let logs = folder.disk.folder("logs")?;
             let machine = Machine::open(tables, logs, Budget::default(), herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
@@ -86,6 +87,7 @@ impl Opened {
             peers: Arc::new(Peers::new(credentials.id, Handle::current())),
             credentials,
             machine,
+            pressure,
             inputs: sender,
             catalog: watch::Sender::new(consensus.catalog().clone()),
             routes: Default::default(),
@@ -128,7 +130,7 @@ impl Opened {
         let strangers = Arc::new(Strangers::default());
 
         let (jobs, waiting_jobs) = mpsc::channel();
-        threads.spawn("wal", move |node| {
+        threads.spawn("wal", Priority::Relaying, move |node| {
             for job in waiting_jobs {
                 node.tell(Input::Synced(wal.run(job)?));
             }
@@ -136,7 +138,9 @@ impl Opened {
         })?;
 
         let (background, wakes) = mpsc::sync_channel(1);
-        threads.spawn("flush", |node| apply::work_in_background(node, wakes))?;
+        threads.spawn("flush", Priority::Background, |node| {
+            apply::work_in_background(node, wakes)
+        })?;
 
         let (work, waiting_work) = mpsc::channel();
         let applier = Applier {
@@ -145,7 +149,9 @@ impl Opened {
             strangers: strangers.clone(),
             background,
         };
-        threads.spawn("apply", move |_| applier.run(waiting_work))?;
+        threads.spawn("apply", Priority::Working, move |_| {
+            applier.run(waiting_work)
+        })?;
 
         let driver = Driver {
             node: node.clone(),
@@ -169,11 +175,11 @@ impl Opened {
             bulk: bulk.handle().clone(),
         };
         let (running, stopped) = oneshot::channel::<()>();
-        threads.spawn("bulk", move |_| {
+        threads.spawn("bulk", Priority::Working, move |_| {
             bulk.block_on(stopped).ok();
             Ok(())
         })?;
-        threads.spawn("consensus", move |_| {
+        threads.spawn("consensus", Priority::Relaying, move |_| {
             let _running = running;
             quick.block_on(driver.run(inputs))
         })?;
@@ -187,9 +193,14 @@ impl Threads {
     pub(crate) fn spawn(
         &mut self,
         name: &'static str,
+        priority: Priority,
         work: impl FnOnce(&Node) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let node = self.node.clone();
+        let work = move |node: &Node| {
+            priority.take();
+            work(node)
+        };
         let run = move || match catch_unwind(AssertUnwindSafe(|| work(&node))) {
             Ok(Ok(())) => {}
             Ok(Err(error)) => node.fail(error),

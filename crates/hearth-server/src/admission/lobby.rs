@@ -1,0 +1,176 @@
+//! Where senders with a long backlog wait for a turn.
+//!
+//! Serving thousands of senders a little each would cut every run short, and cost a signature and
+//! two messages for each piece. So in a storm a sender has credit for only a few edits, and those
+//! keep its place here. When its turn comes it is given credit for thousands, and they go straight
+//! to the queue. A sender that uses up its turn comes back here.
+//!
+//! Groups take turns at naming the next sender, so one group's storm does not hold up another's.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use hearth_core::GroupId;
+
+use super::ticket::{Class, Sender, Ticket};
+
+/// The edits that a sender may send in one turn.
+const TURN_EDITS: usize = 2048;
+
+#[derive(Default)]
+pub(super) struct Lobby {
+    /// Each waiting sender's runs, in the order sent. No list is empty.
+    waiting: HashMap<u64, Vec<Ticket>>,
+    /// Senders, by the group of their first run. Some may have left `waiting`. No list is empty.
+    senders: HashMap<GroupId, VecDeque<u64>>,
+    /// The keys of `senders`. The first names the next sender.
+    groups: VecDeque<GroupId>,
+    /// Senders who go before those.
+    attended: VecDeque<u64>,
+}
+
+impl Lobby {
+    /// Keeps a ticket until its sender's turn, or gives it back if it need not wait for that.
+    #[must_use]
+    pub(super) fn enter(&mut self, ticket: Ticket) -> Option<Ticket> {
+        if ticket.class == Class::Live {
+            self.attend(&ticket.sender);
+        }
+        if ticket.class != Class::Backlog || ticket.short {
+            return Some(ticket);
+        }
+        let sender = ticket.sender.id;
+        match self.waiting.entry(sender) {
+            Entry::Occupied(earlier) => earlier.into_mut().push(ticket),
+            Entry::Vacant(_) if ticket.sender.turn_edits.load(Relaxed) > 0 => {
+                spend_turn(&ticket);
+                return Some(ticket);
+            }
+            Entry::Vacant(place) => {
+                let senders = self.senders.entry(ticket.group).or_insert_with(|| {
+                    self.groups.push_back(ticket.group);
+                    VecDeque::new()
+                });
+                senders.push_back(sender);
+                place.insert(vec![ticket]);
+            }
+        }
+        None
+    }
+
+    /// A member is writing on this connection, and their next edit may have to follow a queued one.
+    /// So it is next in line, but only once, or a sender could shut out all others.
+    fn attend(&mut self, sender: &Sender) {
+        if self.waiting.contains_key(&sender.id) && !sender.attended.swap(true, Relaxed) {
+            self.attended.push_back(sender.id);
+        }
+    }
+
+    /// Starts the next sender's turn, and gives the runs that it had waiting.
+    pub(super) fn admit(&mut self) -> Option<Vec<Ticket>> {
+        loop {
+            let sender = self.attended.pop_front().or_else(|| self.next_sender())?;
+            if let Some(tickets) = self.waiting.remove(&sender) {
+                tickets[0].sender.turn_edits.store(TURN_EDITS, Relaxed);
+                tickets.iter().for_each(spend_turn);
+                return Some(tickets);
+            }
+        }
+    }
+
+    fn next_sender(&mut self) -> Option<u64> {
+        let group = self.groups.pop_front()?;
+        let senders = self.senders.get_mut(&group)?;
+        let sender = senders.pop_front();
+        if senders.is_empty() {
+            self.senders.remove(&group);
+        } else {
+            self.groups.push_back(group);
+        }
+        sender
+    }
+
+    /// Takes out all the runs of each sender that has waited since before `limit`.
+    pub(super) fn expire(&mut self, limit: Instant) -> Vec<Ticket> {
+        let late = (self.waiting).extract_if(|_, tickets| tickets[0].arrived < limit);
+        late.flat_map(|(_, tickets)| tickets).collect()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
+fn spend_turn(ticket: &Ticket) {
+    let turn_edits = &ticket.sender.turn_edits;
+    let left = turn_edits.load(Relaxed).saturating_sub(ticket.size.edits);
+    turn_edits.store(left, Relaxed);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    fn senders<const N: usize>() -> [Arc<Sender>; N] {
+        std::array::from_fn(|id| Sender::new(id as u64, Arc::default()))
+    }
+
+    /// Whether a run of backlog passes at once.
+    fn passes(lobby: &mut Lobby, sender: &Arc<Sender>, group: u8, edits: usize) -> bool {
+        let ticket = Ticket::sample(sender, Class::Backlog, group, edits);
+        lobby.enter(ticket).is_some()
+    }
+
+    fn order(lobby: &mut Lobby) -> Vec<u64> {
+        let turns = std::iter::from_fn(|| lobby.admit());
+        turns.map(|tickets| tickets[0].sender.id).collect()
+    }
+
+    #[test]
+    fn a_sender_passes_only_during_its_turn() {
+        let (mut lobby, [first, second]) = (Lobby::default(), senders());
+        assert!(!passes(&mut lobby, &first, 1, 128) && !passes(&mut lobby, &first, 2, 128));
+        assert!(!passes(&mut lobby, &second, 1, 32));
+        assert_eq!(lobby.admit().unwrap().len(), 2);
+        let passed = (0..20).filter(|_| passes(&mut lobby, &first, 1, 256));
+        assert_eq!(passed.count() * 256, TURN_EDITS - 256);
+        assert_eq!(order(&mut lobby), [1, 0]);
+    }
+
+    #[test]
+    fn one_groups_storm_does_not_hold_up_another_groups_sender() {
+        let (mut lobby, [storm @ .., other]) = (Lobby::default(), senders::<100>());
+        assert!(!storm.iter().any(|it| passes(&mut lobby, it, 1, 32)));
+        assert!(!passes(&mut lobby, &other, 2, 32));
+        assert_eq!(order(&mut lobby)[..3], [0, 99, 1]);
+    }
+
+    #[test]
+    fn a_sender_who_writes_live_goes_next_but_only_once() {
+        let (mut lobby, senders) = (Lobby::default(), senders::<3>());
+        for expected in [[2, 0, 1], [0, 1, 2]] {
+            for sender in &senders {
+                assert!(!passes(&mut lobby, sender, 1, TURN_EDITS));
+            }
+            let live = Ticket::sample(&senders[2], Class::Live, 1, 1);
+            assert!(lobby.enter(live).is_some());
+            assert_eq!(order(&mut lobby), expected);
+        }
+    }
+
+    #[test]
+    fn a_sender_that_waited_too_long_leaves_with_all_its_runs() {
+        let (mut lobby, [early, late]) = (Lobby::default(), senders());
+        assert!(!passes(&mut lobby, &early, 1, 32));
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        let limit = Instant::now();
+        assert!(!passes(&mut lobby, &late, 1, 32) && !passes(&mut lobby, &early, 2, 32));
+        assert_eq!(lobby.expire(limit).len(), 2);
+        assert_eq!(order(&mut lobby), [1]);
+    }
+}
