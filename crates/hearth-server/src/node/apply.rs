@@ -11,6 +11,7 @@ use super::Node;
 use super::agenda::Agenda;
 use super::driver::{Waiter, Work};
 use super::herald::Herald;
+use super::pressure::Gauge;
 use super::proposal::{Fate, Replies};
 use super::strangers::Strangers;
 
@@ -34,18 +35,13 @@ impl Applier {
     pub(super) fn run(&self, work: Receiver<Vec<Work>>) -> anyhow::Result<()> {
         let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
         let (mut replied, mut unreported_bytes) = (Instant::now(), 0);
-        let mut working_since = replied;
+        let mut gauge = Gauge::new(&self.node.pressure);
         loop {
-            let was_idle = agenda.is_empty();
-            let arrived = match was_idle {
+            let arrived = match agenda.is_empty() {
                 true => work.recv().map_err(TryRecvError::from),
                 false => work.try_recv(),
             };
             let now = Instant::now();
-            if was_idle {
-                working_since = now;
-            }
-            self.node.pressure.note_work(working_since, now);
             match arrived {
                 Ok(batch) => {
                     let more = work.try_iter().flatten();
@@ -64,6 +60,7 @@ impl Applier {
                 unreported_bytes += command.len();
             }
             self.perform(next, &mut replies)?;
+ gauge.note_task(now);
 
             let ends_live = was_live && !agenda.is_live_next();
             if ends_live || agenda.is_empty() || now - replied > GATHER {
