@@ -101,7 +101,7 @@ fn metric<'a>(report: &'a Value, name: &str, of: &str) -> &'a Value {
 
 #[test]
 fn every_workload_and_the_schemas_example_parse() {
-    for folder in [workloads(), workloads().join("small")] {
+    for folder in ["", "small", "overload"].map(|name| workloads().join(name)) {
         let files = folder
             .read_dir()
             .unwrap()

@@ -60,7 +60,7 @@ impl Applier {
                 unreported_bytes += command.len();
             }
             self.perform(next, &mut replies)?;
- gauge.note_task(now);
+            gauge.note_task(now);
 
             let ends_live = was_live && !agenda.is_live_next();
             if ends_live || agenda.is_empty() || now - replied > GATHER {
