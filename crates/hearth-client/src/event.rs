@@ -35,7 +35,7 @@ pub enum Event {
         bytes: usize,
         entries: Vec<Applied>,
     },
-    /// A view began anew from the checkpoint at `seq`. It has not seen the entries on the way there,
+    /// A view began anew at `seq`. It has not seen the entries on the way there,
     /// so any body kept from before must be erased or checked again.
     Reset {
         group: GroupId,
@@ -76,7 +76,7 @@ pub struct Applied {
     pub body: Option<Blob>,
 }
 
-/// Why a view began from a checkpoint.
+/// Why a view began anew.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reload {
     /// It had nothing yet.

@@ -19,7 +19,9 @@ use crate::feed::SendThreads;
 use crate::loss::Lookout;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, TABLES, Threads};
 use crate::priority::Priority;
-use crate::read::{self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source};
+use crate::read::{
+    self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns,
+};
 use crate::{Config, admin};
 
 /// How long a stopping node waits for others to take its shards.
@@ -96,11 +98,12 @@ impl Running {
         let node = opened.node.clone();
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         let admin_listener = api::bind(config.admin_listen)?;
-        let bodies = Bodies::start(&node, config)?;
         let send_threads = SendThreads::start()?;
+        let turns = Turns::new(send_threads.handle().clone());
+        let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
         let dialer = Dialer::new(node.clone(), config);
-        let replicas = Replicas::new(node.clone(), bodies.clone(), dialer);
+        let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);
         let reads = Reads::new(
             Passes::of_host(node.host_key()),
             Source::Node(replicas),

@@ -89,6 +89,22 @@ impl Freshness {
         Ok(true)
     }
 
+    /// A call is as good as a probe: a majority confirmed `head` after it arrived.
+    pub(super) fn confirmed(&mut self, token: u64, sent_ms: u64, head: Seq) {
+        self.probes = [Probe {
+            token,
+            sent_ms,
+            seq: head,
+            head: Some(head),
+        }]
+        .into();
+    }
+
+    /// Whether a caller waits to be told that the view is current.
+    pub(super) fn is_requested(&self) -> bool {
+        self.tickets.is_some()
+    }
+
     /// The view is at `seq`. Returns the ticket that this satisfies, if a caller waits for it.
     pub(super) fn reached(&mut self, seq: Seq) -> Option<u64> {
         let is_reached = |probe: &Probe| probe.head.is_some_and(|head| head <= seq);

@@ -1,15 +1,16 @@
-//! Pages from checkpoints: to place a view, to add to it, and to check it.
+//! Pages: to place a view, to add to it, and to check it.
 //!
-//! A page comes as of its checkpoint, and enters the view only as of the view's own number. If the
-//! checkpoint is ahead, the page waits for the view. If it is behind, the entries between are
-//! applied first: from the view's tail, or else from the server's log. So an older page never shows
-//! a post that the view has seen retracted. One call is out at a time, and wishes gather meanwhile.
+//! A view is placed at the head, with pages that the host signs. Later pages come from a checkpoint,
+//! with proofs, if the view's tail reaches back that far, and else from the head too. A page enters
+//! the view only as of the view's own number. If it is ahead, it waits for the view. If it is behind,
+//! the tail's entries are applied first. So an older page never shows a post that the view has seen
+//! retracted. One call is out at a time, and wishes gather meanwhile.
 
 use hearth_core::log::frame::follows;
-use hearth_core::proof::{Proven, check_pages};
-use hearth_core::wire::call::{GetLog, GetPages, Log, Pages};
+use hearth_core::proof::{Proven, check_pages, check_view};
+use hearth_core::wire::call::{self, GetPages, GetView};
 use hearth_core::wire::{Call, Reply};
-use hearth_core::{Invalid, Page, PageKey, Seq};
+use hearth_core::{Invalid, Page, PageKey, Seq, limits};
 
 use super::Follower;
 use crate::session::Session;
@@ -28,19 +29,27 @@ const CHECK_PAGES: usize = 8;
 /// What the call that is out is for.
 enum Purpose {
     Place(Reload),
-    Add(Vec<PageKey>),
-    Check(Vec<PageKey>),
-    CatchUp,
+    Add,
+    Check,
+}
+
+/// The call that is out.
+struct Asked {
+    token: u64,
+    sent_ms: u64,
+    purpose: Purpose,
+    /// The pages that must come.
+    keys: Vec<PageKey>,
 }
 
 #[derive(Default)]
 pub(super) struct Loading {
-    /// Why the view must begin anew from a checkpoint.
+    /// Why the view must begin anew.
     reload: Option<Reload>,
     wanted: Vec<PageKey>,
     /// Pages as of a number, which are not yet in the view.
     arrived: Option<(Seq, Vec<(PageKey, Page)>)>,
-    call: Option<(u64, Purpose)>,
+    call: Option<Asked>,
     /// No call is made before this.
     pub(super) again_ms: u64,
     /// The number of the last checkpoint that came with the frames.
@@ -74,8 +83,12 @@ impl Loading {
         }
     }
 
+    pub(super) fn has_wishes(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     pub(super) fn awaits(&self, token: u64) -> bool {
-        self.call.as_ref().is_some_and(|call| call.0 == token)
+        self.call.as_ref().is_some_and(|call| call.token == token)
     }
 
     /// The call that is out will get no reply.
@@ -109,141 +122,201 @@ impl Follower {
         }
     }
 
-    /// Moves pages that have arrived into the view, if they can be brought to its number.
+    /// Moves pages that have arrived into the view, once it has reached their number.
     pub(super) fn install(&mut self, session: &mut Session) {
-        let reach = self.view.pages.floor()..=self.view.seq;
-        if let Some((seq, pages)) = self.loading.arrived.take_if(|it| reach.contains(&it.0)) {
-            let channels = self.view.channels.as_deref();
-            for (key, page) in pages {
-                if follows(channels, key.channel()) {
-                    self.view.pages.install(key, page, seq);
-                }
+        let Some((seq, pages)) = self.loading.arrived.take_if(|it| it.0 <= self.view.seq) else {
+            return;
+        };
+        if seq < self.view.pages.floor() {
+            return pages.iter().for_each(|(key, _)| self.loading.want(*key));
+        }
+        let channels = self.view.channels.as_deref();
+        for (key, page) in pages {
+            if follows(channels, key.channel()) {
+                self.view.pages.install(key, page, seq);
             }
-            self.view.pages.trim(self.options.max_pages);
-            let group = self.view.group;
+        }
+        self.view.pages.trim(self.options.max_pages);
+        let group = self.view.group;
+        session.events.push_back(Event::Loaded { group });
+    }
+
+    pub(super) fn ask_for_pages(&mut self, session: &mut Session) {
+        if self.loading.call.is_some() || session.now_ms < self.loading.again_ms {
+            return;
+        }
+        self.review_wishes(session);
+        let Some((purpose, keys)) = self.next_pages() else {
+            return;
+        };
+        let (group, channels) = (self.view.group, self.view.channels.as_deref());
+        // Whoever lacks a channel's count is about to want its newest posts.
+        let counts = keys.iter().filter(|key| matches!(key, PageKey::Count(_)));
+        let mut newest: Vec<_> = counts.filter_map(|key| key.channel()).collect();
+        let (mut bodies, mut at_head) = (0, self.loading.checkpoint < self.view.pages.floor());
+        match purpose {
+            Purpose::Place(_) => {
+                let opened = self.options.newest.iter().copied();
+                newest.extend(
+                    opened
+                        .filter(|&it| follows(channels, Some(it)))
+                        .take(CALL_PAGES),
+                );
+                newest.sort_unstable();
+                newest.dedup();
+                if self.options.bodies && !self.options.light {
+                    let most = limits::CALL_ITEMS / newest.len().max(1);
+                    bodies = self.options.newest_posts.min(most as u32);
+                }
+                at_head = true;
+            }
+            Purpose::Add => {}
+            Purpose::Check => (newest, at_head) = (Vec::new(), false),
+        }
+        let token = session.token();
+        self.loading.call = Some(Asked {
+            token,
+            sent_ms: session.now_ms,
+            purpose,
+            keys: keys.clone(),
+        });
+        let call = match at_head {
+            true => Call::GetView(GetView {
+                group,
+                keys,
+                newest,
+                bodies,
+            }),
+            false => Call::GetPages(GetPages {
+                group,
+                keys,
+                newest,
+            }),
+        };
+        self.call(session, token, call);
+    }
+
+    /// Drops the wishes for pages that are held by now, or are no longer followed.
+    fn review_wishes(&mut self, session: &mut Session) {
+        let (wanted, view) = (&mut self.loading.wanted, &self.view);
+        let lacks = |key| !self.options.frames || view.page(key).is_none();
+        let had_some = !wanted.is_empty();
+        wanted.retain(|&key| lacks(key) && follows(view.channels.as_deref(), key.channel()));
+        if had_some && wanted.is_empty() {
+            // An entry may have opened the page that the caller waits for.
+            let group = view.group;
             session.events.push_back(Event::Loaded { group });
         }
     }
 
-    pub(super) fn ask_for_pages(&mut self, session: &mut Session) {
+    /// The pages to ask for now, if any.
+    fn next_pages(&mut self) -> Option<(Purpose, Vec<PageKey>)> {
         let (loading, view) = (&mut self.loading, &self.view);
-        if loading.call.is_some() || session.now_ms < loading.again_ms {
-            return;
+        let wanted = loading.wanted.iter().copied().take(CALL_PAGES);
+        if let Some(why) = loading.reload {
+            let keys = [PageKey::Core].into_iter().chain(wanted);
+            return Some((Purpose::Place(why), keys.collect()));
         }
-        let (group, channels) = (view.group, view.channels.as_deref());
-        let wanted = loading.wanted.len();
-        (loading.wanted)
-            .retain(|&key| view.page(key).is_none() && follows(channels, key.channel()));
-        if loading.wanted.len() < wanted && loading.wanted.is_empty() {
-            // An entry may have opened the page that the caller waits for.
-            session.events.push_back(Event::Loaded { group });
+        if loading.arrived.is_some() {
+            return None;
         }
-        let get_pages = |keys, newest| {
-            Call::GetPages(GetPages {
-                group,
-                keys,
-                newest,
-            })
-        };
-        let (purpose, call) = if let Some(why) = loading.reload {
-            let newest = self.options.newest.iter().copied();
-            let newest = newest.filter(|&channel| follows(channels, Some(channel)));
-            let call = get_pages(vec![PageKey::Core], newest.take(CALL_PAGES).collect());
-            (Purpose::Place(why), call)
-        } else if let Some((after, _)) = loading.arrived {
-            let Some(gap @ 1..) = view.pages.floor().checked_sub(after) else {
-                return;
-            };
-            let call = Call::GetLog(GetLog {
-                group,
-                after,
-                limit: gap.try_into().ok(),
-                evidence: false,
-            });
-            (Purpose::CatchUp, call)
-        } else if !loading.wanted.is_empty() {
-            let keys: Vec<_> = loading.wanted.iter().copied().take(CALL_PAGES).collect();
-            // Whoever lacks a channel's count is about to want its newest posts.
-            let counts = keys.iter().filter(|key| matches!(key, PageKey::Count(_)));
-            let newest = counts.filter_map(|key| key.channel()).collect();
-            (Purpose::Add(keys.clone()), get_pages(keys, newest))
-        } else if std::mem::take(&mut loading.check_due) {
-            let keys = view.pages().map(|(key, _)| key);
-            let settled = |key: &PageKey| view.pages.as_of(*key, loading.checkpoint).is_some();
-            let mut keys: Vec<_> = keys.filter(settled).collect();
-            keys.sort_unstable_by_key(|key| key.path().wrapping_sub(loading.checked_path));
-            keys.truncate(CHECK_PAGES);
-            let Some(last) = keys.last() else { return };
-            loading.checked_path = last.path() + 1;
-            (Purpose::Check(keys.clone()), get_pages(keys, Vec::new()))
-        } else {
-            return;
-        };
-        let token = session.token();
-        loading.call = Some((token, purpose));
-        self.call(session, token, call);
+        if loading.has_wishes() {
+            return Some((Purpose::Add, wanted.collect()));
+        }
+        if !std::mem::take(&mut loading.check_due) {
+            return None;
+        }
+        let keys = view.pages().map(|(key, _)| key);
+        let settled = |key: &PageKey| view.pages.as_of(*key, loading.checkpoint).is_some();
+        let mut keys: Vec<_> = keys.filter(settled).collect();
+        keys.sort_unstable_by_key(|key| key.path().wrapping_sub(loading.checked_path));
+        keys.truncate(CHECK_PAGES);
+        loading.checked_path = keys.last()?.path() + 1;
+        Some((Purpose::Check, keys))
     }
 
     /// Takes in the reply to the call that is out.
     pub(super) fn loaded(&mut self, session: &mut Session, reply: Reply) {
-        let (_, purpose) = self.loading.call.take().expect("a call is out");
-        let taken = match (purpose, reply) {
-            (_, Reply::Problem(problem)) => return self.refused(session, problem),
-            (Purpose::Place(why), Reply::GetPages(reply)) => self.place(session, why, &reply),
-            (Purpose::Add(keys), Reply::GetPages(reply)) => self.add(session, &keys, &reply),
-            (Purpose::Check(keys), Reply::GetPages(reply)) => self.check(session, &keys, &reply),
-            (Purpose::CatchUp, Reply::GetLog(reply)) => self.catch_up(session, &reply),
-            _ => Err(Invalid::Shape("the reply is for another kind of call")),
-        };
-        if let Err(invalid) = taken {
+        let asked = self.loading.call.take().expect("a call is out");
+        if let Reply::Problem(problem) = reply {
+            return self.refused(session, problem);
+        }
+        if let Err(invalid) = self.take_pages(session, &asked, reply) {
             self.fault(session, invalid);
         }
     }
 
-    fn prove(&self, session: &Session, keys: &[PageKey], reply: &Pages) -> Result<Proven, Invalid> {
-        let proven = check_pages(reply, self.view.group, self.host(session))?;
-        let came = |key: &PageKey| proven.pages.iter().any(|(came, _)| came == key);
-        if !keys.iter().all(came) {
-            return Err(Invalid::Shape("a page that was asked for is missing"));
-        }
-        Ok(proven)
-    }
-
-    /// [`Follower::prove`], for pages that are of use only in the view's own epoch.
-    fn prove_in_epoch(
+    fn take_pages(
         &mut self,
         session: &mut Session,
-        keys: &[PageKey],
-        reply: &Pages,
-    ) -> Result<Option<Proven>, Invalid> {
-        let proven = self.prove(session, keys, reply)?;
-        let current = match &proven.checkpoint {
-            Some(checkpoint) => self.in_epoch(session, checkpoint.epoch)?,
-            None => true,
+        asked: &Asked,
+        reply: Reply,
+    ) -> Result<(), Invalid> {
+        let (group, host) = (self.view.group, self.host(session));
+        let proven = match (&asked.purpose, &reply) {
+            (Purpose::Place(_) | Purpose::Add, Reply::GetView(it)) => check_view(it, group, host),
+            (Purpose::Add | Purpose::Check, Reply::GetPages(it)) => check_pages(it, group, host),
+            _ => Err(Invalid::Shape("the reply is for another kind of call")),
+        }?;
+        let came = |key: &PageKey| proven.pages.iter().any(|(came, _)| came == key);
+        if !asked.keys.iter().all(came) {
+            return Err(Invalid::Shape("a page that was asked for is missing"));
+        }
+        if let (&Purpose::Place(why), Reply::GetView(reply)) = (&asked.purpose, reply) {
+            return self.place(session, why, asked, proven, *reply);
+        }
+        if let Some(epoch) = proven.epoch
+            && !self.in_epoch(session, epoch)?
+        {
+            return Ok(());
+        }
+        let seq = proven.log.seq();
+        let differs = |(key, page): &(PageKey, Page)| {
+            (self.view.pages.as_of(*key, seq)).is_some_and(|held| held != page)
         };
-        Ok(current.then_some(proven))
+        if let Purpose::Check = asked.purpose {
+            if seq <= self.view.seq && proven.pages.iter().any(differs) {
+                self.reload(session, Reload::Drift);
+            }
+        } else if seq >= self.view.pages.floor() {
+            self.loading.wanted.retain(|key| !asked.keys.contains(key));
+            self.loading.arrived = Some((seq, proven.pages));
+        } else if proven.checkpoint.is_some() || seq == 0 {
+            // This server's checkpoint is too old, so the head is asked for next.
+            self.loading.checkpoint = seq;
+        } else {
+            self.loading.again_ms = session.now_ms + BEHIND_MS;
+        }
+        Ok(())
     }
 
-    fn place(&mut self, session: &mut Session, why: Reload, reply: &Pages) -> Result<(), Invalid> {
-        let mut proven = self.prove(session, &[PageKey::Core], reply)?;
+    fn place(
+        &mut self,
+        session: &mut Session,
+        why: Reload,
+        asked: &Asked,
+        mut proven: Proven,
+        reply: call::View,
+    ) -> Result<(), Invalid> {
         let (group, seq) = (self.view.group, proven.log.seq());
         let core = proven.pages.iter().find_map(|(_, page)| page.core());
-        if seq > 0 && core.and_then(|core| core.host) != Some(self.host(session)) {
+        if core.and_then(|core| core.host) != Some(self.host(session)) {
             return Err(Invalid::Mismatch("the host that the group names"));
         }
-        // Heads are not signed, so only a checkpoint's word lets the number fall.
-        let epoch = proven.checkpoint.as_ref().map(|it| it.epoch);
-        let why = match (epoch, self.view.epoch) {
+        let is_near = self.options.frames && seq <= self.view.seq + self.options.jump_entries;
+        // A probe's answer is not signed, so only this reply's word lets the number fall.
+        let why = match (proven.epoch, self.view.epoch) {
             (Some(epoch), Some(ours)) if epoch > ours => Reload::Epoch,
             (Some(epoch), Some(ours)) if epoch < ours => {
                 return Err(Invalid::Shape("the server is in an epoch that has ended"));
             }
-            _ if why == Reload::Behind && seq <= self.view.seq + self.options.jump_entries => {
+            _ if why == Reload::Behind && is_near => {
                 self.loading.reload = None;
                 return Ok(());
             }
             _ if seq < self.view.seq => {
                 self.loading.again_ms = session.now_ms + BEHIND_MS;
+                self.unavailable |= !self.options.frames;
                 return Ok(());
             }
             _ => why,
@@ -251,73 +324,34 @@ impl Follower {
         let channels = self.view.channels.as_deref();
         (proven.pages).retain(|(key, _)| !self.options.light && follows(channels, key.channel()));
         self.view.rebase(proven);
+        // Oldest first, since those give way first.
+        for body in reply.bodies.into_iter().rev() {
+            self.view.take_body(body);
+        }
+        self.view.bodies.trim(self.options.max_body_bytes);
         if why == Reload::Epoch {
             self.freshness.revoke();
         }
         (self.subscribed, self.live_after, self.missing) = (false, None, Default::default());
+        let mut wanted = std::mem::take(&mut self.loading.wanted);
+        wanted.retain(|key| !asked.keys.contains(key));
         self.loading = Loading {
-            wanted: std::mem::take(&mut self.loading.wanted),
+            wanted,
             ..Loading::default()
         };
-        session.link.progressed(session.now_ms);
-        session.events.push_back(Event::Reset { group, seq, why });
-        Ok(())
-    }
-
-    fn add(
-        &mut self,
-        session: &mut Session,
-        keys: &[PageKey],
-        reply: &Pages,
-    ) -> Result<(), Invalid> {
-        if let Some(proven) = self.prove_in_epoch(session, keys, reply)? {
-            self.loading.wanted.retain(|key| !keys.contains(key));
-            self.loading.arrived = Some((proven.log.seq(), proven.pages));
-        }
-        Ok(())
-    }
-
-    fn check(
-        &mut self,
-        session: &mut Session,
-        keys: &[PageKey],
-        reply: &Pages,
-    ) -> Result<(), Invalid> {
-        let Some(proven) = self.prove_in_epoch(session, keys, reply)? else {
-            return Ok(());
-        };
-        let seq = proven.log.seq();
-        let differs = |(key, page): &(PageKey, Page)| {
-            (self.view.pages.as_of(*key, seq)).is_some_and(|held| held != page)
-        };
-        if seq <= self.view.seq && proven.pages.iter().any(differs) {
-            self.reload(session, Reload::Drift);
-        }
-        Ok(())
-    }
-
-    fn catch_up(&mut self, session: &mut Session, reply: &Log) -> Result<(), Invalid> {
-        let Some(frame) = &reply.frame else {
-            self.loading.again_ms = session.now_ms + BEHIND_MS;
-            return Ok(());
-        };
-        let header = frame.header.verify(self.host(session))?;
-        let current = self.in_epoch(session, header.epoch)?;
-        let Some((seq, pages)) = self.loading.arrived.as_mut().filter(|_| current) else {
-            return Ok(());
-        };
-        if header.group != self.view.group || !(header.first..=header.last).contains(&(*seq + 1)) {
-            return Err(Invalid::Shape("the log that came is not the one asked for"));
-        }
-        for incoming in frame.entries(&header, None)? {
-            let (entry, touched) = (&incoming.entry, incoming.entry.touches());
-            for (key, page) in pages.iter_mut().filter(|_| entry.seq > *seq) {
-                if touched.contains(key) {
-                    page.apply(*key, entry);
-                }
+        if !reply.stale {
+            self.freshness.confirmed(asked.token, asked.sent_ms, seq);
+            (self.live_after, self.unavailable) = (Some(seq), false);
+            if !self.options.frames {
+                self.setbacks = 0;
             }
         }
-        *seq = header.last;
+        if reply.stale && !self.options.frames {
+            self.pause(session, true);
+        } else {
+            session.link.progressed(session.now_ms);
+        }
+        session.events.push_back(Event::Reset { group, seq, why });
         Ok(())
     }
 }

@@ -156,6 +156,11 @@ impl Follower {
                 self.loading.want(key);
             }
         }
+        if !held && !self.options.frames {
+            // The view that brings the missing ones will take the place of this one.
+            let possible = keys.iter().filter(|key| key.is_possible());
+            possible.for_each(|&key| self.loading.want(key));
+        }
         held
     }
 
@@ -270,8 +275,12 @@ impl Follower {
         if session.hello.is_none() || now_ms < self.paused_ms {
             return;
         }
+        let is_outdated = !fresh || self.freshness.is_requested() || self.loading.has_wishes();
+        if !self.options.frames && is_outdated {
+            self.reload(session, Reload::Behind);
+        }
         self.ask_for_pages(session);
-        if !self.subscribed && self.loading.is_placed() {
+        if self.options.frames && !self.subscribed && self.loading.is_placed() {
             let follow = Follow {
                 group,
                 after: seq,

@@ -17,6 +17,11 @@ pub struct Following {
     pub channels: Option<Vec<ChannelNo>>,
     /// The channels whose newest posts are loaded along with the core.
     pub newest: Vec<ChannelNo>,
+    /// How many of those posts in each channel come with their bodies, if `bodies` is set.
+    pub newest_posts: u32,
+    /// Whether to be sent frames. If not, the view stands still, and is loaded anew whenever it is
+    /// stale, lacks a page or is asked to [`sync`](crate::Client::sync). That suits one look.
+    pub frames: bool,
     /// Whether live posts should come with their bodies. Any that does not is then asked for.
     pub bodies: bool,
     /// Who is reading. A private group needs a current member.
@@ -27,17 +32,19 @@ pub struct Following {
     pub max_body_bytes: usize,
     /// The most bytes of the newest frames to hold, for peers that lack them.
     pub max_frame_bytes: usize,
-    /// How many entries a jump to a checkpoint must save for it to be made.
+    /// How many entries a jump to the head must save for it to be made.
     pub jump_entries: u64,
 }
 
 impl Default for Following {
     fn default() -> Self {
         Self {
-            start: Start::Checkpoint,
+            start: Start::Head,
             light: false,
             channels: None,
             newest: Vec::new(),
+            newest_posts: 50,
+            frames: true,
             bodies: true,
             member: None,
             max_pages: 1024,
@@ -51,13 +58,13 @@ impl Default for Following {
 /// Where a follower begins.
 #[derive(Clone, Debug, Default)]
 pub enum Start {
-    /// At the latest checkpoint.
+    /// At the group's head.
     #[default]
-    Checkpoint,
+    Head,
     /// Before entry 1. It does not jump until it has been fresh.
     Beginning,
-    /// After this entry, if the follower is light. A view needs pages, so it takes the first
-    /// checkpoint that has reached this entry.
+    /// After this entry, if the follower is light. A view needs pages, so it starts at the head,
+    /// once that has reached this entry.
     After(Seq),
     /// Where this view stopped.
     Saved(Box<View>),

@@ -12,6 +12,7 @@ use hearth_core::log::frame::Incoming;
 use hearth_core::page::{Core, PAGE_ROWS};
 use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
+use hearth_core::wire::call::PlacedBody;
 use hearth_core::{
     Blob, ChannelNo, Effect, FrameHeader, GroupId, Hash, Page, PageKey, PostAt, PublicKey, Seq,
     Signed, limits,
@@ -143,10 +144,10 @@ impl View {
         (self.history, self.recent) = (None, Recent::default());
     }
 
-    /// Begins anew from a checkpoint.
+    /// Begins anew from these pages.
     pub(crate) fn rebase(&mut self, proven: Proven) {
         self.seq = proven.log.seq();
-        self.epoch = proven.checkpoint.map(|checkpoint| checkpoint.epoch);
+        self.epoch = proven.epoch;
         self.clear();
         self.history = self.channels.is_none().then(|| History::new(proven.log));
         // Before the first checkpoint there is no group yet, and entry 1 will open its pages.
@@ -154,6 +155,25 @@ impl View {
             self.pages.install(key, page, self.seq);
         }
         self.host = self.core().and_then(|core| core.host).or(self.host);
+    }
+
+    /// Keeps a body if it is that of a post which may be shown.
+    pub(crate) fn take_body(
+        &mut self,
+        PlacedBody {
+            at,
+            bytes,
+            uncached,
+        }: PlacedBody,
+    ) {
+        let post = || {
+            let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
+            let content = wrapper.showable(self.page(PageKey::marks(at))?.mark(at))?;
+            content.matches(&bytes).then_some(wrapper.id)
+        };
+        if let Some(post) = post() {
+            self.bodies.insert(post, bytes, uncached);
+        }
     }
 
     pub(crate) fn set_channels(&mut self, channels: Option<Vec<ChannelNo>>) {

@@ -1,7 +1,7 @@
 //! The pages that a view holds, and the recent entries that it has no page for.
 //!
-//! Every held page is as of the view's own number. A page that is not held can be taken from a
-//! checkpoint at `floor` or later, because `tail` has every entry since then that touches it: an
+//! Every held page is as of the view's own number. A page that is not held can be taken in
+//! as of `floor` or later, because `tail` has every entry since then that touches it: an
 //! entry is left out only if its pages were held, and letting go of a page raises `floor` to its
 //! last change.
 

@@ -14,6 +14,7 @@ fn holds(world: &World, text: &str) -> bool {
 #[test]
 fn an_unavailable_post_keeps_its_place_and_fills_in_when_its_holder_returns() {
     let mut world = World::following(Host::new(), Following::default());
+    world.read(0, None, 1);
     world.host.post("ann", 0, "at home");
     let away = std::mem::take(&mut world.host.bodies);
     world.run(90_000);

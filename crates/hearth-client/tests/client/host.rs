@@ -4,11 +4,12 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
 use hearth_core::log::frame::{Outgoing, follows};
-use hearth_core::page::PAGE_ROWS;
-use hearth_core::proof::LogTree;
 use hearth_core::proof::state::{self, Leaf, Nodes, Place};
+use hearth_core::proof::{LogTree, newest_pages, sign_view};
 use hearth_core::rules::{Decided, Ledger, Made, MemoryLedger, RULES_VERSION, admit};
-use hearth_core::wire::call::{Bodies, Body, EncodedPage, GetPages, Log, Pages};
+use hearth_core::wire::call::{
+    self, Bodies, Body, EncodedPage, GetPages, GetView, Log, Pages, PlacedBody,
+};
 use hearth_core::wire::{Call, PostView, Reply, Submission};
 use hearth_core::*;
 
@@ -198,15 +199,12 @@ impl Host {
 
     /// Pages at the last checkpoint. The proof is the whole tree.
     pub(crate) fn pages(&self, ask: &GetPages) -> Pages {
-        let (mut tree, mut log) = (Tree::default(), LogTree::default());
+        let (mut tree, log) = (Tree::default(), log_of(&self.flushed));
         let pages = &self.flushed.pages;
         let leaves = (pages.iter()).map(|(key, page)| Leaf::new(*key, &page.encode()));
         let mut save = |place, node: &[u8]| drop(tree.0.insert(place, node.to_vec()));
         let empty = state::empty_root();
         let state_root = state::update(&mut Tree::default(), empty, leaves.collect(), &mut save);
-        for entry in &self.flushed.entries {
-            log.push(&cbor::encode(entry));
-        }
         let checkpoint = Checkpoint {
             v: FORMAT_VERSION,
             group: self.group,
@@ -216,15 +214,7 @@ impl Host {
             state_root: state_root.unwrap(),
             rules: RULES_VERSION,
         };
-        let mut keys = ask.keys.clone();
-        for &channel in &ask.newest {
-            keys.push(PageKey::Count(channel));
-            let count = pages.get(&PageKey::Count(channel)).and_then(Page::count);
-            for page in (0..count.unwrap_or(0).div_ceil(PAGE_ROWS)).rev().take(2) {
-                keys.push(PageKey::Timeline(channel, page));
-                keys.push(PageKey::Marks(channel, page));
-            }
-        }
+        let keys = asked_for(&self.flushed, &ask.keys, &ask.newest);
         let encoded = |key| EncodedPage {
             key,
             bytes: pages.get(&key).map(|page| page.encode().into()),
@@ -239,6 +229,31 @@ impl Host {
         }
     }
 
+    /// Pages at the head.
+    fn view(&self, ask: &GetView) -> call::View {
+        let (ledger, keys) = (
+            &self.ledger,
+            asked_for(&self.ledger, &ask.keys, &ask.newest),
+        );
+        let page = |&key| ledger.pages.get(&key).cloned().unwrap_or(Page::empty(key));
+        let pages: Vec<_> = keys.iter().map(page).collect();
+        let pages = keys.into_iter().zip(&pages);
+        let mut view = sign_view(self.group, self.epoch, &log_of(ledger), pages, &self.key);
+        for &channel in &ask.newest {
+            for index in (0..count(ledger, channel)).rev().take(ask.bodies as usize) {
+                let at = PostAt { channel, index };
+                view.bodies
+                    .extend(self.shown(at).body.map(|bytes| PlacedBody {
+                        at,
+                        bytes,
+                        uncached: false,
+                    }));
+            }
+        }
+        view.stale = false;
+        view
+    }
+
     pub(crate) fn checkpoint(&self) -> Option<Signed<Checkpoint>> {
         let ask = GetPages {
             group: self.group,
@@ -251,6 +266,7 @@ impl Host {
     pub(crate) fn reply(&mut self, call: &Call) -> Reply {
         let (seq, stale) = (self.head(), false);
         match call {
+            Call::GetView(ask) => Reply::GetView(Box::new(self.view(ask))),
             Call::GetPages(ask) => Reply::GetPages(Box::new(self.pages(ask))),
             Call::GetLog(ask) => {
                 let last = (ask.after + u64::from(ask.limit.unwrap().min(50))).min(seq);
@@ -281,4 +297,20 @@ impl Host {
             other => panic!("the client has no need of {other:?}"),
         }
     }
+}
+
+fn log_of(ledger: &MemoryLedger) -> LogTree {
+    let mut log = LogTree::default();
+    (ledger.entries.iter()).for_each(|entry| log.push(&cbor::encode(entry)));
+    log
+}
+
+fn count(ledger: &MemoryLedger, channel: ChannelNo) -> u32 {
+    let page = ledger.pages.get(&PageKey::Count(channel));
+    page.and_then(Page::count).unwrap_or(0)
+}
+
+fn asked_for(ledger: &MemoryLedger, keys: &[PageKey], newest: &[ChannelNo]) -> Vec<PageKey> {
+    let newest = (newest.iter()).flat_map(|&it| newest_pages(it, count(ledger, it)));
+    keys.iter().copied().chain(newest).collect()
 }

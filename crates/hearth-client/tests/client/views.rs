@@ -33,22 +33,107 @@ fn faults(world: &World) -> usize {
     world.count(|event| matches!(event, Event::Fault { .. }))
 }
 
+fn first_look(frames: bool) -> Following {
+    Following {
+        newest: vec![0],
+        frames,
+        ..Following::default()
+    }
+}
+
+/// Has `meddle` see each `getView` reply.
+fn meddle_with_views(world: &mut World, mut meddle: impl FnMut(&mut call::View) + 'static) {
+    world.meddler = Box::new(move |message| {
+        if let ServerMessage::Reply(response) = message
+            && let Reply::GetView(reply) = &mut response.reply
+        {
+            meddle(reply);
+        }
+        true
+    });
+}
+
+fn starting(host: Host, following: Following) -> World {
+    let mut world = World::with(host, config());
+    world.client.connect();
+    world.client.follow(world.host.group, following);
+    world
+}
+
 #[test]
-fn a_new_reader_shows_the_newest_posts_from_one_call_and_the_tail() {
+fn a_new_reader_is_current_with_the_newest_posts_and_their_bodies_after_one_call() {
     let (mut host, _) = busy_host();
     host.post("bob", 0, "after the checkpoint");
-    let newest = vec![0];
-    let world = World::following(
-        host,
-        Following {
-            newest,
-            ..Following::default()
-        },
-    );
-    assert_eq!(resets(&world), [(305, Reload::Start)]);
+    let world = World::following(host, first_look(true));
+    assert_eq!(resets(&world), [(306, Reload::Start)]);
     assert_eq!(calls(&world).len(), 1);
     let posts = world.view().posts(0, None, 50);
     assert!(posts.iter().map(|post| post.index).eq(251..301));
+    assert!(posts.iter().all(|it| it.status == PostStatus::Available));
+}
+
+#[test]
+fn a_first_view_that_was_altered_forged_or_cut_is_refused() {
+    let forgeries: [fn(&mut call::View); 5] = [
+        |view| view.header = Signed::new(&view.header.unverified().unwrap(), &key("relay")),
+        |view| view.peaks[0].0[0] ^= 1,
+        |view| view.pages[1].bytes = Page::empty(view.pages[1].key).encode().into(),
+        |view| view.pages[2].key = PageKey::Timeline(1, 0),
+        |view| view.pages.truncate(2),
+    ];
+    for forge in forgeries {
+        let mut world = starting(busy_host().0, first_look(true));
+        meddle_with_views(&mut world, forge);
+        world.run(1000);
+        assert!(faults(&world) > 0 && world.status().seq == 0);
+    }
+}
+
+#[test]
+fn a_first_view_takes_no_wrong_or_retracted_body() {
+    let (mut host, posts) = busy_host();
+    let at = |index| PostAt { channel: 0, index };
+    let retracted = host.shown(at(299)).body.unwrap();
+    host.write("ann", Action::Retract { post: posts[299] });
+    let (mut world, bytes) = (starting(host, first_look(true)), retracted.clone());
+    meddle_with_views(&mut world, move |view| {
+        view.bodies[0].bytes = b"forged".to_vec().into();
+        (view.bodies[1].at, view.bodies[1].bytes) = (at(299), bytes.clone());
+    });
+    world.until(|world| world.status().fresh);
+    let saved = world.view().save();
+    let holds = |text: &[u8]| saved.windows(text.len()).any(|it| it == text);
+    assert!(holds(&world.host.shown(at(290)).body.unwrap()));
+    assert!(!holds(b"forged") && !holds(&retracted));
+}
+
+#[test]
+fn a_view_without_frames_is_loaded_anew_on_request_and_when_stale() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, first_look(false));
+    world.host.write("ann", Action::Retract { post: posts[0] });
+    world.run(5000);
+    assert_eq!((world.status().seq, calls(&world).len()), (305, 1));
+    world.run(6000);
+    assert_eq!((world.status().seq, world.status().fresh), (306, true));
+    world.host.chatter(1);
+    world.sync();
+    assert_eq!(world.status().seq, 307);
+    let old = world.read(0, Some(100), 100);
+    assert_eq!((old.len(), old[0].status), (100, PostStatus::Retracted));
+    let follows = |it: &ClientMessage| matches!(it, ClientMessage::Follow(_));
+    assert!(!world.sent.iter().any(follows));
+}
+
+#[test]
+fn a_stale_reply_never_makes_a_view_fresh() {
+    let mut world = starting(busy_host().0, first_look(false));
+    meddle_with_views(&mut world, |view| view.stale = true);
+    world.run(5000);
+    assert_eq!((world.status().seq, world.status().fresh), (305, false));
+    assert!(calls(&world).len() < 30 && world.servers().len() > 1);
+    world.meddler = Box::new(|_| true);
+    world.until(|world| world.status().fresh);
 }
 
 #[test]
@@ -70,8 +155,9 @@ fn a_page_from_an_older_checkpoint_never_revives_a_retracted_post() {
     world.sync();
     let saved = world.view().save();
     assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+    assert!(matches!(calls(&world)[1], Call::GetPages(_)));
 
-    // A restored view has not kept the retraction, so it reads the log between.
+    // A restored view has not kept the retraction, so it takes the page from the head.
     let start = Start::Saved(Box::new(View::restore(&saved).unwrap()));
     let mut world = World::following(
         world.host,
@@ -81,13 +167,42 @@ fn a_page_from_an_older_checkpoint_never_revives_a_retracted_post() {
         },
     );
     assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
-    assert!(calls(&world).iter().any(|it| matches!(it, Call::GetLog(_))));
+    assert!(matches!(calls(&world)[..], [Call::GetView(_)]));
+}
+
+#[test]
+fn a_page_from_before_the_tail_is_not_shown() {
+    let (mut host, posts) = busy_host();
+    let ask = call::GetPages {
+        group: host.group,
+        keys: Vec::from_iter(proof::newest_pages(0, 1)),
+        newest: Vec::new(),
+    };
+    let outdated = host.pages(&ask);
+    host.write("ann", Action::Retract { post: posts[0] });
+    host.flush();
+    let mut world = World::following(host, Following::default());
+    world.sync();
+    world.meddler = Box::new(move |message| {
+        if let ServerMessage::Reply(response) = message
+            && let Reply::GetPages(reply) = &mut response.reply
+        {
+            **reply = outdated.clone();
+        }
+        true
+    });
+    assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+    assert!(matches!(
+        calls(&world)[1..],
+        [Call::GetPages(_), Call::GetView(_)]
+    ));
 }
 
 #[test]
 fn a_page_from_a_newer_checkpoint_waits_for_the_view() {
     let (host, posts) = busy_host();
     let mut world = World::following(host, Following::default());
+    world.sync();
     world.meddler = Box::new(|message| !matches!(message, ServerMessage::Frame(_)));
     world.host.write("ann", Action::Retract { post: posts[0] });
     world.host.flush();
@@ -136,6 +251,7 @@ fn a_page_that_was_altered_or_withheld_is_refused() {
     ];
     for forge in forgeries {
         let mut world = World::following(busy_host().0, Following::default());
+        world.sync();
         world.meddler = Box::new(move |message| {
             if let ServerMessage::Reply(Response {
                 reply: Reply::GetPages(reply),
@@ -154,7 +270,7 @@ fn a_page_that_was_altered_or_withheld_is_refused() {
 
 #[test]
 fn a_host_that_the_group_does_not_name_is_refused() {
-    for start in [Start::Beginning, Start::Checkpoint] {
+    for start in [Start::Beginning, Start::Head] {
         let mut world = World::with(busy_host().0, config());
         world.host.key = key("impostor");
         world.client.connect();
@@ -248,7 +364,7 @@ fn a_filtered_view_gets_the_common_section_and_can_open_a_channel_later() {
 }
 
 #[test]
-fn a_reader_too_far_behind_jumps_openly_to_a_checkpoint() {
+fn a_reader_too_far_behind_jumps_openly() {
     let jump_entries = 200;
     let mut world = World::following(
         Host::new(),
@@ -262,7 +378,7 @@ fn a_reader_too_far_behind_jumps_openly_to_a_checkpoint() {
     world.host.flush();
     world.client.connect();
     world.sync();
-    assert_eq!(resets(&world), [(0, Reload::Start), (1005, Reload::Behind)]);
+    assert_eq!(resets(&world), [(5, Reload::Start), (1005, Reload::Behind)]);
 }
 
 /// A host whose entry 6 is `text`, with a checkpoint there.
@@ -297,7 +413,7 @@ fn a_view_whose_log_or_pages_differ_from_a_checkpoint_says_so_and_reloads() {
 }
 
 #[test]
-fn only_a_checkpoint_of_a_new_epoch_lets_the_number_fall() {
+fn only_a_signed_view_of_a_new_epoch_lets_the_number_fall() {
     let mut world = World::following(busy_host().0, Following::default());
     world.host = host_with("restored");
     world.run(20_000);

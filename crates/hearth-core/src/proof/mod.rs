@@ -8,7 +8,9 @@ mod pages;
 pub mod state;
 #[cfg(test)]
 mod tests;
+mod view;
 
 pub use self::log::LogTree;
 pub use self::pages::{Proven, check_pages};
 pub use self::state::state_root;
+pub use self::view::{PAGES_BYTES, ViewHeader, check_view, newest_pages, sign_view};

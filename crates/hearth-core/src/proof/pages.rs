@@ -12,8 +12,10 @@ use crate::{Checkpoint, GroupId, Hash, Invalid, Page, PageKey, PublicKey};
 /// Pages that are known to be a group's, as of one number.
 #[derive(Clone, Debug)]
 pub struct Proven {
-    /// Absent before the group's first checkpoint: every page is then empty, as of number 0.
+    /// What proves them, unless the host signed them themselves or has no checkpoint yet.
     pub checkpoint: Option<Checkpoint>,
+    /// Absent if nothing was signed: every page is then empty, as of number 0.
+    pub epoch: Option<u32>,
     /// The log's tree at that number.
     pub log: LogTree,
     /// The pages, in the order that they came. An untouched one is [`Page::empty`].
@@ -56,6 +58,7 @@ pub fn check_pages(reply: &Pages, group: GroupId, host: PublicKey) -> Result<Pro
         pages.push((page.key, decoded.unwrap_or_else(|| Page::empty(page.key))));
     }
     Ok(Proven {
+        epoch: checkpoint.as_ref().map(|checkpoint| checkpoint.epoch),
         checkpoint,
         log,
         pages,

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
+use crate::proof::ViewHeader;
 use crate::{
-    Blob, ChannelNo, Checkpoint, Cid, Did, EditId, Frame, GroupId, Hash, MemberNo, PageKey,
+    Blob, ChannelNo, Checkpoint, Cid, Did, EditId, Frame, GroupId, Hash, MemberNo, PageKey, PostAt,
     PostUri, PublicKey, Receipt, Seq, Signed, Verdict,
 };
 
@@ -91,6 +92,8 @@ calls! {
     GetMembers -> Members,
     /// Posts of a channel, as they are now, with their bodies.
     GetPosts -> Posts,
+    /// Pages as they are now, under the host's signature.
+    GetView -> View,
     /// Pages at the latest checkpoint, with their proof.
     GetPages -> Pages,
     /// A range of the log, without bodies.
@@ -221,6 +224,60 @@ pub struct Posts {
     pub stale: bool,
     /// The posts, oldest first. The first one's index is the next `before`.
     pub posts: Vec<PostView>,
+}
+
+/// Asks for pages as they are now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetView {
+    /// The group.
+    pub group: GroupId,
+    /// The pages.
+    #[serde(default)]
+    pub keys: Vec<PageKey>,
+    /// Channels whose count and last two timeline and marks pages are wanted too.
+    #[serde(default)]
+    pub newest: Vec<ChannelNo>,
+    /// How many of the newest posts of each such channel should bring their bodies.
+    #[serde(default)]
+    pub bodies: u32,
+}
+
+/// Pages that the host vouches for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// The last entry applied, which the pages are as of.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// Pins the peaks and the pages.
+    pub header: Signed<ViewHeader>,
+    /// The roots of the log's full subtrees, largest first.
+    pub peaks: Vec<Hash>,
+    /// The pages.
+    pub pages: Vec<SignedPage>,
+    /// The bodies that the server had at hand. They are not signed: each is pinned by its post.
+    pub bodies: Vec<PlacedBody>,
+}
+
+/// One page of a [`View`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedPage {
+    /// Which page.
+    pub key: PageKey,
+    /// Its encoding.
+    pub bytes: Blob,
+}
+
+/// The body of a post whose pages come with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacedBody {
+    /// Where the post is.
+    pub at: PostAt,
+    /// The encoded record.
+    pub bytes: Blob,
+    /// Whether the owner forbids caching.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncached: bool,
 }
 
 /// Asks for pages at the latest checkpoint.

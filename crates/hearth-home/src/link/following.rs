@@ -282,7 +282,7 @@ impl Link {
             return client.set_member(group, member);
         }
         let following = Following {
-            start: saved.map_or(Start::Checkpoint, |view| Start::Saved(Box::new(view))),
+            start: saved.map_or(Start::Head, |view| Start::Saved(Box::new(view))),
             member,
             max_body_bytes: VIEW_BODY_BYTES,
             ..Following::default()

@@ -113,8 +113,6 @@ pub(crate) struct Return {
     pub(crate) block: BlockId,
     /// The groups to get a view of, each as one of its members.
     pub(crate) views: Vec<(Group, Member)>,
-    /// Whether it builds those views in full, and so is timed.
-    pub(crate) sampled: bool,
 }
 
 /// One operation of one member.

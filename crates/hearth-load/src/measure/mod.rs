@@ -84,7 +84,7 @@ impl<'a> Outcome<'a> {
             if let Some(&last) = last_verdicts.get(&(block, absentee.home)) {
                 board.add_span(Metric::DrainMs, block, absentee.returns, last);
             }
-            if let Some(caught_up) = absentee.caught_up.filter(|_| absentee.sampled) {
+            if let Some(caught_up) = absentee.caught_up {
                 board.add_span(Metric::JoinMs, block, absentee.returns, caught_up);
             }
         }

@@ -3,14 +3,13 @@
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
 use super::World;
 use super::choose::{self, Actor, Choice, Chooser, QueuedPost};
 use super::group::Seat;
 use super::ledger::{Lesson, Timing};
 use super::props::{Conflict, Props};
-use super::readers::SAMPLED_READERS;
 use super::traffic::LEAD;
 use crate::clock::{self, Micros, NEVER};
 use crate::control::{Duplicate, Op, Order, Queue, Return};
@@ -30,8 +29,6 @@ pub(crate) struct Absentee {
     pub(crate) returns: Micros,
     /// Whether it has views to load, and when it had them all.
     pub(crate) caught_up: Option<Micros>,
-    /// Whether it builds those views in full, and so is timed.
-    pub(crate) sampled: bool,
     memberships: Vec<(Group, Seat)>,
     /// For each place in its queue, the conflict that stands there.
     queue: Vec<Option<Conflict>>,
@@ -97,18 +94,11 @@ impl Outage {
                 home: home as Home,
                 returns,
                 caught_up: None,
-                sampled: false,
                 memberships,
                 queue,
                 cut,
                 owed: 0,
             });
-        }
-        let with_groups = absentees
-            .iter_mut()
-            .filter(|absentee| !world.groups_of(absentee.home).is_empty());
-        for absentee in with_groups.choose_multiple(&mut rng, SAMPLED_READERS as usize) {
-            absentee.sampled = true;
         }
         let steps = steps(storm, props.len(), &absentees);
         (
@@ -268,7 +258,6 @@ impl Outage {
         let order = Order::Return(Return {
             block: self.block,
             views,
-            sampled: absentee.sampled,
         });
         world.orders.push((absentee.returns, absentee.home, order));
     }

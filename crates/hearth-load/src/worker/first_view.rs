@@ -21,32 +21,29 @@ pub(super) fn following(member: Option<Device>) -> Following {
 pub(super) struct FirstView {
     group: GroupId,
     channel: ChannelNo,
-    ticket: u64,
     current: bool,
-    /// Once it only skims: whether the reply about its bodies has come.
-    has_bodies: Option<bool>,
 }
 
 impl FirstView {
+    /// Without `frames`, the view is not kept up.
     pub(super) fn begin(
         client: &mut Client,
         group: GroupId,
         channel: ChannelNo,
         member: Option<Device>,
+        frames: bool,
     ) -> Self {
-        client.follow(
-            group,
-            Following {
-                newest: vec![channel],
-                ..following(member)
-            },
-        );
+        let following = Following {
+            newest: vec![channel],
+            newest_posts: PAGE_POSTS,
+            frames,
+            ..following(member)
+        };
+        client.follow(group, following);
         Self {
             group,
             channel,
-            ticket: client.sync(group),
             current: false,
-            has_bodies: None,
         }
     }
 
@@ -58,42 +55,18 @@ impl FirstView {
     /// Takes note of an event. Once the view is current and its bodies have been asked for,
     /// returns its posts.
     pub(super) fn advance(&mut self, client: &mut Client, event: &Event) -> Option<Window> {
-        let window = self.note(event).then(|| self.posts(client))??;
-        (window.settled && self.current).then_some(window)
-    }
-
-    /// The same for a client that is not sampled, which asks for as much and receives every byte,
-    /// but applies no entry once it has its pages. Returns whether it is done.
-    pub(super) fn skim(&mut self, client: &mut Client, event: &Event) -> bool {
-        if !self.note(event) {
-            return false;
-        }
-        if let Some(has_bodies) = &mut self.has_bodies {
-            *has_bodies |= matches!(event, Event::Bodies { .. });
-        } else if let Some(window) = self.posts(client) {
-            self.has_bodies = Some(window.settled);
-            client.lighten(self.group);
-        }
-        self.current && self.has_bodies == Some(true)
-    }
-
-    /// Returns whether the event may have changed the view.
-    fn note(&mut self, event: &Event) -> bool {
         match *event {
-            Event::Current { group, ticket } if group == self.group => {
-                self.current |= ticket >= self.ticket;
-                true
-            }
+            // A new view is first fresh by a head that was confirmed after it was asked for.
+            Event::Fresh { group, .. } if group == self.group => self.current = true,
             Event::Loaded { group }
             | Event::Bodies { group, .. }
             | Event::Advanced { group, .. }
-            | Event::Reset { group, .. } => group == self.group,
-            _ => false,
+            | Event::Reset { group, .. }
+                if group == self.group => {}
+            _ => return None,
         }
-    }
-
-    /// Asking before the view is current sets the bodies on their way.
-    fn posts(&self, client: &mut Client) -> Option<Window> {
-        client.posts(self.group, self.channel, None, PAGE_POSTS)
+        // Asking before the view is current sets the bodies on their way.
+        let window = client.posts(self.group, self.channel, None, PAGE_POSTS)?;
+        (window.settled && self.current).then_some(window)
     }
 }

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Bodies, Shown};
 use crate::node::Request;
+use crate::read::Line;
 
 /// How long a node waits for an owner who is connected but silent.
 const OWNER_WAIT: Duration = Duration::from_millis(1500);
@@ -117,8 +118,8 @@ impl Bodies {
             wanted,
         } = ask;
         if !cacheable.is_empty() {
-            self.blocking(move |this| this.refill(shard, group, &cacheable))
-                .await;
+            let refill = move |this: &Self| this.refill(shard, group, &cacheable);
+            self.read(Line::Feeds, refill).await.ok();
         }
         sleep(RESULT_STAY).await;
         let mut flights = self.flights.0.lock();
@@ -139,7 +140,9 @@ impl Bodies {
         if self.node.route(shard).answers {
             let refs: Vec<_> = missing.iter().map(|shown| shown.reference).collect();
             found = self
-                .blocking(move |this| this.look_up(shard, group, &refs).0)
+                .read(Line::Relays, move |this| {
+                    this.look_up(shard, group, &refs).0
+                })
                 .await
                 .unwrap_or_default();
             let here: foldhash::HashSet<_> = found.iter().map(|body| body.uri).collect();

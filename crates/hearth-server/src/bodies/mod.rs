@@ -17,10 +17,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hearth_core::page::{Mark, Wrapper};
+use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId};
 use hearth_replica::ShardId;
-use hearth_replica::machine::Applied;
+use hearth_replica::machine::{Applied, Post};
 use hearth_store::bodies::{BodyCache, Shelf};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,7 @@ pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
 use crate::Config;
 use crate::node::{Node, Observer};
+use crate::read::{Line, Turns};
 
 /// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
 /// sooner never reaches the disk.
@@ -44,13 +47,14 @@ pub(crate) struct Bodies {
     node: Arc<Node>,
     transit: Transit,
     flights: Flights,
+    turns: Turns,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
 }
 
 /// The current version of a post that may be shown.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Shown {
+pub(crate) struct Shown {
     reference: BodyRef,
     /// The edit that made this version.
     version: EditId,
@@ -58,6 +62,16 @@ struct Shown {
 }
 
 impl Shown {
+    /// The post's current version, unless it is retracted or hidden.
+    pub(crate) fn of(wrapper: &Wrapper, mark: Option<&Mark>) -> Option<Self> {
+        let (Content { cid, size }, uri) = (wrapper.showable(mark)?, wrapper.uri());
+        Some(Self {
+            reference: BodyRef { uri, cid },
+            version: wrapper.current(mark).0,
+            size,
+        })
+    }
+
     fn matches(&self, body: &[u8]) -> bool {
         let (cid, size) = (self.reference.cid, self.size);
         Content { cid, size }.matches(body)
@@ -66,7 +80,7 @@ impl Shown {
 
 impl Bodies {
     /// It must be called inside the server's runtime, before the node starts.
-    pub(crate) fn start(node: &Arc<Node>, config: &Config) -> io::Result<Arc<Self>> {
+    pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
         let bodies = Arc::new(Self {
             node: node.clone(),
             cache: BodyCache::new(
@@ -75,6 +89,7 @@ impl Bodies {
             ),
             transit: Transit::default(),
             flights: Flights::default(),
+            turns,
             holders: Arc::default(),
         });
         let this = bodies.clone();
@@ -90,7 +105,8 @@ impl Bodies {
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(TEND_PERIOD).await;
-                if let Some(Err(error)) = this.blocking(Self::tend).await {
+                let tender = this.clone();
+                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || tender.tend()).await {
                     this.node
                         .fail(format!("cannot erase from the body cache: {error}"));
                 }
@@ -134,15 +150,20 @@ impl Bodies {
         shard: ShardId,
         group: GroupId,
         refs: Vec<BodyRef>,
-    ) -> Vec<Body> {
-        let here = self
-            .blocking(move |this| this.look_up(shard, group, &refs))
-            .await;
-        let (mut found, missing) = here.unwrap_or_default();
+        line: Line<'_>,
+    ) -> Result<Vec<Body>, Problem> {
+        if refs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let look_up = move |this: &Self| this.look_up(shard, group, &refs);
+        let (mut found, missing) = self.read(line, look_up).await?;
         if missing.is_empty() {
-            return found;
+            return Ok(found);
         }
         found.extend(self.fetch(shard, group, missing).await);
+        if found.is_empty() {
+            return Ok(found);
+        }
         let recheck = move |this: &Self| {
             let posts: Vec<_> = found.iter().map(|body| body.uri.post).collect();
             let states = found.into_iter().zip(this.shown(shard, group, &posts));
@@ -150,7 +171,7 @@ impl Bodies {
                 .filter_map(|(body, shown)| shown.map(|_| body))
                 .collect()
         };
-        self.blocking(recheck).await.unwrap_or_default()
+        self.read(Line::Feeds, recheck).await
     }
 
     /// Of the versions that may be shown, the bodies that are here, and the rest.
@@ -160,31 +181,41 @@ impl Bodies {
         let states = refs.iter().zip(self.shown(shard, group, &posts));
         let wanted =
             states.filter_map(|(asked, shown)| shown.filter(|shown| shown.reference == *asked));
-        let wanted: Vec<_> = wanted
-            .take_while(|shown| {
-                size_bytes += shown.size as usize;
-                size_bytes <= REQUEST_BYTES
-            })
-            .collect();
-        let in_transit = self.transit.peek(wanted.iter().map(|shown| &shown.version));
-        let shelf = self.cache.shelf(shard).ok();
+        let wanted = wanted.take_while(|shown| {
+            size_bytes += shown.size as usize;
+            size_bytes <= REQUEST_BYTES
+        });
         let (mut found, mut missing) = (Vec::new(), Vec::new());
-        for (shown, in_transit) in wanted.into_iter().zip(in_transit) {
-            let uri = shown.reference.uri;
-            let cached = || Some((Blob(shelf.as_ref()?.get(&uri.post)?), false));
-            match in_transit
-                .or_else(cached)
-                .filter(|(body, _)| shown.matches(body))
-            {
-                Some((bytes, uncached)) => found.push(Body {
-                    uri,
-                    bytes,
-                    uncached,
-                }),
-                None => missing.push(shown),
+        for ((), body) in self.held(shard, wanted.map(|shown| ((), shown)).collect()) {
+            match body {
+                Ok(body) => found.push(body),
+                Err(shown) => missing.push(shown),
             }
         }
         (found, missing)
+    }
+
+    /// Each version's body, or the version again if that is not here. The caller has just read the
+    /// posts' state. This may read the disk.
+    pub(crate) fn held<T>(
+        &self,
+        shard: ShardId,
+        wanted: Vec<(T, Shown)>,
+    ) -> impl Iterator<Item = (T, Result<Body, Shown>)> {
+        let in_transit = self.transit.peek(wanted.iter().map(|it| &it.1.version));
+        let shelf = self.cache.shelf(shard).ok();
+        let body = move |((label, shown), in_transit): ((T, Shown), Option<_>)| {
+            let uri = shown.reference.uri;
+            let cached = || Some((Blob(shelf.as_ref()?.get(&uri.post)?), false));
+            let found = in_transit.or_else(cached).filter(|it| shown.matches(&it.0));
+            let body = found.map(|(bytes, uncached)| Body {
+                uri,
+                bytes,
+                uncached,
+            });
+            (label, body.ok_or(shown))
+        };
+        wanted.into_iter().zip(in_transit).map(body)
     }
 
     /// Caches bodies that did not come with their entries, if each is its post's current one.
@@ -217,18 +248,7 @@ impl Bodies {
         let Some(Ok((_, found))) = reader.map(|reader| reader.posts(posts)) else {
             return vec![None; posts.len()];
         };
-        let shown = |post: hearth_replica::machine::Post| {
-            let Content { cid, size } = post.wrapper.showable(post.mark.as_ref())?;
-            let reference = BodyRef {
-                uri: post.wrapper.uri(),
-                cid,
-            };
-            Some(Shown {
-                reference,
-                version: post.wrapper.current(post.mark.as_ref()).0,
-                size,
-            })
-        };
+        let shown = |post: Post| Shown::of(&post.wrapper, post.mark.as_ref());
         found.into_iter().map(|post| post.and_then(shown)).collect()
     }
 
@@ -237,13 +257,14 @@ impl Bodies {
         self.cache.tend()
     }
 
-    /// Runs what may read the disk off the async threads. `None` means that the node is stopping.
-    async fn blocking<T: Send + 'static>(
+    /// Runs what may read the disk, in its turn.
+    async fn read<T: Send + 'static>(
         self: &Arc<Self>,
+        line: Line<'_>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
-    ) -> Option<T> {
+    ) -> Result<T, Problem> {
         let this = self.clone();
-        tokio::task::spawn_blocking(move || work(&this)).await.ok()
+        self.turns.run(line, move || work(&this)).await
     }
 
     fn with_shelf(&self, shard: ShardId, work: impl FnOnce(&Shelf) -> io::Result<()>) {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 use super::buffer::{self, Buffer};
 use super::{Contents, Feed, State};
-use crate::read::{Asker, Confirmed, Place, Reads, Replica};
+use crate::read::{Asker, Confirmed, Line, Place, Reads, Replica};
 use crate::upstream::{Lane, Link, Upstream};
 
 /// Bytes of frames that one feed keeps.
@@ -111,7 +111,8 @@ impl Pump<'_> {
     async fn supply(&mut self) -> Result<Infallible, Problem> {
         let group = self.feed.group;
         let call = GetGroup { group }.into_call();
-        let found = GetGroup::output(self.reads.source.call(call, &Asker::Operator).await?)?;
+        let found = self.reads.source.call(call, &Asker::Operator, Line::Feeds);
+        let found = GetGroup::output(found.await?)?;
         self.head = found.seq;
         let contents = Contents {
             buffer: Buffer::new(found.seq, found.core.profile.public),

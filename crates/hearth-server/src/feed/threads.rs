@@ -2,7 +2,8 @@
 //!
 //! A frame wakes all its readers at once. On the threads that take submissions and talk to other
 //! nodes, every write would wait behind that crowd, several times over. So a connection that joins
-//! a crowd moves to these threads, which also yield the processor to the others.
+//! a crowd moves to these threads, which also yield the processor to the others. Calls are answered
+//! here too.
 
 use std::io;
 

@@ -4,25 +4,30 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hearth_core::page::PAGE_ROWS;
+use hearth_core::page::{Mark, PAGE_ROWS, Wrapper};
+use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{
-    Bodies, EditVerdict, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, Group, Log,
-    MemberView, Members, Pages, Posts, Verdicts,
+    Bodies, Body, EditVerdict, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView, Group,
+    Log, MemberView, Members, Pages, PlacedBody, Posts, Verdicts, View,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
     Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Receipt, Run,
     SecretKey, Seq, Signed,
 };
+use hearth_replica::ShardId;
 use hearth_replica::machine::GroupReader;
 
 use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES};
 use super::replica::unreadable;
+use crate::bodies::{self, Shown};
 
 /// One group on this node, about to be asked.
 pub(super) struct Answerer<'a> {
     pub(super) id: GroupId,
     pub(super) group: &'a GroupReader,
+    pub(super) shard: ShardId,
+    pub(super) bodies: &'a bodies::Bodies,
     pub(super) host: &'a SecretKey,
     pub(super) epoch: u32,
     pub(super) stale: bool,
@@ -40,15 +45,22 @@ impl Moment {
         let place = self.keys.iter().position(|held| *held == key)?;
         Some(&self.pages[place])
     }
+
+    fn post(&self, at: PostAt) -> Option<(&Wrapper, Option<&Mark>)> {
+        let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
+        let mark = self.page(PageKey::marks(at)).and_then(|it| it.mark(at));
+        Some((wrapper, mark))
+    }
 }
 
 impl Answerer<'_> {
-    /// The reply, but for any bodies.
+    /// The reply, but for bodies that must be looked up or fetched.
     pub(super) fn answer(&self, call: &Call) -> Result<Reply, Problem> {
         Ok(match call {
             Call::GetGroup(_) => Reply::GetGroup(self.core()?.into()),
             Call::GetMembers(get) => Reply::GetMembers(self.members(get)?.into()),
             Call::GetPosts(get) => Reply::GetPosts(self.posts(get)?.into()),
+            Call::GetView(get) => Reply::GetView(self.view(get)?.into()),
             Call::GetPages(get) => Reply::GetPages(self.pages(get)?.into()),
             Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
@@ -106,18 +118,22 @@ impl Answerer<'_> {
     fn posts(&self, get: &GetPosts) -> Result<Posts, Problem> {
         let channel = get.channel;
         let (moment, indexes) = self.timeline(get)?;
-        let (mut posts, mut body_bytes) = (Vec::new(), 0);
+        let (mut posts, mut shown, mut body_bytes) = (Vec::new(), Vec::new(), 0);
         for index in indexes.rev() {
             let at = PostAt { channel, index };
-            let timeline = moment.page(PageKey::timeline(at));
-            let wrapper = timeline.and_then(|page| page.wrapper(at));
-            let wrapper = wrapper.ok_or_else(|| unreadable("a counted post has no wrapper"))?;
-            let mark = moment.page(PageKey::marks(at)).and_then(|it| it.mark(at));
+            let missing = || unreadable("a counted post has no wrapper");
+            let (wrapper, mark) = moment.post(at).ok_or_else(missing)?;
             body_bytes += wrapper.showable(mark).map_or(0, |it| it.size as usize);
             if body_bytes > PAYLOAD_BYTES {
                 break;
             }
+            shown.extend(Shown::of(wrapper, mark).map(|it| (posts.len(), it)));
             posts.push(PostView::new(at, wrapper, mark));
+        }
+        for (place, body) in self.bodies.held(self.shard, shown) {
+            if let Ok(body) = body {
+                posts[place].fill(body.bytes);
+            }
         }
         posts.reverse();
         Ok(Posts {
@@ -176,6 +192,39 @@ impl Answerer<'_> {
             "the group has no channel {channel} as of entry {}; getGroup lists its channels",
             moment.seq
         )))
+    }
+
+    fn view(&self, get: &GetView) -> Result<View, Problem> {
+        let head = self.group.view(&get.keys, &get.newest);
+        let head = head.map_err(unreadable)?;
+        let pages = head.pages.iter().map(|(key, page)| (*key, &**page));
+        let mut view = sign_view(self.id, self.epoch, &head.log, pages, self.host);
+        let (keys, pages) = head.pages.into_iter().take(view.pages.len()).unzip();
+        let seq = view.seq;
+        let (moment, mut body_bytes) = (Moment { seq, keys, pages }, 0);
+        let newest = get.newest.iter().flat_map(|&channel| {
+            let count = moment.page(PageKey::Count(channel)).and_then(Page::count);
+            let indexes = (0..count.unwrap_or(0)).rev().take(get.bodies as usize);
+            indexes.map(move |index| PostAt { channel, index })
+        });
+        let shown = newest.filter_map(|at| {
+            let (wrapper, mark) = moment.post(at)?;
+            body_bytes += wrapper.showable(mark)?.size as usize;
+            Some((at, Shown::of(wrapper, mark)?)).filter(|_| body_bytes <= PAYLOAD_BYTES / 2)
+        });
+        let placed = |(at, body): (_, Result<Body, _>)| {
+            let Body {
+                bytes, uncached, ..
+            } = body.ok()?;
+            Some(PlacedBody {
+                at,
+                bytes,
+                uncached,
+            })
+        };
+        let held = self.bodies.held(self.shard, shown.collect());
+        (view.bodies, view.stale) = (held.filter_map(placed).collect(), self.stale);
+        Ok(view)
     }
 
     fn pages(&self, get: &GetPages) -> Result<Pages, Problem> {

@@ -11,7 +11,8 @@ use hearth_core::{GroupId, Hash, PublicKey, Seq, cbor};
 use parking_lot::Mutex;
 
 use super::fresh::Asked;
-use super::{Asker, Reads, limits};
+use super::turns::Share;
+use super::{Asker, Line, Reads, limits};
 
 /// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
 /// only another check.
@@ -31,6 +32,7 @@ pub(crate) struct Caller {
     pub(crate) reads: Arc<Reads>,
     origin: Origin,
     opened: SystemTime,
+    share: Share,
     /// Whether it has shown the operator's pass.
     vouched: AtomicBool,
     /// The hashes of the passes that were found good.
@@ -45,6 +47,7 @@ impl Caller {
             opened: SystemTime::now(),
             reads,
             origin,
+            share: Share::default(),
             vouched: AtomicBool::new(false),
             verified: Mutex::default(),
             admitted: Mutex::default(),
@@ -53,6 +56,13 @@ impl Caller {
 
     pub(crate) fn is_vouched(&self) -> bool {
         self.vouched.load(Relaxed)
+    }
+
+    fn line(&self) -> Line<'_> {
+        match self.is_vouched() {
+            true => Line::Relays,
+            false => Line::Client(&self.share),
+        }
     }
 
     /// From now on takes the caller's word for passes, if `pass` is the operator's. Says whether
@@ -103,7 +113,7 @@ impl Caller {
         let asker = self.identify(pass)?;
         self.check_route(&group)?;
         let needs_access = call.needs_access();
-        let mut reply = self.reads.source.call(call, &asker).await?;
+        let mut reply = self.reads.source.call(call, &asker, self.line()).await?;
         if !asked.is_recent() {
             reply.mark_stale();
         }
@@ -135,7 +145,7 @@ impl Caller {
         let as_anyone = self
             .reads
             .source
-            .call(nothing_of(group), &Asker::Anyone)
+            .call(nothing_of(group), &Asker::Anyone, self.line())
             .await;
         as_anyone
             .map(drop)

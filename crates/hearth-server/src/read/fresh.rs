@@ -13,6 +13,7 @@ use hearth_client::now_ms;
 use hearth_core::Seq;
 use hearth_core::limits::FRESH_MS;
 use hearth_store::ShardId;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::Rounds;
@@ -53,16 +54,14 @@ pub(super) struct Confirmations {
     failing: AtomicBool,
 }
 
-impl Default for Confirmations {
-    fn default() -> Self {
+impl Confirmations {
+    pub(super) fn new(runtime: Handle) -> Self {
         Self {
-            rounds: Rounds::new(tokio::runtime::Handle::current()),
+            rounds: Rounds::new(runtime),
             failing: AtomicBool::new(false),
         }
     }
-}
 
-impl Confirmations {
     /// Whether this node's replica was found, after this call, to hold all that is committed.
     pub(super) async fn confirm(&self, node: &Arc<Node>, shard: ShardId) -> bool {
         let node = node.clone();

@@ -1,7 +1,7 @@
 //! What one call may ask for. It is checked where the call comes in, before any work is done.
 
 use hearth_core::wire::Call;
-use hearth_core::{Invalid, limits};
+use hearth_core::{ChannelNo, Invalid, PageKey, limits};
 
 /// Members or posts in a reply, if the call gives no limit.
 pub(super) const DEFAULT_ROWS: u32 = 50;
@@ -18,16 +18,23 @@ pub(super) fn check(call: &Call) -> Result<(), Invalid> {
         Call::GetPosts(get) => ("the number of posts asked for", rows(get.limit)),
         Call::GetBodies(get) => ("the number of bodies asked for", get.refs.len()),
         Call::GetVerdicts(get) => ("the number of ids and runs", get.ids.len() + get.runs.len()),
-        Call::GetPages(get) => {
-            let possible = |channel: &u16| usize::from(*channel) < limits::CHANNELS;
-            if !get.keys.iter().all(|key| key.is_possible()) || !get.newest.iter().all(possible) {
-                return Err(Invalid::Shape(
-                    "no group has a channel with so high a number",
-                ));
-            }
-            let count = get.keys.len() + get.newest.len();
-            ("the number of pages and channels asked for", count)
+        Call::GetPages(get) => return check_pages(&get.keys, &get.newest),
+        Call::GetView(get) => {
+            check_pages(&get.keys, &get.newest)?;
+            let count = get.bodies as usize * get.newest.len();
+            ("the number of bodies asked for", count)
         }
     };
     Invalid::within(what, count, limits::CALL_ITEMS)
+}
+
+fn check_pages(keys: &[PageKey], newest: &[ChannelNo]) -> Result<(), Invalid> {
+    let possible = |channel: &u16| usize::from(*channel) < limits::CHANNELS;
+    if !keys.iter().all(|key| key.is_possible()) || !newest.iter().all(possible) {
+        return Err(Invalid::Shape(
+            "no group has a channel with so high a number",
+        ));
+    }
+    let what = "the number of pages and channels asked for";
+    Invalid::within(what, keys.len() + newest.len(), limits::CALL_ITEMS)
 }

@@ -15,6 +15,7 @@ mod replica;
 mod rounds;
 mod session;
 mod source;
+mod turns;
 mod unsealed;
 pub(crate) mod xrpc;
 
@@ -33,6 +34,7 @@ pub(crate) use self::replica::{Replica, Replicas};
 pub(crate) use self::rounds::Rounds;
 pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
+pub(crate) use self::turns::{Line, Turns};
 use crate::api::{Part, Service};
 use crate::feed::{Feeds, SendThreads};
 
@@ -41,7 +43,7 @@ pub(crate) struct Reads {
     passes: Passes,
     pub(crate) source: Source,
     pub(crate) feeds: Arc<Feeds>,
-    /// Where all work is done but sending to crowds.
+    /// Where feeds are filled, and relays are served.
     pub(crate) runtime: Handle,
     pub(crate) send_threads: Handle,
 }

@@ -14,18 +14,16 @@ use hearth_replica::NodeId;
 use hearth_replica::machine::GroupReader;
 use hearth_store::ShardId;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
 
 use super::answer::Answerer;
 use super::fresh::{Confirmations, Confirmed};
 use super::unsealed::Unsealed;
-use super::{Asker, Passes, Place, access, stopping};
+use super::{Asker, Line, Passes, Place, Turns, access};
 use crate::bodies::Bodies;
 use crate::node::{Dialer, Node};
 use crate::upstream::Upstream;
 
-/// Reads of the disk at once. Others wait their turn.
-const DISK_READS: usize = 8;
 /// A frame from the log brings bodies only if it is this near the head. That covers readers who
 /// come from a server that died, who would otherwise all ask for the same bodies.
 const BODIES_BEHIND: Seq = 50_000;
@@ -38,11 +36,18 @@ pub(crate) struct Replicas {
     dialer: Dialer,
     confirmations: Mutex<HashMap<ShardId, Arc<Confirmations>>>,
     peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
-    disk_reads: Arc<Semaphore>,
+    turns: Turns,
+    /// Where confirmations run.
+    runtime: Handle,
 }
 
 impl Replicas {
-    pub(crate) fn new(node: Arc<Node>, bodies: Arc<Bodies>, dialer: Dialer) -> Arc<Self> {
+    pub(crate) fn new(
+        node: Arc<Node>,
+        bodies: Arc<Bodies>,
+        dialer: Dialer,
+        turns: Turns,
+    ) -> Arc<Self> {
         Arc::new(Self {
             passes: Passes::of_host(node.host_key()),
             node,
@@ -50,7 +55,8 @@ impl Replicas {
             dialer,
             confirmations: Mutex::default(),
             peers: Mutex::default(),
-            disk_reads: Arc::new(Semaphore::new(DISK_READS)),
+            turns,
+            runtime: Handle::current(),
         })
     }
 
@@ -106,7 +112,8 @@ impl Replicas {
     }
 
     async fn confirm(&self, shard: ShardId) -> bool {
-        let of_shard = self.confirmations.lock().entry(shard).or_default().clone();
+        let new = || Arc::new(Confirmations::new(self.runtime.clone()));
+        let of_shard = Arc::clone(self.confirmations.lock().entry(shard).or_insert_with(new));
         of_shard.confirm(&self.node, shard).await
     }
 }
@@ -148,10 +155,15 @@ impl Replica {
         (self.epoch() == epoch).then_some(Confirmed { epoch, seq })
     }
 
-    pub(super) async fn answer(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+    pub(super) async fn answer(
+        &self,
+        call: Call,
+        asker: &Asker,
+        line: Line<'_>,
+    ) -> Result<Reply, Problem> {
         let stale = !self.all.confirm(self.shard).await;
         let asker = asker.clone();
-        let build = self.read(move |replica, group| {
+        let build = self.read(line, move |replica, group| {
             // Access is judged before, to spare the work, and after, in case it ended meanwhile.
             let judge = || match call.needs_access() {
                 true => access::check(group, &asker, stale),
@@ -162,6 +174,8 @@ impl Replica {
             let answerer = Answerer {
                 id: replica.group,
                 group,
+                shard: replica.shard,
+                bodies: &replica.all.bodies,
                 host: replica.all.node.host_key(),
                 epoch: replica.epoch(),
                 stale,
@@ -171,15 +185,20 @@ impl Replica {
             Ok((call, reply))
         });
         let (call, mut reply) = build.await?;
-        self.add_bodies(call, &mut reply).await;
+        self.add_bodies(call, &mut reply, line).await?;
         Ok(reply)
     }
 
-    async fn add_bodies(&self, call: Call, reply: &mut Reply) {
-        let get = |refs| self.all.bodies.get(self.shard, self.group, refs);
+    async fn add_bodies(
+        &self,
+        call: Call,
+        reply: &mut Reply,
+        line: Line<'_>,
+    ) -> Result<(), Problem> {
+        let get = |refs| self.all.bodies.get(self.shard, self.group, refs, line);
         match (call, reply) {
             (Call::GetBodies(wanted), Reply::GetBodies(found)) => {
-                found.bodies = get(wanted.refs).await;
+                found.bodies = get(wanted.refs).await?;
             }
             (_, Reply::GetPosts(found)) => {
                 let posts = found.posts.iter();
@@ -188,7 +207,7 @@ impl Replica {
                     uri: post.uri,
                     cid: post.cid,
                 });
-                let bodies = get(refs.collect()).await.into_iter();
+                let bodies = get(refs.collect()).await?.into_iter();
                 let mut bodies: HashMap<_, _> = bodies.map(|body| (body.uri, body.bytes)).collect();
                 for post in &mut found.posts {
                     if let Some(body) = bodies.remove(&post.uri) {
@@ -198,6 +217,7 @@ impl Replica {
             }
             _ => {}
         }
+        Ok(())
     }
 
     /// The newest checkpoint, signed.
@@ -229,7 +249,7 @@ impl Replica {
         let seal = move |replica: &Self, group: &_| {
             Ok(replica.seal(&replica.gather(group, after, limit, bodies)?))
         };
-        self.read(seal).await
+        self.read(Line::Feeds, seal).await
     }
 
     pub(crate) fn seal(&self, unsealed: &Unsealed) -> Option<Frame> {
@@ -255,15 +275,11 @@ impl Replica {
     /// Does `work` on a thread that may wait for the disk.
     async fn read<T: Send + 'static>(
         &self,
+        line: Line<'_>,
         work: impl FnOnce(&Self, &GroupReader) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let turn = self.all.disk_reads.clone().acquire_owned().await;
-        let (turn, replica) = (turn.map_err(stopping)?, self.clone());
-        let done = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            replica.read_now(work)
-        });
-        done.await.map_err(stopping)?
+        let (turns, replica) = (&self.all.turns, self.clone());
+        turns.run(line, move || replica.read_now(work)).await?
     }
 
     /// Does `work`, and throws its result away if the replica came into doubt meanwhile.

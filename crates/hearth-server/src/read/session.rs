@@ -144,7 +144,7 @@ impl Session {
                 Err(problem) => (encode(Reply::Problem(problem)), None),
             }
         };
-        self.calls.spawn_on(answer, &self.caller.reads.runtime);
+        self.calls.spawn_on(answer, &self.caller.reads.send_threads);
     }
 
     fn serve_relay(&mut self) {

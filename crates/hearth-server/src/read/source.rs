@@ -6,8 +6,8 @@ use hearth_core::wire::call::{GetLog, Method};
 use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId, Seq};
 
-use super::Asker;
 use super::replica::{Replica, Replicas};
+use super::{Asker, Line};
 use crate::upstream::Upstream;
 
 /// Where this process gets what it serves.
@@ -44,10 +44,18 @@ impl Source {
     }
 
     /// Answers a call that is within the limits. Access is judged where the state is.
-    pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+    pub(crate) async fn call(
+        &self,
+        call: Call,
+        asker: &Asker,
+        line: Line<'_>,
+    ) -> Result<Reply, Problem> {
         match self.locate(call.group()).await? {
-            Place::Here(replica) => replica.answer(call, asker).await,
-            Place::Elsewhere(upstreams) => ask_in_turn(&upstreams, call, asker).await,
+            Place::Here(replica) => replica.answer(call, asker, line).await,
+            Place::Elsewhere(upstreams) => {
+                let _under_way = line.upstream().await?;
+                ask_in_turn(&upstreams, call, asker).await
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
-    GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, Method,
+    GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -28,6 +28,7 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getMembers", get(query::<GetMembers>)),
         ("getPosts", get(query::<GetPosts>)),
         ("getLog", get(query::<GetLog>)),
+        ("getView", post(procedure::<GetView>)),
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),
         ("getVerdicts", post(procedure::<GetVerdicts>)),

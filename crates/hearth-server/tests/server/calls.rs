@@ -1,11 +1,11 @@
 //! Calls, on the WebSocket and as plain XRPC.
 
-use hearth_core::proof::check_pages;
+use hearth_core::proof::{check_pages, check_view};
 use hearth_core::wire::call::{
-    BodyRef, GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts,
+    BodyRef, GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView,
 };
 use hearth_core::wire::{PostStatus, ProblemCode};
-use hearth_core::{Action, GroupId, PageKey, Run, Verdict};
+use hearth_core::{Action, GroupId, Page, PageKey, Run, Verdict};
 use serde_json::json;
 
 use crate::feeds::founded;
@@ -103,6 +103,44 @@ async fn members_are_found_by_number_and_by_did() {
     assert_eq!(dids(None, 1).await, both[1..]);
     assert_eq!(dids(Some(both[0]), 0).await, both[..1]);
     assert_eq!(dids(None, u32::MAX).await, []);
+}
+
+#[tokio::test]
+async fn a_view_is_as_of_the_head_and_brings_the_bodies_that_may_be_shown() {
+    let (_cluster, mut client, owner, group) = founded(1).await;
+    let mut posts = Vec::new();
+    for text in [&b"too old"[..], b"shown", b"retracted"] {
+        posts.push(client.post(&owner, group, text).await.0);
+    }
+    let retract = Action::Retract { post: posts[2] };
+    let (_, seq) = client.act(&owner, group, retract).await;
+    let get = GetView {
+        group: group.id,
+        keys: vec![PageKey::Core],
+        newest: vec![0],
+        bodies: 2,
+    };
+    let view = client.call(get, None).await.unwrap();
+    let proven = check_view(&view, group.id, client.hello.host).unwrap();
+    assert_eq!((proven.log.seq(), view.stale), (seq, false));
+    assert!(proven.pages.contains(&(PageKey::Count(0), Page::Count(3))));
+    let bodies = view.bodies.iter().map(|it| (it.at.index, &it.bytes[..]));
+    assert_eq!(Vec::from_iter(bodies), [(1, &b"shown"[..])]);
+
+    // The next checkpoint proves the same pages and log.
+    let keys = Vec::from_iter(proven.pages.iter().map(|(key, _)| *key));
+    let later = eventually("a checkpoint covers the view", async || {
+        let get = GetPages {
+            group: group.id,
+            keys: keys.clone(),
+            newest: Vec::new(),
+        };
+        let pages = client.call(get, None).await.unwrap();
+        let later = check_pages(&pages, group.id, client.hello.host).unwrap();
+        Some(later).filter(|it| it.log.seq() == seq)
+    });
+    let later = later.await;
+    assert_eq!((later.log, later.pages), (proven.log, proven.pages));
 }
 
 #[tokio::test]

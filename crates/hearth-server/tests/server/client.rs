@@ -120,7 +120,7 @@ async fn an_outbox_and_a_view_go_on_when_their_node_is_killed() {
     let mut cluster = Cluster::start(3).await;
     let mut ann = Peer::new(network(&cluster));
     let group = ann.found().await;
-    ann.follow(group, Start::Checkpoint);
+    ann.follow(group, Start::Head);
     let posts: Vec<_> = (0..6000)
         .map(|it| ann.post(group, &it.to_string()))
         .collect();
@@ -135,7 +135,7 @@ async fn an_outbox_and_a_view_go_on_when_their_node_is_killed() {
     ann.drain_to(0).await;
     for start_anew in [false, true] {
         if start_anew {
-            ann.follow(group, Start::Checkpoint);
+            ann.follow(group, Start::Head);
         }
         let [.., retracted, last] = &ann.read(group, None).await[..] else {
             panic!("too few posts");
@@ -158,7 +158,7 @@ async fn a_member_audits_a_private_group_and_follows_on_from_there() {
         ann.post(group, &number.to_string());
     }
     ann.drain_to(0).await;
-    ann.follow(group, Start::Checkpoint);
+    ann.follow(group, Start::Head);
     ann.read(group, None).await;
     let audit = |member| {
         let request = Request {

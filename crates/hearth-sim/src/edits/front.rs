@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{Log, Pages};
 use hearth_core::wire::{
     Answered, Answers, Call, ClientMessage, Follow, Head, Hello, Outcome, Probe, ProblemCode,
@@ -179,6 +180,12 @@ impl Front {
                     pages,
                     proof,
                 }))
+            }
+            Call::GetView(get) => {
+                let head = reader.view(&get.keys, &get.newest).ok()?;
+                let pages = head.pages.iter().map(|(key, page)| (*key, &**page));
+                let view = sign_view(get.group, EPOCH, &head.log, pages, &host.key);
+                Reply::GetView(Box::new(Some(view).filter(|view| view.seq > 0)?))
             }
             Call::GetLog(get) => {
                 let limit = get.limit.map_or(FRAME_ENTRIES, |limit| limit as usize);

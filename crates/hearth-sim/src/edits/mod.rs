@@ -152,7 +152,7 @@ impl Edits {
     fn follow(&mut self, home: usize, group: GroupId) {
         let following = Following {
             start: if self.rng.random() {
-                Start::Checkpoint
+                Start::Head
             } else {
                 Start::Beginning
             },

@@ -26,7 +26,7 @@ mod verdicts;
 
 pub use self::flush::{Flush, Flushed};
 pub use self::proven::ProvenPages;
-pub use self::reader::{GroupReader, Post};
+pub use self::reader::{GroupReader, HeadPages, Post};
 pub use self::rows::Head;
 pub use self::scrub::Scrub;
 pub use self::shard::{Admission, Shard};

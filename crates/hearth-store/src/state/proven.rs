@@ -4,18 +4,15 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use hearth_core::page::PAGE_ROWS;
 use hearth_core::proof::state::{self, Nodes, Place};
+use hearth_core::proof::{PAGES_BYTES, newest_pages};
 use hearth_core::wire::call::{EncodedPage, GetPages};
-use hearth_core::{Blob, Checkpoint, Hash, PageKey, limits};
+use hearth_core::{Blob, ChannelNo, Checkpoint, Hash, PageKey};
 
 use super::reader::GroupReader;
 use super::rows::GroupRow;
 use super::stored::Stored;
 use crate::Error;
-
-/// Pages with proofs are cut off past this size, which leaves room in a reply for one more.
-const PROVEN_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 2;
 
 /// Pages as of a group's newest checkpoint, with what proves them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,8 +50,13 @@ impl GroupReader {
                 nodes: BTreeMap::new(),
             };
             let (mut pages, mut size_bytes) = (Vec::new(), 0);
-            for key in asked_for(call, &witness.stored)? {
-                if size_bytes > PROVEN_BYTES {
+            let counted = |&channel| {
+                let count = witness.stored.page(PageKey::Count(channel))?.count();
+                Ok((channel, count.unwrap_or(0)))
+            };
+            let newest: Result<Vec<_>, Error> = call.newest.iter().map(counted).collect();
+            for key in asked_for(&call.keys, newest?) {
+                if size_bytes > PAGES_BYTES {
                     break;
                 }
                 let bytes = witness.stored.encoded_page(key)?;
@@ -77,28 +79,19 @@ impl GroupReader {
     }
 }
 
-/// The keys of the pages that `call` asks for, each once.
-fn asked_for(call: &GetPages, stored: &Stored) -> Result<Vec<PageKey>, Error> {
-    let mut keys = call.keys.clone();
-    for &channel in &call.newest {
-        let count = PageKey::Count(channel);
-        keys.push(count);
-        let pages = stored
-            .page(count)?
-            .count()
-            .unwrap_or(0)
-            .div_ceil(PAGE_ROWS)
-            .max(1);
-        for page in pages.saturating_sub(2)..pages {
-            keys.extend([
-                PageKey::Timeline(channel, page),
-                PageKey::Marks(channel, page),
-            ]);
-        }
+/// Those of `keys` and of some channels' newest pages that a group could have, each once. Each
+/// channel comes with its count.
+pub(super) fn asked_for(
+    keys: &[PageKey],
+    newest: impl IntoIterator<Item = (ChannelNo, u32)>,
+) -> Vec<PageKey> {
+    let mut keys = keys.to_vec();
+    for (channel, count) in newest {
+        keys.extend(newest_pages(channel, count));
     }
     let mut seen = foldhash::HashSet::default();
     keys.retain(|key| key.is_possible() && seen.insert(*key));
-    Ok(keys)
+    keys
 }
 
 /// Keeps the nodes that are read through it.

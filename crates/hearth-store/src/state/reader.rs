@@ -8,12 +8,16 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hearth_core::page::{Mark, Wrapper};
+use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, Made};
 use hearth_core::{
-    Blob, Did, EditId, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq, Standing,
+    Blob, ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
+    Standing,
 };
 
 use super::group::Group;
+use super::proven::asked_for;
+use super::rows::GroupRow;
 use super::shard::Shard;
 use super::stored::Stored;
 use super::verdicts::{self, Reach};
@@ -29,6 +33,15 @@ const READ_BYTES: usize = 2 << 20;
 pub struct GroupReader {
     pub(super) shard: Arc<Shard>,
     pub(super) id: GroupId,
+}
+
+/// Pages as of the end of a log.
+#[derive(Clone, Debug, Default)]
+pub struct HeadPages {
+    /// The log's tree.
+    pub log: LogTree,
+    /// The pages.
+    pub pages: Vec<(PageKey, Arc<Page>)>,
 }
 
 /// A post as it is now.
@@ -59,12 +72,33 @@ impl GroupReader {
 
     /// Pages as they are now, and the number that they are as of.
     pub fn pages(&self, keys: &[PageKey]) -> Result<(Seq, Vec<Arc<Page>>), Error> {
-        let held = |group: &Group, key: &_| group.pages.peek(key).map(|slot| slot.row.clone());
-        let load = |stored: Option<&Stored>, &key: &PageKey| match stored {
-            Some(stored) if key.is_possible() => stored.page(key),
-            _ => Ok(Arc::new(Page::empty(key))),
+        self.rows(keys, held_page, load_page)
+    }
+
+    /// The log's tree and these pages, with the newest of some channels, each once
+    /// and all as of the head. A page that a channel opens during the call is left out.
+    pub fn view(&self, keys: &[PageKey], newest: &[ChannelNo]) -> Result<HeadPages, Error> {
+        let counts: Vec<_> = newest.iter().map(|&it| PageKey::Count(it)).collect();
+        let counts = self.pages(&counts)?.1;
+        let counts = counts.iter().map(|page| page.count().unwrap_or(0));
+        let keys = asked_for(keys, newest.iter().copied().zip(counts));
+        let held = |group: &Group| {
+            let pages = keys.iter().map(|key| held_page(group, key));
+            (group.log.clone(), pages.collect::<Vec<_>>())
         };
-        self.rows(keys, held, load)
+        let (_, found) = self.read(held, |stored, _, held| {
+            let (log, held) = match held {
+                Ok(held) => held,
+                Err(row) => (row.log, vec![None; keys.len()]),
+            };
+            let page = |(held, key): (Option<_>, &PageKey)| {
+                Ok((*key, held.map_or_else(|| load_page(Some(stored), key), Ok)?))
+            };
+            let pages = held.into_iter().zip(&keys).map(page);
+            let pages = pages.collect::<Result<_, Error>>()?;
+            Ok(HeadPages { log, pages })
+        })?;
+        Ok(found.unwrap_or_default())
     }
 
     /// The verdicts on edits, and the number that they are as of.
@@ -237,29 +271,29 @@ impl GroupReader {
             keys.iter().map(row).collect::<Result<Vec<_>, _>>()
         };
         let held = |group: &Group| keys.iter().map(|key| held(group, key)).collect();
-        let (seq, rows) = self.read(held, |stored, _, held| fill(Some(stored), held))?;
+        let (seq, rows) = self.read(held, |stored, _, held| fill(Some(stored), held.ok()))?;
         Ok((seq, rows.map_or_else(|| fill(None, None), Ok)?))
     }
 
-    /// Calls `copy` under the lock if the group is in memory, and then `finish` with the head if
-    /// the group exists.
+    /// Calls `copy` under the lock if the group is in memory, and then `finish` if the group
+    /// exists: with the head, and the copy or else the stored row.
     fn read<H, T>(
         &self,
         copy: impl FnOnce(&Group) -> H,
-        finish: impl FnOnce(&Stored, Seq, Option<H>) -> Result<T, Error>,
+        finish: impl FnOnce(&Stored, Seq, Result<H, GroupRow>) -> Result<T, Error>,
     ) -> Result<(Seq, Option<T>), Error> {
         let space = &self.shard.space;
         space.read(|| {
             let live = self.shard.live.lock();
             space.check()?;
             let group = live.groups.get(&self.id);
-            let held = group.map(|group| (group.number, group.log.seq(), Some(copy(group))));
+            let held = group.map(|group| (group.number, group.log.seq(), Ok(copy(group))));
             let rows = space.rows();
             drop(live);
             let (number, seq, held) = match held {
                 Some(held) => held,
                 None => match space.group(&*rows, &self.id)? {
-                    Some(row) => (row.number, row.log.seq(), None),
+                    Some(row) => (row.number, row.log.seq(), Err(row)),
                     None => return Ok((0, None)),
                 },
             };
@@ -268,5 +302,16 @@ impl GroupReader {
                 Some(finish(&Stored::new(space, rows, number), seq, held)?),
             ))
         })
+    }
+}
+
+fn held_page(group: &Group, key: &PageKey) -> Option<Arc<Page>> {
+    group.pages.peek(key).map(|slot| slot.row.clone())
+}
+
+fn load_page(stored: Option<&Stored>, &key: &PageKey) -> Result<Arc<Page>, Error> {
+    match stored {
+        Some(stored) if key.is_possible() => stored.page(key),
+        _ => Ok(Arc::new(Page::empty(key))),
     }
 }

@@ -33,8 +33,6 @@ pub(super) struct Storm {
     /// The queue's duplicates, until they are handed on.
     copies: Vec<SealedCopy>,
     first_views: HashMap<GroupId, FirstView>,
-    /// Whether it builds those views in full.
-    sampled: bool,
     /// The storms whose views are loading.
     catching_up: Vec<BlockId>,
 }
@@ -117,13 +115,12 @@ impl PersonalServer {
             let group = self.shared.group_id(group);
             let channel = rng.random_range(0..briefing.population.channels) as ChannelNo;
             let member = briefing.private.then(|| records.device(member).clone());
-            let view = FirstView::begin(client, group, channel, member);
+            let view = FirstView::begin(client, group, channel, member, false);
             self.storm.first_views.insert(group, view);
         }
         drop(records);
         if !order.views.is_empty() {
             self.storm.catching_up.push(order.block);
-            self.storm.sampled = order.sampled;
         }
         self.hand_on_copies();
         self.tend_link();
@@ -178,11 +175,7 @@ impl PersonalServer {
         let client = self.connection.client();
         self.storm.first_views.retain(|&group, view| {
             // A private group shuts out a member who has been banned.
-            let done = view.is_forbidden(event)
-                || match self.storm.sampled {
-                    true => view.advance(client, event).is_some(),
-                    false => view.skim(client, event),
-                };
+            let done = view.is_forbidden(event) || view.advance(client, event).is_some();
             if done {
                 client.unfollow(group);
             }

@@ -42,7 +42,7 @@ impl Reader {
         }
         self.link(true);
         if self.plan.sampled {
-            self.follow(Start::Checkpoint);
+            self.follow(Start::Head);
         } else {
             self.follow(Start::After(head));
             self.jump(head, self.shared.clock.now());
@@ -72,6 +72,7 @@ impl Reader {
                     self.group,
                     self.channel,
                     member,
+                    true,
                 )))
             }
         };

@@ -127,7 +127,7 @@ impl Scene {
         for node in self.nodes() {
             self.inspect(node);
             let group = self.groups[node % self.groups.len()];
-            self.reader(&Line::default(), node, group, Start::Checkpoint);
+            self.reader(&Line::default(), node, group, Start::Head);
         }
         for reader in &self.readers {
             let head = self.logs.current(0, reader.group(), 0).unwrap();

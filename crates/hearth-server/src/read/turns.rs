@@ -1,0 +1,152 @@
+//! Whose read is done next.
+//!
+//! A read may wait for the disk, so it gets a thread, and that thread gives way to those that
+//! edits wait for. Only a few run at once. Feeds, relays and other clients each have a line of their
+//! own, and a client stands in its line once, however much it has asked for. So thousands who load
+//! their views at once take turns, and hold up neither writes nor live readers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::wire::{Problem, ProblemCode};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::stopping;
+
+/// Reads at once from each line.
+const AT_ONCE: usize = 3;
+/// One client's calls that may be upstream at once.
+const CALLS_UPSTREAM: u32 = 16;
+/// A read that has waited this long is refused, while its client is still waiting for the reply.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// Who a read is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Line<'a> {
+    /// A feed or its readers, or the body cache.
+    Feeds,
+    /// A relay or another node, which has made its own clients take turns.
+    Relays,
+    /// One client, and what it has under way.
+    Client(&'a Share),
+}
+
+/// What one client may have under way.
+pub(crate) struct Share(Semaphore);
+
+impl Default for Share {
+    fn default() -> Self {
+        Self(Semaphore::new(CALLS_UPSTREAM as usize))
+    }
+}
+
+impl<'a> Line<'a> {
+    /// Waits until the client may have one more call upstream.
+    pub(super) async fn upstream(self) -> Result<Option<SemaphorePermit<'a>>, Problem> {
+        patiently(self.share(1)).await
+    }
+
+    async fn share(self, parts: u32) -> Result<Option<SemaphorePermit<'a>>, Problem> {
+        let Self::Client(Share(share)) = self else {
+            return Ok(None);
+        };
+        share.acquire_many(parts).await.map(Some).map_err(stopping)
+    }
+}
+
+/// A node's lines. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Turns {
+    lines: [Arc<Semaphore>; 3],
+    threads: Handle,
+}
+
+impl Turns {
+    /// Reads will run on the blocking threads of this runtime.
+    pub(crate) fn new(threads: Handle) -> Self {
+        let lines = std::array::from_fn(|_| Arc::new(Semaphore::new(AT_ONCE)));
+        Self { lines, threads }
+    }
+
+    /// Does `work` when its turn comes.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        line: Line<'_>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let places = match line {
+            Line::Feeds => &self.lines[0],
+            Line::Relays => &self.lines[1],
+            Line::Client(_) => &self.lines[2],
+        };
+        let wait = async {
+            let share = line.share(CALLS_UPSTREAM).await?;
+            let turn = places.clone().acquire_owned().await.map_err(stopping)?;
+            Ok((share, turn))
+        };
+        let (_share, turn) = patiently(wait).await?;
+        let done = self.threads.spawn_blocking(move || {
+            let _turn = turn;
+            work()
+        });
+        done.await.map_err(stopping)
+    }
+}
+
+async fn patiently<T>(wait: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
+    let busy = |_| {
+        ProblemCode::Unavailable.because("this server has too much to read; try again in a while")
+    };
+    timeout(LONGEST_WAIT, wait).await.map_err(busy)?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures_util::future::join_all;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Fills the clients' line with reads that end when the sender is dropped.
+    async fn jam(turns: &Turns) -> mpsc::Sender<()> {
+        let (release, held) = mpsc::channel();
+        let held = Arc::new(Mutex::new(held));
+        for _ in 0..AT_ONCE {
+            let (turns, held) = (turns.clone(), held.clone());
+            let wait = move || held.lock().recv().ok();
+            tokio::spawn(async move { turns.run(Line::Client(&Share::default()), wait).await });
+        }
+        while turns.lines[2].available_permits() > 0 {
+            tokio::task::yield_now().await;
+        }
+        release
+    }
+
+    #[tokio::test]
+    async fn a_client_that_asks_for_much_stands_in_line_once() {
+        let (turns, greedy) = (Turns::new(Handle::current()), Share::default());
+        let release = jam(&turns).await;
+        let mut many = Box::pin(join_all(
+            (0..100).map(|_| turns.run(Line::Client(&greedy), || ())),
+        ));
+        assert!(futures_util::poll!(&mut many).is_pending());
+        drop(release);
+        // The hundred are not polled, so whatever turns they were given stay taken.
+        let modest = turns.run(Line::Client(&Share::default()), || 7).await;
+        assert_eq!(modest, Ok(7));
+        assert!(many.await.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test]
+    async fn feeds_and_relays_do_not_wait_for_clients() {
+        let turns = Turns::new(Handle::current());
+        let _release = jam(&turns).await;
+        for line in [Line::Feeds, Line::Relays] {
+            assert_eq!(turns.run(line, || 7).await, Ok(7));
+        }
+    }
+}
