@@ -166,7 +166,8 @@ fn a_storm_meets_all_three_conflicts_and_a_cut_server_waits_five_seconds() {
     for reason in ["retracted", "channel_closed", "hidden"] {
         assert!(number(&report["sent"]["outage"]["rejected"][reason]) > 0.0);
     }
-    assert_eq!(metric(&report, "join_ms", "outage")["samples"], 200);
+    // Twelve of the 250 are in no group.
+    assert_eq!(metric(&report, "join_ms", "outage")["samples"], 238);
     assert!(number(&metric(&report, "drain_ms", "outage")["max"]) >= 5000.0);
 }
 
