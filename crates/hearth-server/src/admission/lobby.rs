@@ -3,7 +3,8 @@
 //! Serving thousands of senders a little each would cut every run short, and cost a signature and
 //! two messages for each piece. So in a storm a sender has credit for only a few edits, and those
 //! keep its place here. When its turn comes it is given credit for thousands, and they go straight
-//! to the queue. A sender that uses up its turn comes back here.
+//! to the queue. A sender comes back here when it has used up its turn, or has sent an edit that
+//! waits for another.
 //!
 //! Groups take turns at naming the next sender, so one group's storm does not hold up another's.
 

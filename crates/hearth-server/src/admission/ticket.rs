@@ -196,8 +196,14 @@ impl Courier {
 
     pub(super) fn answer(&mut self, ticket: Ticket, mut outcome: Outcome) {
         let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);
-        if let (Some(wait), Outcome::Answers(answers)) = (storm_wait, &mut outcome) {
-            put_off(answers, wait);
+        if ticket.class == Class::Backlog
+            && let Outcome::Answers(answers) = &mut outcome
+        {
+            for retry in answers.iter_mut().filter_map(waiting) {
+                // What it waits for may be in the lobby, so it must not come back past that.
+                ticket.sender.turn_edits.store(0, Ordering::Relaxed);
+                retry.delay_ms = storm_wait.map_or(retry.delay_ms, put_off_ms);
+            }
         }
         if ticket.paced {
             let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
@@ -228,17 +234,16 @@ impl Courier {
 
 /// In a storm, what a queued edit waits for is itself in a queue. Asking again before that has had
 /// its turn would cost a signature and a trip through the log for nothing.
-fn put_off(answers: &mut [Answer], storm_wait: Duration) {
+fn put_off_ms(storm_wait: Duration) -> u32 {
     let longest_ms = (storm_wait * 2).min(MAX_PUT_OFF).as_millis() as u32;
-    for answer in answers {
-        if let Answer::Retry(
-            retry @ Retry {
-                why: Wait::Waiting, ..
-            },
-        ) = answer
-        {
-            retry.delay_ms = rand::random_range(longest_ms / 2..=longest_ms);
-        }
+    rand::random_range(longest_ms / 2..=longest_ms)
+}
+
+/// The answer, if it says that the edit waits for another.
+fn waiting(answer: &mut Answer) -> Option<&mut Retry> {
+    match answer {
+        Answer::Retry(retry) if retry.why == Wait::Waiting => Some(retry),
+        _ => None,
     }
 }
 
@@ -289,6 +294,19 @@ mod tests {
                 (retry.delay_ms, woken)
             }
             other => panic!("not a retry: {other:?}"),
+        }
+    }
+
+    #[test]
+    fn backlog_that_waits_for_another_edit_ends_its_senders_turn() {
+        let (mut courier, sender) = (Courier::new(Arc::default()), Sender::new(1, Arc::default()));
+        sender.turn_edits.store(100, Ordering::Relaxed);
+        for (answer, left) in [(Answer::Saved(1), 100), (WAITING, 0)] {
+            courier.answer(
+                ticket(&sender, Class::Backlog),
+                Outcome::Answers(vec![answer]),
+            );
+            assert_eq!(sender.turn_edits.load(Ordering::Relaxed), left);
         }
     }
 
