@@ -9,7 +9,6 @@ use hearth_replica::machine::{Budget, Command, Listener, Machine};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::bodies::BodyCache;
 use hearth_store::disk::{Disk, MemoryDisk};
-use hearth_store::tables::MemoryTables;
 
 use crate::sample::SAMPLE;
 use crate::{Target, damage, packets};
@@ -80,7 +79,6 @@ fn machine(reports: Arc<Reports>) -> Machine {
         ..Budget::default()
     };
     Machine::open(
-        Arc::new(MemoryTables::default()),
         Arc::new(MemoryDisk::default()),
         budget,
         reports,
@@ -95,7 +93,7 @@ fn perform(machine: &Machine, task: Task) {
 }
 
 fn apply(machine: &Machine, index: u64) {
-    let command = Command::encode(1, 9, SAMPLE.runs.iter().map(|run| &run[..]));
+    let command = Command::encode(1, 9, true, SAMPLE.runs.iter().map(|run| &run[..]));
     perform(
         machine,
         Task::Apply {
@@ -112,17 +110,21 @@ pub const SNAPSHOTS: Target = Target {
     run: |input| {
         static CHUNKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
             let reports = Arc::new(Reports::default());
-            let (machine, mut chunks) = (machine(reports.clone()), Vec::new());
-            apply(&machine, 1);
+            let [sender, receiver] = [(); 2].map(|()| machine(reports.clone()));
+            let (mut chunks, mut number) = (Vec::new(), 0);
+            apply(&sender, 1);
             loop {
-                perform(&machine, Task::Export { export: 1 });
+                perform(&sender, Task::Export { export: 1, number });
                 let Some(Report::Exported { chunk, last, .. }) = reports.0.lock().unwrap().pop()
                 else {
                     panic!("it exports")
                 };
                 chunks.push(chunk.to_vec());
-                if last {
-                    return chunks;
+                perform(&receiver, Task::Import { index: 2, chunk, number, last });
+                match reports.0.lock().unwrap().pop() {
+                    _ if last => return chunks,
+                    Some(Report::Imported { next: Some(next) }) => number = next,
+                    _ => panic!("it imports"),
                 }
             }
         });
@@ -137,7 +139,7 @@ pub const SNAPSHOTS: Target = Target {
                 Task::Import {
                     index: 2,
                     chunk: chunk.into(),
-                    first: place == 0,
+                    number: place as u64,
                     last: place + 1 == CHUNKS.len(),
                 },
             );

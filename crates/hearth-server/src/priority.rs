@@ -30,16 +30,6 @@ impl Priority {
         };
         schedule(slice_us, nice);
     }
-
-    /// Runs `work` on a thread of this priority, for the sake of the threads that it starts.
-    pub(crate) fn run<T: Send>(self, work: impl FnOnce() -> T + Send) -> T {
-        let run = || {
-            self.take();
-            work()
-        };
-        let joined = std::thread::scope(|scope| scope.spawn(run).join());
-        joined.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    }
 }
 
 /// Sets the calling thread's slice, and makes it `nice` steps nicer than the process.

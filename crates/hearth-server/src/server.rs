@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use axum::Router;
 use hearth_core::wire::Hello;
-use hearth_store::tables::DiskTables;
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -17,7 +16,7 @@ use crate::api::{self, Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
-use crate::node::{Dialer, Node, Observer, Opened, Pressure, TABLES, Threads};
+use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
 use crate::priority::Priority;
 use crate::read::{
     self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns,
@@ -173,23 +172,9 @@ impl Server {
         let (report, reports) = mpsc::channel();
         let run = move || match Running::start(&config) {
             Err(error) => drop(report.send(Err(error))),
-            Ok(mut running) => {
+            Ok(running) => {
                 report.send(Ok(())).ok();
-                let mut served = running.serve(&mut stop_asked);
-                // Damaged tables are moved aside only while closed, so the node starts over.
-                while let Err(error) = &served
-                    && !stop_asked.is_terminated()
-                    && DiskTables::are_condemned(config.data.join(TABLES))
-                {
-                    tracing::error!("{error:#}; starting again");
-                    drop(running);
-                    running = match Running::start(&config) {
-                        Ok(running) => running,
-                        Err(error) => return drop(report.send(Err(error))),
-                    };
-                    served = running.serve(&mut stop_asked);
-                }
-                report.send(served).ok();
+                report.send(running.serve(&mut stop_asked)).ok();
                 drop(is_serving);
             }
         };

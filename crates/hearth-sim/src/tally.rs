@@ -84,7 +84,7 @@ impl Machine for Tally {
             Task::Discard => self.stores.push_back((shard, 0, Report::Discarded)),
             Task::Read(_) => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
-            Task::Export { export } => {
+            Task::Export { export, .. } => {
                 let flushed = self.flushed.get(&shard).copied().unwrap_or(0);
                 let (index, number) = self.exports.entry(export).or_insert((flushed, 0));
                 let chunk = chunk_of(*index, *number);
@@ -103,10 +103,10 @@ impl Machine for Tally {
             Task::Import {
                 index,
                 chunk,
-                first,
+                number,
                 last,
             } => {
-                if first {
+                if number == 0 {
                     self.imports.insert(shard, (index, 0));
                 }
                 let (begun, number) = self.imports.get_mut(&shard).expect("a snapshot was begun");
@@ -117,7 +117,9 @@ impl Machine for Tally {
                 );
                 *number += 1;
                 assert_eq!(last, *number == CHUNKS, "a snapshot is cut short");
-                let report = Report::Imported { accepted: true };
+                let report = Report::Imported {
+                    next: Some(*number),
+                };
                 match last {
                     true => self.stores.push_back((shard, index, report)),
                     false => self.reports.push((shard, report)),

@@ -93,7 +93,14 @@ impl<'a> Take<'a> {
 
 /// Encodes a row that is too rare to need a layout of its own.
 pub(crate) fn encode(row: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_extend(row, Vec::with_capacity(256)).expect("rows hold only sized sequences")
+    let mut bytes = Vec::with_capacity(256);
+    encode_into(&mut bytes, row);
+    bytes
+}
+
+/// Appends that encoding to `out`.
+pub(crate) fn encode_into(out: &mut Vec<u8>, row: &impl serde::Serialize) {
+    postcard::to_io(row, out).expect("rows hold only sized sequences");
 }
 
 /// Reads what [`encode`] wrote.

@@ -13,6 +13,14 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+impl Error {
+    /// Whether the disk had no room. What failed for that reason can be tried again.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 impl From<hearth_core::Invalid> for Error {
     fn from(_: hearth_core::Invalid) -> Self {
         Self::Damaged("stored bytes do not decode, or do not match their hash")

@@ -4,10 +4,11 @@ pub mod bodies;
 mod codec;
 pub mod disk;
 mod error;
+mod file;
+mod layers;
 pub mod log;
 mod shard;
 pub mod state;
-pub mod tables;
 pub mod wal;
 
 pub use error::Error;

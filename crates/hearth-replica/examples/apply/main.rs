@@ -3,7 +3,7 @@
 //!     cargo run --release -p hearth-replica --example apply -- --groups 3000 --edits 10000000
 //!
 //! A child process makes the traffic, so the CPU time and memory shown are the replica's alone,
-//! compaction included. Both are read from `/proc`.
+//! merges included. Both are read from `/proc`.
 
 mod read;
 #[path = "../../tests/machine/traffic.rs"]
@@ -24,7 +24,6 @@ use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Budget, Command, Listener, Machine, Outcome};
 use hearth_store::disk::RealDisk;
-use hearth_store::tables::DiskTables;
 use parking_lot::Mutex;
 use rand::Rng;
 use traffic::Traffic;
@@ -96,26 +95,25 @@ fn main() -> Result<()> {
     let start = Instant::now();
     let (machine, reports) = open(folder.path())?;
     println!("restart: {:.2} s", start.elapsed().as_secs_f64());
-    let each = |name| anyhow::Ok(disk_bytes(&folder.path().join(name))? as f64 / entries as f64);
-    let (log, tables) = (each("blocks")?, each("tables")?);
+    let each = |kind| anyhow::Ok(disk_bytes(folder.path(), kind)? as f64 / entries as f64);
+    let (log, rows) = (each("blocks")?, each("layer")?);
     println!(
-        "disk: {:.0} bytes for each of {entries} entries ({log:.0} log, {tables:.0} tables)",
-        log + tables
+        "disk: {:.0} bytes for each of {entries} entries ({log:.0} log, {rows:.0} rows)",
+        log + rows
     );
     read::browse(&machine, largest)?;
     read::replay(&machine, largest)?;
     if args.rebuild {
-        read::rebuild(&machine, &reports, &open(&folder.path().join("other"))?.0)?;
+        read::rebuild(&machine, &reports, open(&folder.path().join("other"))?)?;
     }
     Ok(())
 }
 
 fn open(folder: &Path) -> Result<(Machine, Arc<Reports>)> {
-    let tables = Arc::new(DiskTables::open(folder.join("tables"))?);
-    let disk = Arc::new(RealDisk::new(folder.join("blocks"))?);
+    let disk = Arc::new(RealDisk::new(folder)?);
     let reports = Arc::<Reports>::default();
     Ok((
-        Machine::open(tables, disk, Budget::default(), reports.clone())?,
+        Machine::open(disk, Budget::default(), reports.clone())?,
         reports,
     ))
 }
@@ -273,12 +271,11 @@ impl Sample {
     }
 }
 
-fn disk_bytes(path: &Path) -> io::Result<u64> {
-    use std::os::unix::fs::MetadataExt;
-    if path.is_file() {
-        return Ok(path.metadata()?.blocks() * 512);
-    }
-    fs::read_dir(path)?
-        .map(|item| disk_bytes(&item?.path()))
-        .sum()
+/// The size of the files in `folder` with this extension.
+fn disk_bytes(folder: &Path, kind: &str) -> io::Result<u64> {
+    let size_bytes = |item: io::Result<fs::DirEntry>| match item?.path() {
+        path if path.extension().is_some_and(|end| end == kind) => Ok(path.metadata()?.len()),
+        _ => Ok(0),
+    };
+    fs::read_dir(folder)?.map(size_bytes).sum()
 }

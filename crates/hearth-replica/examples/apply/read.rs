@@ -1,5 +1,6 @@
 //! What reading the largest group costs, after a restart.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -56,10 +57,14 @@ pub(crate) fn replay(machine: &Machine, group: GroupId) -> Result<()> {
 }
 
 /// Copies the group's shard to `other`, on one thread.
-pub(crate) fn rebuild(machine: &Machine, reports: &Reports, other: &Machine) -> Result<()> {
-    let (start, mut size_bytes) = (Instant::now(), 0);
+pub(crate) fn rebuild(
+    machine: &Machine,
+    reports: &Reports,
+    (other, other_reports): (Machine, Arc<Reports>),
+) -> Result<()> {
+    let (start, mut size_bytes, mut number) = (Instant::now(), 0, 0);
     loop {
-        machine.run(SHARD, Task::Export { export: 1 })?;
+        machine.run(SHARD, Task::Export { export: 1, number })?;
         machine.work()?;
         let Some(Report::Exported {
             index, chunk, last, ..
@@ -67,23 +72,22 @@ pub(crate) fn rebuild(machine: &Machine, reports: &Reports, other: &Machine) -> 
         else {
             anyhow::bail!("no chunk");
         };
-        let first = size_bytes == 0;
         size_bytes += chunk.len();
         other.run(
             SHARD,
             Task::Import {
                 index,
                 chunk,
-                first,
+                number,
                 last,
             },
         )?;
         other.work()?;
+        let Some(Report::Imported { next: Some(next) }) = other_reports.0.lock().take() else {
+            anyhow::bail!("the snapshot was refused");
+        };
+        number = next;
         if last {
-            anyhow::ensure!(
-                other.flushed().contains_key(&SHARD),
-                "the snapshot was refused"
-            );
             println!(
                 "rebuild: {} MB in {:.2?}",
                 size_bytes / 1_000_000,

@@ -48,12 +48,14 @@ pub enum Task {
     },
     /// A read is confirmed: the state now holds all that was committed before it was asked for.
     Read(Token),
-    /// Report the next chunk of a snapshot, of about a megabyte, as [`Report::Exported`]. A new
+    /// Report a chunk of a snapshot, of about a megabyte, as [`Report::Exported`]. A new
     /// `export` number starts a snapshot of the newest flushed state, which must stay the same
     /// until its last chunk or [`Task::EndExport`].
     Export {
         /// Names this snapshot.
         export: u64,
+        /// Names the chunk: 0, and then what [`Report::Imported`] asks for.
+        number: u64,
     },
     /// Let go of a snapshot. It may have ended already.
     EndExport {
@@ -68,8 +70,8 @@ pub enum Task {
         index: u64,
         /// What [`Report::Exported`] gave.
         chunk: Bytes,
-        /// Whether this starts a snapshot. Any unfinished one is dropped.
-        first: bool,
+        /// Its number. Chunk 0 starts a snapshot, in the place of any unfinished one.
+        number: u64,
         /// Whether this ends it.
         last: bool,
     },
@@ -98,8 +100,9 @@ pub enum Report {
     },
     /// The answer to [`Task::Import`].
     Imported {
-        /// If not, the snapshot is dropped, the old state stands, and another is fetched.
-        accepted: bool,
+        /// The number of the chunk to fetch next, which skips any that the machine has already.
+        /// `None` refuses the chunk: the old state stands, and another snapshot is fetched.
+        next: Option<u64>,
     },
     /// The answer to [`Task::Discard`].
     Discarded,

@@ -67,15 +67,18 @@ impl Keeper {
                 host.output.events.push(Event::CatalogRead(token));
                 None
             }
-            Task::Export { export } => Some(self.export(export, host.config.batch_bytes)),
+            Task::Export { export, .. } => Some(self.export(export, host.config.batch_bytes)),
             Task::EndExport { export } => {
                 self.exports.retain(|(name, ..)| *name != export);
                 None
             }
             Task::Import {
-                chunk, first, last, ..
+                chunk,
+                number,
+                last,
+                ..
             } => {
-                if first {
+                if number == 0 {
                     self.import.clear();
                 }
                 self.import.extend_from_slice(&chunk);
@@ -85,7 +88,8 @@ impl Keeper {
                     accepted = self.restore(host, flushed).is_some();
                     self.write(host);
                 }
-                Some(Report::Imported { accepted })
+                let next = accepted.then_some(number + 1);
+                Some(Report::Imported { next })
             }
             Task::Discard => {
                 self.restore(host, encode(&(0_u64, Catalog::default())));

@@ -16,14 +16,14 @@ pub struct Budget {
     pub cache_bytes: usize,
     /// While this much waits to be flushed, applied commands go unreported, so proposals slow down.
     pub frozen_bytes: usize,
-    /// The size that a snapshot's chunk, or a step of scrubbing, aims for.
+    /// The size that a snapshot's chunk, or a step of merging or scrubbing, aims for.
     pub chunk_bytes: usize,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         Self {
-            cache_bytes: 384 << 20,
+            cache_bytes: 512 << 20,
             frozen_bytes: 192 << 20,
             chunk_bytes: 1 << 20,
         }

@@ -8,6 +8,7 @@ mod apply;
 mod command;
 mod io;
 mod replica;
+mod transfer;
 mod work;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,8 +21,7 @@ pub use hearth_store::Error;
 use hearth_store::disk::Disk;
 pub use hearth_store::log::Entries;
 pub use hearth_store::state::{Flushed as Checkpointed, GroupReader, Post, ProvenPages};
-use hearth_store::state::{Shard, Store};
-use hearth_store::tables::Tables;
+use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::command::Command;
@@ -48,12 +48,15 @@ pub struct Machine {
 impl Machine {
     /// Recovers every shard as of its last flush. `disk` is a folder of the machine's own.
     pub fn open(
-        tables: Arc<dyn Tables>,
         disk: Arc<dyn Disk>,
         budget: Budget,
         listener: Arc<dyn Listener>,
     ) -> Result<Self, Error> {
-        let (store, shards) = Store::open(tables, disk)?;
+        let (store, shards) = Store::open(disk)?;
+        let mut worker = Worker::default();
+        for id in Import::unfinished(&store)? {
+            worker.imports.insert(id, (Import::new(&store, id), 0));
+        }
         let replica = |(id, shard)| (id, Arc::new(Mutex::new(Replica::new(id, shard))));
         Ok(Self {
             store,
@@ -62,7 +65,7 @@ impl Machine {
             replicas: RwLock::new(shards.into_iter().map(replica).collect()),
             jobs: Mutex::default(),
             frozen_bytes: AtomicUsize::new(0),
-            worker: Mutex::default(),
+            worker: Mutex::new(worker),
         })
     }
 
@@ -129,19 +132,11 @@ impl Machine {
                 self.frozen_bytes.fetch_add(flush.size_bytes(), SeqCst);
                 Job::Flush(flush)
             }
-            Task::Export { export } => Job::Export(export),
+            Task::Export { export, number } => Job::Export { export, number },
             Task::EndExport { export } => Job::EndExport(export),
             Task::Import {
-                index,
-                chunk,
-                first,
-                last,
-            } => Job::Import {
-                index,
-                chunk,
-                first,
-                last,
-            },
+                index, chunk, last, ..
+            } => Job::Import { index, chunk, last },
             Task::Discard => Job::Discard,
         };
         // The shard's next task may be for the new state, so that must be in place by then.
@@ -196,6 +191,10 @@ impl Machine {
 
     fn is_under_pressure(&self) -> bool {
         self.frozen_bytes.load(SeqCst) > self.budget.frozen_bytes
+    }
+
+    fn shard(&self, id: ShardId) -> Arc<Shard> {
+        self.replica(id).lock().shard.clone()
     }
 
     fn replica(&self, id: ShardId) -> Arc<Mutex<Replica>> {

@@ -1,13 +1,12 @@
-//! The machine's slow work: flushes, snapshots, sweeping and scrubbing.
+//! The machine's slow work: flushes, snapshots, merges and scrubbing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use hearth_store::state::{Export, Flush, Import, Scrub, Shard};
+use hearth_store::state::{Export, Flush, Import, Merges, Scrub};
 
-use super::replica::Replica;
 use super::{Error, Machine};
 use crate::ShardId;
 use crate::consensus::Report;
@@ -18,12 +17,14 @@ const FIRST_ROUND_STEPS: usize = 16;
 /// Work on one shard that waits for the disk.
 pub(super) enum Job {
     Flush(Flush),
-    Export(u64),
+    Export {
+        export: u64,
+        number: u64,
+    },
     EndExport(u64),
     Import {
         index: u64,
         chunk: Bytes,
-        first: bool,
         last: bool,
     },
     Discard,
@@ -32,9 +33,15 @@ pub(super) enum Job {
 /// What lasts from one job to the next.
 #[derive(Default)]
 pub(super) struct Worker {
-    exports: BTreeMap<(ShardId, u64), Export>,
-    imports: BTreeMap<ShardId, Import>,
-    scrub: Option<(ShardId, Scrub)>,
+    /// The flushes that wait for room on the disk, in order.
+    pub(super) flushes: BTreeMap<ShardId, VecDeque<Flush>>,
+    pub(super) exports: BTreeMap<(ShardId, u64), Export>,
+    /// Each with the number of upkeeps since its last chunk.
+    pub(super) imports: BTreeMap<ShardId, (Import, u32)>,
+    pub(super) merges: BTreeMap<ShardId, Merges>,
+    /// The shards that may have layers to merge, which take turns.
+    merging: VecDeque<ShardId>,
+    pub(super) scrub: Option<(ShardId, Scrub)>,
     /// Whether the scrub has been round every shard since the start.
     has_scrubbed: bool,
 }
@@ -44,13 +51,17 @@ impl Machine {
     /// must stop.
     pub fn work(&self) -> Result<bool, Error> {
         let mut worker = self.worker.lock();
-        Ok(self.run_job(&mut worker)? || self.store.sweep()?)
+        Ok(self.run_job(&mut worker)? || self.merge(&mut worker)?)
     }
 
-    /// Scrubs a little of what is stored, and logs damage that has been met. Call it about
-    /// once a second. An error means that the node must stop.
+    /// Tries again what found the disk full, scrubs a little of what is stored, and logs damage
+    /// that has been met. Call it about once a second. An error means that the node must stop.
     pub fn upkeep(&self) -> Result<(), Error> {
         let mut worker = self.worker.lock();
+        for id in Vec::from_iter(worker.flushes.keys().copied()) {
+            self.flush(&mut worker, id, true)?;
+        }
+        self.expire_imports(&mut worker)?;
         let steps = if worker.has_scrubbed {
             1
         } else {
@@ -83,6 +94,18 @@ impl Machine {
         Ok(())
     }
 
+    fn merge(&self, worker: &mut Worker) -> Result<bool, Error> {
+        while let Some(id) = worker.merging.pop_front() {
+            if let Some(merges) = worker.merges.get_mut(&id)
+                && merges.step(self.budget.chunk_bytes)?
+            {
+                worker.merging.push_back(id);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns once the first `count` jobs of the queue have run, on this thread or another.
     pub(super) fn run_jobs(&self, count: usize) -> Result<(), Error> {
         let mut worker = self.worker.lock();
@@ -94,42 +117,66 @@ impl Machine {
             return Ok(false);
         };
         let done = match job {
-            Job::Flush(flush) => self.flush(id, flush),
-            Job::Export(export) => self.export(worker, id, export),
+            Job::Flush(flush) => {
+                worker.flushes.entry(id).or_default().push_back(flush);
+                self.flush(worker, id, false)
+            }
+            Job::Export { export, number } => self.export(worker, id, (export, number)),
             Job::EndExport(export) => {
                 worker.exports.remove(&(id, export));
                 Ok(())
             }
-            Job::Import {
-                index,
-                chunk,
-                first,
-                last,
-            } => {
-                if first {
-                    self.abandon_import(worker, id)?;
-                    worker.imports.insert(id, Import::new(&self.store, index));
-                }
-                self.import(worker, id, &chunk, last)
-            }
+            Job::Import { index, chunk, last } => self.import(worker, id, (index, &chunk, last)),
             Job::Discard => self.discard(worker, id),
         };
-        if unless_damaged(done)?.is_none() {
-            self.replica(id).lock().report_damage(&*self.listener);
-        }
+        unless_damaged(done)?;
+        self.replica(id).lock().report_damage(&*self.listener);
         Ok(true)
     }
 
-    fn flush(&self, id: ShardId, flush: Flush) -> Result<(), Error> {
-        let size_bytes = flush.size_bytes();
-        if let Err(error) = self.listener.before_flush(id) {
-            flush.shard().condemn("a flush failed");
-            return Err(error.into());
+    /// Runs a shard's flushes in order, until one finds the disk full.
+    fn flush(&self, worker: &mut Worker, id: ShardId, is_retry: bool) -> Result<(), Error> {
+        let mut flushes = worker.flushes.remove(&id).unwrap_or_default();
+        while let Some(flush) = flushes.pop_front() {
+            let before = self.listener.before_flush(id).map_err(Error::from);
+            let flushed = match before.and_then(|()| flush.run()) {
+                Err(error) if error.is_disk_full() => {
+                    if !is_retry {
+                        tracing::warn!(shard = %id, "the disk is full; a checkpoint waits for room");
+                    }
+                    flushes.push_front(flush);
+                    worker.flushes.insert(id, flushes);
+                    break;
+                }
+                // The next flush would be stored without this one's changes.
+                flushed => flushed.inspect_err(|_| flush.shard().condemn("a flush failed")),
+            };
+            self.release(flush);
+            let Some(flushed) = unless_damaged(flushed)? else {
+                continue;
+            };
+            let replica = self.replica(id);
+            let mut replica = replica.lock();
+            replica.note_digest();
+            self.listener.report(id, Report::Flushed(flushed.index));
+            drop(replica);
+            self.listener.checkpointed(id, &flushed);
         }
-        let flushed = flush.run();
+        let new = || Merges::new(self.shard(id));
+        let merges = worker.merges.entry(id).or_insert_with(new);
+        while merges.are_late() && merges.step(self.budget.chunk_bytes)? {}
+        if !worker.merging.contains(&id) {
+            worker.merging.push_back(id);
+        }
+        Ok(())
+    }
+
+    /// Frees a flush's memory, and reports the commands that were held back for it.
+    pub(super) fn release(&self, flush: Flush) {
+        let size_bytes = flush.size_bytes();
+        drop(flush);
         self.trim();
-        let frozen_bytes = self.frozen_bytes.fetch_sub(size_bytes, SeqCst);
-        if frozen_bytes > self.budget.frozen_bytes {
+        if self.frozen_bytes.fetch_sub(size_bytes, SeqCst) > self.budget.frozen_bytes {
             for replica in self.all_replicas().values() {
                 let mut replica = replica.lock();
                 if !self.is_under_pressure() {
@@ -137,98 +184,12 @@ impl Machine {
                 }
             }
         }
-        let flushed = flushed?;
-        let replica = self.replica(id);
-        let mut replica = replica.lock();
-        replica.note_digest();
-        self.listener.report(id, Report::Flushed(flushed.index));
-        drop(replica);
-        self.listener.checkpointed(id, &flushed);
-        Ok(())
     }
 
     fn trim(&self) {
         let replicas = self.all_replicas().into_values();
         let shards = replicas.map(|replica| replica.lock().shard.clone());
         self.store.trim(self.budget.cache_bytes, shards);
-    }
-
-    fn export(&self, worker: &mut Worker, id: ShardId, export: u64) -> Result<(), Error> {
-        let replica = self.replica(id);
-        let begun = worker.exports.remove(&(id, export));
-        let mut snapshot = begun.unwrap_or_else(|| Export::new(replica.lock().shard.clone()));
-        let (chunk, last) = snapshot.next_chunk(self.budget.chunk_bytes)?;
-        let index = snapshot.index();
-        if !last {
-            worker.exports.insert((id, export), snapshot);
-        }
-        self.report(
-            id,
-            Report::Exported {
-                export,
-                index,
-                chunk,
-                last,
-            },
-        );
-        Ok(())
-    }
-
-    fn import(
-        &self,
-        worker: &mut Worker,
-        id: ShardId,
-        chunk: &[u8],
-        last: bool,
-    ) -> Result<(), Error> {
-        let taken = worker.imports.get_mut(&id).map(|import| import.take(chunk));
-        let mut accepted = taken.map_or(Ok(None), unless_damaged)?.is_some();
-        if !accepted {
-            self.abandon_import(worker, id)?;
-        } else if last && let Some(import) = worker.imports.remove(&id) {
-            let finish = |old: &Shard| import.finish(&self.store, old);
-            accepted = unless_damaged(self.replace(worker, id, finish))?.is_some();
-        }
-        self.report(id, Report::Imported { accepted });
-        Ok(())
-    }
-
-    fn abandon_import(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
-        let import = worker.imports.remove(&id);
-        Ok(import.map_or(Ok(()), |import| import.abandon(&self.store))?)
-    }
-
-    fn discard(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
-        self.abandon_import(worker, id)?;
-        self.replace(worker, id, |old| {
-            self.store.discard(old)?;
-            Ok(self.store.empty_shard(id))
-        })?;
-        self.report(id, Report::Discarded);
-        Ok(())
-    }
-
-    /// Puts what `new` makes in the place of a shard's state.
-    fn replace(
-        &self,
-        worker: &mut Worker,
-        id: ShardId,
-        new: impl FnOnce(&Shard) -> Result<Shard, Error>,
-    ) -> Result<(), Error> {
-        self.listener.before_replace(id)?;
-        let replica = self.replica(id);
-        let old = replica.lock().shard.clone();
-        let new = Replica::new(id, new(&old)?);
-        *replica.lock() = new;
-        worker.exports.retain(|&(exported, _), _| exported != id);
-        self.listener.replaced(id);
-        Ok(())
-    }
-
-    fn report(&self, id: ShardId, report: Report) {
-        let replica = self.replica(id);
-        let _in_order = replica.lock();
-        self.listener.report(id, report);
     }
 }
 

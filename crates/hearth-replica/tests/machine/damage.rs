@@ -1,13 +1,14 @@
 //! Storage that has changed behind the machine's back, and replicas that have drifted.
 
+use hearth_core::PageKey;
 use hearth_core::wire::call::GetPages;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Error, Outcome};
 use hearth_store::disk::{Disk, File};
-use hearth_store::tables::{Batch, Table, Tables};
 
 use crate::model::Model;
-use crate::node::{Node, SHARD};
+use crate::node::{Node, SHARD, TIGHT};
+use crate::snapshots::copy;
 
 fn flushed() -> (Model, Node) {
     let mut model = Model::new(1);
@@ -16,8 +17,9 @@ fn flushed() -> (Model, Node) {
     (model, node)
 }
 
-fn log_file(node: &Node) -> Box<dyn File> {
-    node.disk.open(&node.disk.paths()[0]).unwrap()
+/// The node's first file with this extension.
+fn file(node: &Node, kind: &str) -> Box<dyn File> {
+    node.disk.open(&node.files(kind)[0]).unwrap()
 }
 
 fn flip(file: &dyn File, offset: u64) {
@@ -27,16 +29,18 @@ fn flip(file: &dyn File, offset: u64) {
 }
 
 #[test]
-fn the_scrub_finds_a_flipped_bit_anywhere_in_the_log_and_the_shard_is_rebuilt_once_it_can_be_spared()
- {
-    let size_bytes = log_file(&flushed().1).size_bytes().unwrap();
-    for offset in [0, 3, 5, 100, size_bytes / 2, size_bytes - 1] {
+fn the_scrub_finds_a_flipped_bit_anywhere_and_the_shard_is_rebuilt_once_it_can_be_spared() {
+    let places = [".blocks", ".layer"].into_iter().flat_map(|kind| {
+        let size_bytes = file(&flushed().1, kind).size_bytes().unwrap();
+        [0, 3, 5, 100, size_bytes / 2, size_bytes - 1].map(|offset| (kind, offset))
+    });
+    for (kind, offset) in places {
         let (model, node) = flushed();
         let scrub = || (0..100).for_each(|_| node.machine.upkeep().unwrap());
         scrub();
         let sound = &node.machine.digests()[&SHARD][..];
         node.machine.compare(SHARD, &[sound, sound], 3);
-        flip(&*log_file(&node), offset);
+        flip(&*file(&node, kind), offset);
         scrub();
         assert_eq!(node.machine.digests()[&SHARD], []);
         node.machine.compare(SHARD, &[], 1);
@@ -65,7 +69,7 @@ fn the_scrub_finds_a_flipped_bit_anywhere_in_the_log_and_the_shard_is_rebuilt_on
 #[test]
 fn a_damaged_block_is_neither_served_nor_exported() {
     let (model, node) = flushed();
-    flip(&*log_file(&node), 100);
+    flip(&*file(&node, ".blocks"), 100);
     let read = |id: &_| node.machine.group(SHARD, *id)?.log(0, 10);
     assert!(
         model
@@ -75,42 +79,69 @@ fn a_damaged_block_is_neither_served_nor_exported() {
     );
 
     let (_, node) = flushed();
-    flip(&*log_file(&node), 100);
-    let mut reports = std::iter::repeat_with(|| node.ask(Task::Export { export: 1 }).unwrap());
-    let end = reports.find(|report| !matches!(report, Report::Exported { last: false, .. }));
-    assert_eq!(end, Some(Report::Damaged));
+    flip(&*file(&node, ".blocks"), 100);
+    assert_eq!(copy(&node, &Node::new(TIGHT), usize::MAX), None);
+    assert_eq!(node.machine.digests()[&SHARD], []);
+    assert!(matches!(
+        node.machine.run(SHARD, Task::Read(7)),
+        Ok(Outcome::Refused(7))
+    ));
 }
 
 #[test]
-fn a_shard_whose_log_was_cut_short_is_dropped_at_the_start() {
-    let (_, node) = flushed();
-    let file = log_file(&node);
-    file.truncate(file.size_bytes().unwrap() - 1).unwrap();
-    file.sync().unwrap();
-    drop(file);
-    assert!(node.crash(0).machine.flushed().is_empty());
+fn a_shard_with_a_file_cut_short_or_an_old_layer_missing_is_set_aside_at_the_start() {
+    for kind in [Some(".blocks"), Some(".layer"), None] {
+        let (mut model, mut node) = flushed();
+        model.grow(1);
+        node.catch_up(&model);
+        node.flush().unwrap();
+        match kind.map(|kind| file(&node, kind)) {
+            Some(file) => file
+                .truncate(file.size_bytes().unwrap() - 1)
+                .and_then(|()| file.sync()),
+            None => node
+                .disk
+                .remove(&node.files(".layer")[0])
+                .and_then(|()| node.disk.sync()),
+        }
+        .unwrap();
+        let files = node.disk.paths().len();
+        let node = node.crash(0);
+        assert!(node.machine.flushed().is_empty());
+        assert_eq!(node.files(".damaged").len(), files);
+
+        copy(&Node::with(&model), &node, usize::MAX).unwrap();
+        assert!(node.files(".damaged").is_empty());
+        model.check(&node.machine);
+    }
 }
 
 #[test]
 fn a_page_that_was_lost_is_never_proven_untouched() {
     let (model, node) = flushed();
-    let mut batch = Batch::default();
-    for (key, _) in node
-        .rows(Table::Pages)
-        .iter()
-        .filter(|row| row.0.ends_with(&[16]))
-    {
-        batch.remove(Table::Pages, key);
+    // Each group's first row of pages, its core, gets another key under a true checksum.
+    let (layer, mut start) = (file(&node, ".layer"), 0);
+    while start < layer.size_bytes().unwrap() {
+        let mut length = [0; 4];
+        layer.read_at(start, &mut length).unwrap();
+        let mut block = vec![0; u32::from_le_bytes(length) as usize];
+        layer.read_at(start + 8, &mut block).unwrap();
+        while let Some(place) = block.windows(9).position(|key| key == b"p\0\0\0\0\0\0\0\0") {
+            block[place] = b'o';
+        }
+        let checksum = crc32fast::hash(&[&start.to_le_bytes(), &block[..]].concat());
+        let forged = [&checksum.to_le_bytes(), &block[..]].concat();
+        layer.write_at(start + 4, &forged).unwrap();
+        start += 8 + block.len() as u64;
     }
-    node.tables.commit(&batch).unwrap();
     let group = *model.groups.keys().next().unwrap();
     let call = GetPages {
         group,
-        keys: vec![],
-        newest: vec![0],
+        keys: vec![PageKey::Core],
+        newest: vec![],
     };
     let found = node.machine.group(SHARD, group).unwrap().proven(&call, 1);
-    assert!(matches!(found, Err(Error::Damaged(_))));
+    assert!(matches!(found, Err(Error::Damaged(why)) if why.contains("root")));
 }
 
 #[test]

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Applied, Budget, Error, Listener, Machine, Outcome};
-use hearth_store::disk::MemoryDisk;
-use hearth_store::tables::{MemoryTables, Table, Tables};
+use hearth_store::disk::{Disk, MemoryDisk};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -34,7 +33,6 @@ impl Listener for Reports {
 /// The model's n-th command has index `2n + 1`, and the checkpoint after it `2n + 2`.
 pub(crate) struct Node {
     pub(crate) machine: Machine,
-    pub(crate) tables: Arc<MemoryTables>,
     pub(crate) disk: Arc<MemoryDisk>,
     reports: Arc<Reports>,
     /// How many of the model's commands are applied.
@@ -43,7 +41,7 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn new(budget: Budget) -> Self {
-        Self::open(Arc::default(), Arc::default(), budget)
+        Self::open(Arc::default(), budget)
     }
 
     /// A node that has applied and flushed all of `model`.
@@ -54,16 +52,15 @@ impl Node {
         node
     }
 
-    fn open(tables: Arc<MemoryTables>, disk: Arc<MemoryDisk>, budget: Budget) -> Self {
+    fn open(disk: Arc<MemoryDisk>, budget: Budget) -> Self {
         let reports = Arc::<Reports>::default();
-        let machine = Machine::open(tables.clone(), disk.clone(), budget, reports.clone()).unwrap();
+        let machine = Machine::open(disk.clone(), budget, reports.clone()).unwrap();
         let applied = machine
             .flushed()
             .get(&SHARD)
             .map_or(0, |index| *index as usize / 2);
         Self {
             machine,
-            tables,
             disk,
             reports,
             applied,
@@ -73,10 +70,9 @@ impl Node {
     /// Cuts the power, mends the storage, and starts again.
     pub(crate) fn crash(self, seed: u64) -> Self {
         drop(self.machine);
-        self.tables.fail_after(None);
         self.disk.fail_after(None);
         self.disk.lose_power(&mut SmallRng::seed_from_u64(seed));
-        Self::open(self.tables, self.disk, TIGHT)
+        Self::open(self.disk, TIGHT)
     }
 
     pub(crate) fn apply(&self, index: u64, command: Bytes) -> Applied {
@@ -140,17 +136,16 @@ impl Node {
         std::mem::take(&mut self.reports.0.lock())
     }
 
-    /// Every row of a table.
-    pub(crate) fn rows(&self, table: Table) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let mut rows = Vec::new();
-        let mut visit = |key: &[u8], value: &[u8]| {
-            rows.push((key.to_vec(), value.to_vec()));
-            std::ops::ControlFlow::Continue(())
-        };
-        self.tables
-            .snapshot()
-            .scan(table, &[], &[0xff], &mut visit)
-            .unwrap();
-        rows
+    /// The names of its files with this extension.
+    pub(crate) fn files(&self, kind: &str) -> Vec<String> {
+        let paths = self.disk.paths().into_iter();
+        paths.filter(|path| path.ends_with(kind)).collect()
+    }
+
+    /// Leaves only this much room on its disk.
+    pub(crate) fn set_free_bytes(&self, free_bytes: u64) {
+        self.disk.set_capacity_bytes(u64::MAX);
+        let used_bytes = u64::MAX - self.disk.free_bytes().unwrap();
+        self.disk.set_capacity_bytes(used_bytes + free_bytes);
     }
 }

@@ -1,10 +1,9 @@
-//! Crashes at each step of a flush.
+//! Crashes at each step of a flush or a merge, and disks that fill.
 
 use hearth_replica::consensus::{Report, Task};
-use hearth_store::tables::{Failure, Table};
 
 use crate::model::Model;
-use crate::node::Node;
+use crate::node::{Node, SHARD};
 
 /// Fails the first or second flush as `arrange` says, crashes, and replays. Returns whether the
 /// flush failed, and whether it was stored.
@@ -37,35 +36,82 @@ fn crash_in_flush(seed: u64, first: bool, arrange: impl Fn(&Node)) -> (bool, boo
     peer.flush().unwrap();
     model.check_checkpoints(&node.machine);
     assert_eq!(
-        node.machine.digests()[&crate::node::SHARD].last(),
-        peer.machine.digests()[&crate::node::SHARD].last()
+        node.machine.digests()[&SHARD].last(),
+        peer.machine.digests()[&SHARD].last()
     );
     (failed, stored)
 }
 
 #[test]
-fn a_flush_that_fails_at_any_step_of_its_file_leaves_no_trace() {
+fn a_flush_that_fails_at_any_step_is_lost_whole_or_saved_whole() {
     for first in [true, false] {
-        for steps in 0.. {
-            let outcome = crash_in_flush(steps, first, |node| node.disk.fail_after(Some(steps)));
-            if outcome == (false, true) {
-                assert!(steps >= 2, "a flush writes and syncs");
+        let mut outcomes = Vec::new();
+        for (steps, seed) in (0..).flat_map(|steps| [(steps, 1), (steps, 2), (steps, 3)]) {
+            outcomes.push(crash_in_flush(seed, first, |node| {
+                node.disk.fail_after(Some(steps))
+            }));
+            if outcomes.last() == Some(&(false, true)) {
                 break;
             }
-            assert_eq!(outcome, (true, false));
+        }
+        // Only the last step, which syncs the layer's name, can fail and leave it stored.
+        assert!(outcomes.len() > 15 && outcomes.contains(&(true, true)));
+        assert!(outcomes.iter().rev().skip(4).all(|it| *it == (true, false)));
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_merge_loses_nothing() {
+    for steps in 0.. {
+        let mut model = Model::new(1);
+        let mut node = Node::with(&model);
+        while node.files(".layer").len() < 4 {
+            model.grow(1);
+            node.catch_up(&model);
+            node.freeze();
+            node.machine.work().unwrap();
+        }
+        node.disk.fail_after(Some(steps));
+        let merged = node.work().is_ok();
+        let node = node.crash(steps);
+        assert_eq!(node.applied, model.commands.len());
+        assert!([2, 5].contains(&node.disk.paths().len()));
+        model.check(&node.machine);
+        model.check_checkpoints(&node.machine);
+        if merged {
+            assert!(steps > 4);
+            break;
         }
     }
 }
 
 #[test]
-fn a_flush_whose_commit_fails_is_lost_whole_or_saved_whole() {
-    for first in [true, false] {
-        for failure in [Failure::Lost, Failure::Saved] {
-            let outcome =
-                crash_in_flush(1, first, |node| node.tables.fail_after(Some((0, failure))));
-            assert_eq!(outcome, (true, failure == Failure::Saved));
+fn flushes_wait_while_the_disk_is_full_and_are_stored_in_order_once_there_is_room() {
+    let mut model = Model::new(1);
+    let (mut node, mut peer) = (Node::with(&model), Node::with(&model));
+    node.set_free_bytes(0);
+    for _ in 0..5 {
+        model.grow(1);
+        for node in [&mut node, &mut peer] {
+            node.catch_up(&model);
+            node.flush().unwrap();
         }
     }
+    assert_eq!(node.machine.flushed()[&SHARD], 2);
+    for free_bytes in (1..).map(|step| step * 1500) {
+        model.check(&node.machine);
+        node.set_free_bytes(free_bytes);
+        node.machine.upkeep().unwrap();
+        node.work().unwrap();
+        if node.machine.flushed() == peer.machine.flushed() {
+            break;
+        }
+    }
+    assert_eq!(node.machine.digests(), peer.machine.digests());
+    assert!(node.files(".draft").is_empty());
+    let node = node.crash(0);
+    model.check(&node.machine);
+    model.check_checkpoints(&node.machine);
 }
 
 #[test]
@@ -77,8 +123,9 @@ fn no_flush_is_stored_after_one_that_failed() {
         node.catch_up(&model);
         node.freeze();
     }
-    node.tables.fail_after(Some((0, Failure::Lost)));
+    node.disk.fail_after(Some(0));
     assert!(node.machine.work().is_err());
+    node.disk.fail_after(None);
     node.work().unwrap();
     assert_eq!(node.crash(0).applied, 1);
 }
@@ -92,11 +139,6 @@ fn a_discarded_shard_starts_again_from_nothing_and_leaves_nothing() {
     node.catch_up(&model);
     node.freeze();
     assert_eq!(node.ask(Task::Discard).unwrap(), Report::Discarded);
-    assert!(
-        Table::ALL
-            .into_iter()
-            .all(|table| node.rows(table).is_empty())
-    );
     assert!(node.disk.paths().is_empty());
 
     node.applied = 0;

@@ -104,7 +104,7 @@ impl Applier {
     }
 }
 
-/// Flushes, moves snapshots and sweeps, until the apply thread stops.
+/// Flushes, merges and moves snapshots, until the apply thread stops.
 pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Result<()> {
     let mut upkeep_at = Instant::now();
     loop {

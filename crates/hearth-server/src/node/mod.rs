@@ -43,7 +43,7 @@ pub use link::Lane;
 pub(crate) use mesh::Dialer;
 pub use peers::{Message, Peers, Request, Unreachable};
 pub(crate) use pressure::Pressure;
-pub(crate) use threads::{Opened, TABLES, Threads};
+pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;

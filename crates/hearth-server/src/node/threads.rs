@@ -8,7 +8,6 @@ use anyhow::{Context, Result};
 use hearth_replica::consensus::Consensus;
 use hearth_replica::machine::{Budget, Machine};
 use hearth_store::disk::Disk;
-use hearth_store::tables::DiskTables;
 use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
@@ -24,9 +23,6 @@ use super::{Folder, Node, Observer, Peers, Pressure, audit};
 use crate::credentials::Credentials;
 use crate::priority::Priority;
 use crate::{Config, api};
-
-/// The tables' folder, inside the data folder.
-pub(crate) const TABLES: &str = "tables";
 
 /// A node that has recovered its files, and does nothing yet. This is the time to register
 /// handlers with its peers.
@@ -57,10 +53,8 @@ impl Opened {
         let herald = Arc::new(Herald::new(sender.clone()));
 
         let recover = || {
-            let open_tables = || DiskTables::open(folder.path.join(TABLES));
-            let tables = Arc::new(Priority::Background.run(open_tables)?);
-            let logs = folder.disk.folder("logs")?;
-            let machine = Machine::open(tables, logs, Budget::default(), herald.clone())?;
+            let state = folder.disk.folder("state")?;
+            let machine = Machine::open(state, Budget::default(), herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
             let (id, flushed) = (credentials.id, machine.flushed());
             anyhow::Ok((
@@ -68,13 +62,8 @@ impl Opened {
                 machine,
             ))
         };
-        // Recovery may be the first to meet damaged tables. Opening them again moves them aside.
-        let recovered = match recover() {
-            Err(_) if DiskTables::are_condemned(folder.path.join(TABLES)) => recover(),
-            recovered => recovered,
-        };
         let ((mut consensus, wal), machine) =
-            recovered.with_context(|| format!("cannot recover {}", folder.path.display()))?;
+            recover().with_context(|| format!("cannot recover {}", folder.path.display()))?;
         let plan = folder.plan()?;
         let has_plan = plan.is_some();
         match plan {

@@ -40,24 +40,6 @@ fn only_file(folder: &Path, extension: &str) -> PathBuf {
     paths.next().expect("a file")
 }
 
-/// Damages the first rows of one table.
-fn flip_first_row(tables: &Path, name: &str) {
-    // Rows reach a file of their own only by the megabyte, so they are pushed there.
-    let database = fjall::Database::builder(tables).open().unwrap();
-    let table = database.keyspace(name, Default::default).unwrap();
-    // These lie between the shards' rows and those that a start reads.
-    for number in 0..100u8 {
-        table.insert([0xfe, number], [number; 1000]).unwrap();
-    }
-    table.rotate_memtable_and_wait().unwrap();
-    let mut files = fs::read_dir(table.path().join("tables")).unwrap();
-    let file = files.next().unwrap().unwrap().path();
-    drop((table, database));
-    let mut bytes = fs::read(&file).unwrap();
-    bytes[100] ^= 1;
-    fs::write(&file, bytes).unwrap();
-}
-
 /// Waits until node 1 serves the same log as node 2.
 async fn serves_the_log(cluster: &Cluster, group: Group) {
     let log = async |node: usize| {
@@ -82,12 +64,14 @@ async fn serves_the_log(cluster: &Cluster, group: Group) {
     cluster.ready().await;
 }
 
-#[tokio::test]
-async fn a_flipped_bit_in_an_old_block_is_found_by_the_scrub_and_mended() {
+/// Flips a bit in one of node 1's files, and waits until the node has dropped that file and serves
+/// the log again.
+async fn mends_a_flipped_bit(extension: &str, place: fn(usize) -> usize) {
     let (mut cluster, group) = flushed().await;
-    let file = only_file(&cluster.configs[&1].data.join("logs"), "blocks");
+    let file = only_file(&cluster.configs[&1].data.join("state"), extension);
     let mut bytes = fs::read(&file).unwrap();
-    bytes[100] ^= 1;
+    let place = place(bytes.len());
+    bytes[place] ^= 1;
     fs::write(&file, bytes).unwrap();
 
     cluster.start_node(1);
@@ -101,40 +85,25 @@ async fn a_flipped_bit_in_an_old_block_is_found_by_the_scrub_and_mended() {
 }
 
 #[tokio::test]
-async fn tables_that_lost_their_journal_are_filled_again() {
-    let (mut cluster, group) = flushed().await;
-    let journal = only_file(&cluster.configs[&1].data.join("tables"), "jnl");
-    fs::write(journal, b"not a journal").unwrap();
-    cluster.start_node(1);
-    serves_the_log(&cluster, group).await;
+async fn a_flipped_bit_in_an_old_block_is_found_by_the_scrub_and_mended() {
+    mends_a_flipped_bit("blocks", |_| 100).await;
 }
 
 #[tokio::test]
-async fn a_node_that_meets_damaged_rows_starts_over_by_itself() {
-    let (mut cluster, group) = flushed().await;
-    let tables = cluster.configs[&1].data.join("tables");
-    flip_first_row(&tables, "pages");
-
-    cluster.start_node(1);
-    let aside = tables.with_added_extension("damaged");
-    assert!(!aside.exists());
-    eventually("the tables are moved aside", async || {
-        aside.exists().then_some(())
-    })
-    .await;
-    let listens = async || {
-        tokio::net::TcpStream::connect(cluster.configs[&1].admin_listen)
-            .await
-            .ok()
-    };
-    eventually("node 1 listens again", listens).await;
-    serves_the_log(&cluster, group).await;
+async fn a_node_that_meets_damaged_rows_rebuilds_their_shard_by_itself() {
+    mends_a_flipped_bit("layer", |_| 100).await;
 }
 
 #[tokio::test]
-async fn a_node_whose_recovery_meets_damaged_rows_starts_all_the_same() {
+async fn a_node_whose_recovery_meets_a_damaged_layer_starts_all_the_same() {
+    mends_a_flipped_bit("layer", |size_bytes| size_bytes - 30).await;
+}
+
+#[tokio::test]
+async fn a_shard_that_lost_its_rows_is_filled_again() {
     let (mut cluster, group) = flushed().await;
-    flip_first_row(&cluster.configs[&1].data.join("tables"), "groups");
+    let layer = only_file(&cluster.configs[&1].data.join("state"), "layer");
+    fs::write(layer, b"not a layer").unwrap();
     cluster.start_node(1);
     serves_the_log(&cluster, group).await;
 }

@@ -1,7 +1,5 @@
 //! All that can be done to a node, its disk and its links.
 
-use std::io;
-
 use hearth_replica::NodeId;
 use hearth_store::disk::{Disk, MemoryDisk};
 use rand::Rng;
@@ -80,12 +78,8 @@ impl<M: Machine> Cluster<M> {
     pub(super) fn on_failure(&mut self, id: NodeId, error: &anyhow::Error) {
         let is_alone = self.settings.replicas == 1;
         let node = self.node(id);
-        let mut causes = error
-            .chain()
-            .filter_map(|cause| cause.downcast_ref::<io::Error>());
-        let is_full = causes.any(|cause| cause.kind() == io::ErrorKind::StorageFull);
         assert!(
-            node.is_failing || is_full || node.is_harmed && is_alone,
+            node.is_failing || node.is_harmed && is_alone,
             "node {id} stopped on a sound disk: {error:#}"
         );
         tracing::info!("stopped: {error:#}");

@@ -157,9 +157,9 @@ impl Oracle {
     }
 
     pub(super) fn report(&mut self, node: NodeId, shard: ShardId, report: &Report) {
-        if let Report::Imported { accepted } = report
+        if let Report::Imported { next } = report
             && let Some(index) = self.imports.remove(&(node, shard))
-            && *accepted
+            && next.is_some()
         {
             self.cursors.insert((node, shard), index);
             self.snapshots += 1;

@@ -1,15 +1,12 @@
 //! The real machine on a simulated disk.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 
 use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{self, Applied, Budget, Listener, Outcome};
 use hearth_store::disk::Disk;
-use hearth_store::tables::{Batch, MemoryTables, Snapshot, Table, Tables};
-use hearth_store::wal::{self, Change, Item, Items, Job, Load, Wal};
 use parking_lot::Mutex;
 
 /// The machine's upkeep runs once in this many steps of background work.
@@ -52,15 +49,13 @@ impl Server {
 
 impl crate::Machine for Server {
     fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
-        let tables = Arc::new(DurableTables::open(disk.folder("tables")?)?);
         let budget = Budget {
             cache_bytes: 32 << 10,
             frozen_bytes: 16 << 10,
             chunk_bytes: 8 << 10,
         };
         let reports = Arc::new(Reports::default());
-        let machine =
-            machine::Machine::open(tables, disk.folder("logs")?, budget, reports.clone())?;
+        let machine = machine::Machine::open(disk.folder("state")?, budget, reports.clone())?;
         let flushed = machine.flushed();
         Ok((
             Self {
@@ -95,75 +90,5 @@ impl crate::Machine for Server {
 
     fn take_reports(&mut self) -> Vec<(ShardId, Report)> {
         std::mem::take(&mut self.reports.0.lock())
-    }
-}
-
-/// Tables in memory that log their batches to the simulated disk, and so share its fate.
-struct DurableTables {
-    rows: MemoryTables,
-    /// The log, and the index of its next batch.
-    log: Mutex<(Wal, u64)>,
-}
-
-const LOG: ShardId = ShardId(0);
-
-impl DurableTables {
-    fn open(disk: Arc<dyn Disk>) -> anyhow::Result<Self> {
-        let (wal, _) = Wal::open(disk, wal::SEGMENT_BYTES, 1)?;
-        let all = Load {
-            shard: LOG,
-            first_index: 1,
-            max_bytes: usize::MAX,
-        };
-        let (rows, items) = (MemoryTables::default(), wal.load(all)?.items);
-        for item in &items {
-            let mut batch = Batch::default();
-            for change in postcard::from_bytes::<Vec<(usize, &[u8], Option<&[u8]>)>>(&item.data)? {
-                match change {
-                    (table, key, Some(value)) => batch.put(Table::ALL[table], key, value),
-                    (table, key, None) => batch.remove(Table::ALL[table], key),
-                }
-            }
-            rows.commit(&batch)?;
-        }
-        Ok(Self {
-            rows,
-            log: Mutex::new((wal, items.len() as u64 + 1)),
-        })
-    }
-}
-
-impl Tables for DurableTables {
-    fn snapshot(&self) -> Arc<dyn Snapshot> {
-        self.rows.snapshot()
-    }
-
-    fn commit(&self, batch: &Batch) -> io::Result<()> {
-        let changes: Vec<_> = batch
-            .changes()
-            .map(|(table, key, value)| (table as usize, key, value))
-            .collect();
-        let data = postcard::to_stdvec(&changes)
-            .map_err(io::Error::other)?
-            .into();
-        let (wal, next_index) = &mut *self.log.lock();
-        let items = Items {
-            shard: LOG,
-            first_index: *next_index,
-            items: vec![Item {
-                term: 0,
-                kind: 0,
-                data,
-            }],
-        };
-        let job = Job {
-            changes: vec![Change::Append(items)],
-            ..Job::default()
-        };
-        if wal.run(job).map_err(io::Error::other)?.refused.is_some() {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        *next_index += 1;
-        self.rows.commit(batch)
     }
 }

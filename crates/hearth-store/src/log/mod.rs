@@ -2,11 +2,10 @@
 //!
 //! A log is a row of blocks. A block holds whole signed runs, from which both the entries and the
 //! evidence for them are made again, byte for byte. The blocks of all of a shard's groups share one
-//! file that only grows, and a table says where each lies.
+//! file that only grows, and a row says where each lies.
 
 pub(crate) mod block;
 mod entries;
-pub(crate) mod file;
 pub(crate) mod record;
 
 pub use self::entries::Entries;

@@ -337,13 +337,13 @@ fn take_content(bytes: &mut Take) -> Result<Content, Error> {
 }
 
 /// Writes an id, with its time as the distance from `near_us`.
-pub(crate) fn put_id(out: &mut Vec<u8>, near_us: u64, id: &EditId) {
+fn put_id(out: &mut Vec<u8>, near_us: u64, id: &EditId) {
     out.put_offset(near_us, id.created_us());
     out.extend_from_slice(&id.0[8..]);
 }
 
 #[inline]
-pub(crate) fn take_id(bytes: &mut Take, near_us: u64) -> Result<EditId, Error> {
+fn take_id(bytes: &mut Take, near_us: u64) -> Result<EditId, Error> {
     let mut id = [0; 28];
     id[..8].copy_from_slice(&bytes.offset(near_us)?.to_be_bytes());
     id[8..].copy_from_slice(bytes.array::<20>()?);

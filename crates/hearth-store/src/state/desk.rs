@@ -8,11 +8,10 @@ use hearth_core::rules::{Author, Barred, Decided, Ledger, Tombstone};
 use hearth_core::{Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
 use super::cache::Cache;
-use super::group::{Group, Slot};
+use super::group::{Group, Held, Slot};
 use super::rows::AuthorRow;
 use super::shard::Admission;
 use super::space::Space;
-use super::verdicts;
 use crate::Error;
 use crate::log::Entries;
 use crate::log::block::{Device, DeviceNo};
@@ -102,8 +101,9 @@ impl Desk<'_> {
         &mut slot.row
     }
 
+    /// A page, and the list of those that have changed.
     #[inline]
-    fn page_slot(&mut self, key: PageKey, change: bool) -> Result<&mut Arc<Page>, Error> {
+    fn held(&mut self, key: PageKey) -> Result<(&mut Held, &mut Vec<PageKey>), Error> {
         let Group {
             pages,
             dirty_pages,
@@ -111,16 +111,13 @@ impl Desk<'_> {
             number,
             ..
         } = &mut *self.group;
-        let slot = pages.get_or(key, |old| {
-            let load = || self.space.stored(*number).page(key).map(clean);
-            let slot = old.map_or_else(load, Ok)?;
-            *young_bytes += size_bytes(&slot.row);
-            Ok::<_, Error>(slot)
+        let held = pages.get_or(key, |old| {
+            let load = || self.space.stored(*number).page(key).map(Held::Shared);
+            let held = old.map_or_else(load, Ok)?;
+            *young_bytes += size_bytes(held.page());
+            Ok::<_, Error>(held)
         })?;
-        if change && !std::mem::replace(&mut slot.dirty, true) {
-            dirty_pages.push(key);
-        }
-        Ok(&mut slot.row)
+        Ok((held, dirty_pages))
     }
 }
 
@@ -133,21 +130,25 @@ impl Ledger for Desk<'_> {
 
     #[inline]
     fn page(&mut self, key: PageKey) -> Result<&Page, Error> {
-        Ok(self.page_slot(key, false)?)
+        Ok(self.held(key)?.0.page())
     }
 
     fn decided(&mut self, id: &EditId) -> Result<Option<Decided>, Error> {
+        if let Some(decided) = self.group.verdicts.get(id) {
+            return Ok(Some(decided));
+        }
         let Group {
-            verdicts,
-            reach,
+            recalled,
             young_bytes,
             number,
             ..
         } = &mut *self.group;
         // An error of `None` says that there is no verdict, which is not worth remembering.
-        let found = verdicts.get_or(*id, |old| {
+        let found = recalled.get_or(*id, |old| {
             let load = || {
-                verdicts::find(&self.space.stored(*number), id, reach)
+                self.space
+                    .stored(*number)
+                    .decided(id)
                     .map_err(Some)?
                     .ok_or(None)
             };
@@ -185,7 +186,15 @@ impl Ledger for Desk<'_> {
             PageKey::Timeline(..) => size_of::<Wrapper>(),
             _ => CHANGE_BYTES,
         };
-        Ok(Arc::make_mut(self.page_slot(key, true)?))
+        let (held, dirty_pages) = self.held(key)?;
+        if let Held::Shared(_) = held {
+            *held = Held::Changed(held.take());
+            dirty_pages.push(key);
+        }
+        let Held::Changed(page) = held else {
+            unreachable!("it was just made so")
+        };
+        Ok(page)
     }
 
     fn append(&mut self, entry: Entry) {
@@ -193,9 +202,7 @@ impl Ledger for Desk<'_> {
     }
 
     fn put_decided(&mut self, id: EditId, decided: Decided) {
-        self.group.young_bytes += Cache::<EditId, Decided>::ROW_BYTES;
-        self.group.verdicts.insert(id, decided);
-        self.group.changes.verdicts.push((id, decided));
+        self.group.verdicts.push(id, decided);
     }
 
     fn put_author(&mut self, did: Did, author: Author) {

@@ -1,6 +1,6 @@
 //! Making a frozen shard durable, and computing its roots on the way.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,13 +9,18 @@ use hearth_core::proof::state::{self, Leaf};
 use hearth_core::{GroupId, Hash};
 
 use super::group::{Changes, FrozenGroup, is_full_timeline};
-use super::rows::{GroupRow, Head, Progress, SpaceRow};
+use super::rows::{GroupRow, Head, Progress};
 use super::shard::Shard;
+use super::space::Space;
 use super::stored::{self, Stored};
 use super::{keys, verdicts};
-use crate::log::file::Appendix;
-use crate::tables::{Batch, Table};
-use crate::{Error, codec};
+use crate::Error;
+use crate::codec::{self, Take};
+use crate::file::Appender;
+use crate::layers::{Key, LayerWriter, Span};
+
+/// The digest is extended each time that this much is gathered.
+const DIGEST_BYTES: usize = 16 << 10;
 
 /// What changed in a shard between two checkpoints. Any thread may run it, while the shard goes on.
 pub struct Flush {
@@ -48,47 +53,56 @@ impl Flush {
         self.size_bytes
     }
 
-    /// Stores it all, or after a crash none of it.
-    pub fn run(self) -> Result<Flushed, Error> {
-        let shard = self.shard.clone();
-        let flushed = shard.space.guard(|| self.store());
-        if flushed.is_err() {
-            // The next flush would be stored without this one's changes.
-            shard.condemn("a flush failed");
+    /// Stores it all, or after a crash none of it. If the disk is full it can be run again.
+    pub fn run(&self) -> Result<Flushed, Error> {
+        let (space, before) = (&self.shard.space, self.shard.head());
+        let span = Span {
+            after: before.index,
+            index: self.index,
+        };
+        let store = || match span.index > span.after {
+            true => self.store(before, span),
+            false if self.groups.is_empty() => Ok(before),
+            false => Err(Error::Damaged("checkpoints are out of order")),
+        };
+        let head = space.guard(store);
+        if head.as_ref().is_err_and(Error::is_disk_full) {
+            space.drop_draft(span)?;
         }
-        flushed
+        Ok(self.stored(head?))
     }
 
-    fn store(mut self) -> Result<Flushed, Error> {
-        let (shard, space) = (&*self.shard, &self.shard.space);
-        let before = shard.head();
+    fn store(&self, before: Head, span: Span) -> Result<Head, Error> {
+        let space = &self.shard.space;
+        let rows = self.groups.iter().map(FrozenGroup::rows).sum::<usize>();
         let mut writer = Writer {
+            space,
+            blocks: space.log_to_write()?.append(before.log),
+            layer: LayerWriter::new(space.draft(span)?, span, rows as u64),
             batch: Batch::default(),
-            blocks: Appendix::new(before.log_bytes),
             digest: before.digest,
             rules: self.progress.rules,
         };
-        let mut advanced = Vec::new();
-        self.groups.sort_unstable_by_key(|group| group.number);
-        for group in &mut self.groups {
-            if !group.changes.blocks.is_empty() {
-                advanced.push(group.id);
-            }
-            writer.group(&mut space.stored(group.number), group)?;
+        let mut groups: Vec<_> = self.groups.iter().collect();
+        groups.sort_unstable_by_key(|group| group.number);
+        let mut heads = Batch::default();
+        for group in groups {
+            writer.group(group, &mut heads)?;
         }
+        heads.drain_into(&mut writer.layer)?;
         let head = Head {
             index: self.index,
             digest: writer.digest,
             progress: self.progress,
-            log_bytes: writer.blocks.end(),
+            log: writer.blocks.sync()?,
         };
-        let row = codec::encode(&SpaceRow::Shard(shard.id, head));
-        writer
-            .batch
-            .put(Table::Groups, &keys::space(space.number), &row);
-        space.file.append(&writer.blocks)?;
-        space.commons.tables.commit(&writer.batch)?;
+        space.add(writer.layer.finish(codec::encode(&head))?)?;
+        Ok(head)
+    }
 
+    /// Lets memory know what it need no longer hold.
+    fn stored(&self, head: Head) -> Flushed {
+        let (space, commons) = (&self.shard.space, &self.shard.space.commons);
         let mut devices = space.unflushed_devices.lock();
         for group in &self.groups {
             for (number, _) in &group.changes.devices {
@@ -97,115 +111,138 @@ impl Flush {
         }
         devices.shrink_to_fit();
         drop(devices);
-        let mut live = shard.live.lock();
-        let mut freed_bytes = 0;
         for frozen in &self.groups {
+            commons.verdicts.lock().push(frozen.verdicts.clone());
+            let mut live = self.shard.live.lock();
             let group = live.groups.get_mut(&frozen.id);
-            freed_bytes += group.expect("a changed group stays").flushed(frozen);
+            let freed_bytes = group.expect("a changed group stays").flushed(frozen);
+            commons.young_bytes.fetch_sub(freed_bytes as isize, Relaxed);
         }
-        space
-            .commons
-            .young_bytes
-            .fetch_sub(freed_bytes as isize, Relaxed);
+        let mut live = self.shard.live.lock();
         (live.head, live.flushes) = (head, live.flushes + 1);
-        Ok(Flushed {
+        drop(live);
+        let advanced = self
+            .groups
+            .iter()
+            .filter(|it| !it.changes.blocks.is_empty());
+        Flushed {
             index: head.index,
             digest: head.digest,
-            groups: advanced,
-        })
+            groups: advanced.map(|group| group.id).collect(),
+        }
     }
 }
 
-/// A flush's writes, as they are gathered.
-struct Writer {
+/// Rows on their way into order.
+#[derive(Default)]
+struct Batch {
+    rows: Vec<(Key, Range<usize>)>,
+    values: Vec<u8>,
+}
+
+impl Batch {
+    fn put(&mut self, key: Key, value: &[u8]) {
+        let start = self.values.len();
+        self.values.extend_from_slice(value);
+        self.rows.push((key, start..self.values.len()));
+    }
+
+    fn put_encoded(&mut self, key: Key, value: &impl serde::Serialize) {
+        let start = self.values.len();
+        codec::encode_into(&mut self.values, value);
+        self.rows.push((key, start..self.values.len()));
+    }
+
+    /// Of two rows with one key, such as a tombstone that was set twice, the later stands.
+    fn drain_into(&mut self, layer: &mut LayerWriter) -> Result<(), Error> {
+        self.rows.sort_by(|a, b| a.0.cmp(&b.0));
+        for same in self.rows.chunk_by(|a, b| a.0 == b.0) {
+            let (key, value) = &same[same.len() - 1];
+            layer.put(key, &self.values[value.clone()])?;
+        }
+        self.rows.clear();
+        self.values.clear();
+        Ok(())
+    }
+}
+
+/// A flush's two files, as they are written.
+struct Writer<'a> {
+    space: &'a Space,
+    blocks: Appender,
+    layer: LayerWriter,
     batch: Batch,
-    blocks: Appendix,
     digest: Hash,
     rules: u16,
 }
 
-impl Writer {
-    fn group(&mut self, stored: &mut Stored, group: &mut FrozenGroup) -> Result<(), Error> {
-        let (keys, changes) = (stored.keys, &mut group.changes);
-        let before = stored.space.group(&*stored.rows, &group.id)?;
+impl Writer<'_> {
+    /// Writes a group's rows, but for its head, which goes to `heads`.
+    fn group(&mut self, group: &FrozenGroup, heads: &mut Batch) -> Result<(), Error> {
+        let mut stored = self.space.stored(group.number);
+        let (keys, changes) = (stored.keys, &group.changes);
+        let before = self.space.group(&self.space.rows(), &group.id)?;
         let mut row = before.unwrap_or_else(|| GroupRow::new(group.number));
+        for (did, start) in &changes.authors {
+            let author = Take(&changes.author_rows[*start..]).bytes()?;
+            self.batch.put(keys.author(did), author);
+        }
+        for block in &changes.blocks {
+            let place = stored::block_row(&self.blocks.push(&block.bytes)?);
+            self.batch.put_encoded(keys.block(block.last), &place);
+        }
+        for (number, device) in &changes.devices {
+            self.batch.put_encoded(keys.device(*number), device);
+        }
         if let Some(first) = changes.blocks.first() {
             if first.after()? != row.log.seq() {
                 return Err(Error::Damaged("an earlier flush is missing"));
             }
-            row.state_root = self.pages(stored, row.state_root, changes)?;
+            row.state_root = self.pages(&mut stored, row.state_root, changes)?;
             (row.log, row.devices, row.rules) = (group.log.clone(), group.devices, self.rules);
-            let key = keys::group(keys.space, &group.id);
-            self.batch.put(Table::Groups, &key, &codec::encode(&row));
+            heads.put_encoded(keys::group(&group.id), &row);
         }
-        for block in std::mem::take(&mut changes.blocks) {
-            let place = stored::block_row(&self.blocks.push(&block.bytes));
-            self.batch
-                .put(Table::Blocks, &keys.block(block.last), &place);
+        for (did, barred, tombstone) in &changes.tombstones {
+            let key = keys.tombstone(did, barred);
+            self.batch.put_encoded(key, tombstone);
         }
-        for (did, author) in &changes.authors {
-            self.batch.put(Table::Groups, &keys.author(did), author);
-        }
-        for (number, device) in &changes.devices {
-            self.batch
-                .put(Table::Groups, &keys.device(*number), &codec::encode(device));
-        }
-        // A tombstone can be set twice, and the later stands.
-        let tombstones = changes.tombstones.iter();
-        let tombstones: BTreeMap<_, _> = tombstones
-            .map(|(did, barred, set)| ((did, barred), set))
-            .collect();
-        for ((did, barred), tombstone) in tombstones {
-            self.batch.put(
-                Table::Groups,
-                &keys.tombstone(did, barred),
-                &codec::encode(tombstone),
-            );
-        }
+        self.batch.drain_into(&mut self.layer)?;
 
-        changes
-            .verdicts
-            .sort_unstable_by_key(|(id, _)| verdicts::order(id));
-        let mut decided = Vec::with_capacity(changes.verdicts.len() * 40);
-        verdicts::write(&mut decided, &changes.verdicts);
-        let roots = [row.log.root(), row.state_root];
-        self.digest = Hash::of(&[
-            &self.digest.0,
-            &group.id.0,
-            &roots[0].0,
-            &roots[1].0,
-            &decided,
-        ]);
-
-        verdicts::add(stored, &changes.verdicts, &mut self.batch)
+        let mut digested = [&group.id.0[..], &row.log.root().0, &row.state_root.0].concat();
+        for (id, decided) in group.verdicts.sorted() {
+            if digested.len() >= DIGEST_BYTES {
+                self.digest = Hash::of(&[&self.digest.0, &digested]);
+                digested.clear();
+            }
+            digested.extend_from_slice(&id.0);
+            let start = digested.len();
+            verdicts::put(&mut digested, decided);
+            self.layer.put(&keys.verdict(id), &digested[start..])?;
+        }
+        self.digest = Hash::of(&[&self.digest.0, &digested]);
+        Ok(())
     }
 
-    /// Writes the changed pages and the nodes above them, and returns the new root.
-    fn pages(
-        &mut self,
-        stored: &mut Stored,
-        root: Hash,
-        changes: &mut Changes,
-    ) -> Result<Hash, Error> {
+    /// Adds the changed pages and the nodes above them, and returns the new root.
+    fn pages(&mut self, stored: &mut Stored, root: Hash, changes: &Changes) -> Result<Hash, Error> {
         let keys = stored.keys;
-        let mut pages = std::mem::take(&mut changes.pages);
+        let mut pages: Vec<_> = changes.pages.iter().collect();
         pages.sort_unstable_by_key(|(key, _)| key.path());
         let mut leaves = Vec::with_capacity(pages.len());
         let mut bytes = Vec::with_capacity(16 << 10);
-        // Each page is let go at once, so that the next edit to it need not copy it.
-        for (key, page) in pages {
+        for &(key, ref page) in pages {
             bytes.clear();
             page.encode_into(&mut bytes);
             leaves.push(Leaf::new(key, &bytes));
-            stored::page_row(&page, &mut bytes);
-            self.batch.put(Table::Pages, &keys.page(key), &bytes);
-            if is_full_timeline(&page) {
+            stored::page_row(page, &mut bytes);
+            self.batch.put(keys.page(key), &bytes);
+            if is_full_timeline(page) {
                 // It is about to leave the group's memory, and readers want the newest ones most.
                 let timelines = &stored.space.commons.timelines;
-                timelines.insert((keys, key, PAGE_ROWS as usize), page);
+                timelines.insert((keys, key, PAGE_ROWS as usize), page.clone());
             }
         }
-        let mut save = |place, node: &[u8]| self.batch.put(Table::Pages, &keys.node(place), node);
+        let mut save = |place, node: &[u8]| self.batch.put(keys.node(place), node);
         state::update(stored, root, leaves, &mut save)
     }
 }

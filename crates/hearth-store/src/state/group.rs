@@ -14,8 +14,8 @@ use hearth_core::{Did, EditId, GroupId, Page, PageKey, Seq};
 use super::cache::Cache;
 use super::keys::GroupNo;
 use super::rows::{AuthorRow, GroupRow};
-use super::verdicts::Reach;
-use crate::codec;
+use super::sheaf::{Sheaf, Sheaves};
+use crate::codec::{self, Put};
 use crate::log::block::{Block, Device, DeviceNo, OpenBlock};
 
 /// A row that can change.
@@ -25,15 +25,50 @@ pub(super) struct Slot<T> {
     pub(super) dirty: bool,
 }
 
+/// A page in memory.
+pub(super) enum Held {
+    /// As the last checkpoint has it.
+    Shared(Arc<Page>),
+    /// Changed since. It is not shared, so the next change costs no atomic step and no copy.
+    Changed(Page),
+}
+
+impl Held {
+    #[inline]
+    pub(super) fn page(&self) -> &Page {
+        match self {
+            Self::Shared(page) => page,
+            Self::Changed(page) => page,
+        }
+    }
+
+    /// The page as it is now, for a reader to keep.
+    pub(super) fn share(&self) -> Arc<Page> {
+        match self {
+            Self::Shared(page) => page.clone(),
+            Self::Changed(page) => Arc::new(page.clone()),
+        }
+    }
+
+    /// Takes the page out, and leaves any other in its place.
+    pub(super) fn take(&mut self) -> Page {
+        match std::mem::replace(self, Self::Changed(Page::Count(0))) {
+            Self::Shared(page) => Arc::unwrap_or_clone(page),
+            Self::Changed(page) => page,
+        }
+    }
+}
+
 /// What is in memory of one group.
 pub(super) struct Group {
     pub(super) number: GroupNo,
     pub(super) log: LogTree,
     pub(super) devices: DeviceNo,
-    pub(super) pages: Cache<PageKey, Slot<Arc<Page>>>,
+    pub(super) pages: Cache<PageKey, Held>,
     pub(super) authors: Cache<Did, Slot<Box<AuthorRow>>>,
-    pub(super) verdicts: Cache<EditId, Decided>,
-    pub(super) reach: Reach,
+    pub(super) verdicts: Sheaves,
+    /// Older verdicts that were read back.
+    pub(super) recalled: Cache<EditId, Decided>,
     pub(super) tombstones: Cache<(Did, Barred), Tombstone>,
     /// Closed blocks that no stored flush holds, oldest first.
     pub(super) unflushed: VecDeque<Block>,
@@ -56,9 +91,9 @@ pub(super) struct Group {
 #[derive(Default)]
 pub(super) struct Changes {
     pub(super) pages: Vec<(PageKey, Arc<Page>)>,
-    /// Encoded.
-    pub(super) authors: Vec<(Did, Vec<u8>)>,
-    pub(super) verdicts: Vec<(EditId, Decided)>,
+    /// Each one, and where in `author_rows` their encoded row lies, behind its length.
+    pub(super) authors: Vec<(Did, usize)>,
+    pub(super) author_rows: Vec<u8>,
     pub(super) tombstones: Vec<(Did, Barred, Tombstone)>,
     pub(super) devices: Vec<(DeviceNo, Arc<Device>)>,
     pub(super) blocks: Vec<Block>,
@@ -72,7 +107,17 @@ pub(super) struct FrozenGroup {
     pub(super) number: GroupNo,
     pub(super) log: LogTree,
     pub(super) devices: DeviceNo,
+    pub(super) verdicts: Arc<Sheaf>,
     pub(super) changes: Changes,
+}
+
+impl FrozenGroup {
+    /// About how many rows it changes.
+    pub(super) fn rows(&self) -> usize {
+        let changes = &self.changes;
+        let others = changes.authors.len() + changes.devices.len() + changes.blocks.len();
+        2 * changes.pages.len() + others + self.verdicts.len()
+    }
 }
 
 impl Group {
@@ -84,8 +129,8 @@ impl Group {
             devices: row.devices,
             pages: Cache::default(),
             authors: Cache::default(),
-            verdicts: Cache::default(),
-            reach: Reach::default(),
+            verdicts: Sheaves::default(),
+            recalled: Cache::default(),
             tombstones: Cache::default(),
             unflushed: VecDeque::new(),
             open: OpenBlock::default(),
@@ -98,9 +143,15 @@ impl Group {
         }
     }
 
+    /// The verdict on an edit, if memory has it.
+    pub(super) fn decided(&self, id: &EditId) -> Option<Decided> {
+        let recalled = || self.recalled.peek(id).copied();
+        self.verdicts.get(id).or_else(recalled)
+    }
+
     /// Whether anything has changed since the last checkpoint. Every change comes with a verdict.
     pub(super) fn has_changes(&self) -> bool {
-        !self.changes.verdicts.is_empty()
+        self.verdicts.has_new()
     }
 
     /// Takes what has changed. Pages are shared, and copied only if they change during the flush.
@@ -109,23 +160,29 @@ impl Group {
         self.close_block();
         let mut changes = std::mem::take(&mut self.changes);
         for key in std::mem::take(&mut self.dirty_pages) {
-            let slot = self.pages.peek_mut(&key).expect(HELD);
-            slot.dirty = false;
-            if is_full_timeline(&slot.row) {
+            let held = self.pages.peek_mut(&key).expect(HELD);
+            let page = Arc::new(held.take());
+            *held = Held::Shared(page.clone());
+            if is_full_timeline(&page) {
                 changes.full_timelines.push(key);
             }
-            changes.pages.push((key, slot.row.clone()));
+            changes.pages.push((key, page));
         }
+        let mut row = Vec::new();
         for did in std::mem::take(&mut self.dirty_authors) {
             let slot = self.authors.peek_mut(&did).expect(HELD);
             slot.dirty = false;
-            changes.authors.push((did, codec::encode(&slot.row)));
+            row.clear();
+            codec::encode_into(&mut row, &slot.row);
+            changes.authors.push((did, changes.author_rows.len()));
+            changes.author_rows.put_bytes(&row);
         }
         FrozenGroup {
             id,
             number: self.number,
             log: self.log.clone(),
             devices: self.devices,
+            verdicts: self.verdicts.close(),
             changes,
         }
     }
@@ -134,6 +191,7 @@ impl Group {
     /// that takes from the young generation.
     pub(super) fn flushed(&mut self, frozen: &FrozenGroup) -> usize {
         self.flushed_seq = frozen.log.seq();
+        self.verdicts.flushed(&frozen.verdicts);
         self.unflushed.retain(|block| block.last > frozen.log.seq());
         self.unflushed.shrink_to_fit();
         let young = frozen
@@ -157,7 +215,7 @@ impl Group {
         waste.extend([
             self.pages.age(),
             self.authors.age(),
-            self.verdicts.age(),
+            self.recalled.age(),
             self.tombstones.age(),
         ]);
         self.old_changed_in = self.changed_in;

@@ -2,22 +2,25 @@
 //!
 //! Admitting an edit writes only to memory. At a checkpoint, a [`Shard`] is frozen, and a
 //! [`Flush`] makes what changed durable on another thread: first the log's blocks, and then one
-//! atomic batch of rows that includes the shard's [`Head`]. Until that batch is stored nothing
-//! points at the blocks, so a replay of the write-ahead log never sees half of a flush.
+//! layer of rows that includes the shard's [`Head`]. Until that layer has its name nothing points
+//! at the blocks, so a replay of the write-ahead log never sees half of a flush.
 //!
-//! All that one copy of a shard has on disk is in a *space* of its own: one file, and one prefix
-//! in every table. A snapshot is imported into a new space, and one row then switches to it.
+//! All that one copy of a shard has on disk is in a *space* of its own, which shares no file with
+//! any other. A snapshot is imported into a new space, and one rename then switches to it.
 
 mod cache;
 mod desk;
 mod flush;
+mod folder;
 mod group;
 mod keys;
+mod merges;
 mod proven;
 mod reader;
 mod rows;
 mod scrub;
 mod shard;
+mod sheaf;
 mod space;
 mod store;
 mod stored;
@@ -25,6 +28,7 @@ mod transfer;
 mod verdicts;
 
 pub use self::flush::{Flush, Flushed};
+pub use self::merges::Merges;
 pub use self::proven::ProvenPages;
 pub use self::reader::{GroupReader, HeadPages, Post};
 pub use self::rows::Head;

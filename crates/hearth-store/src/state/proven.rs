@@ -31,7 +31,7 @@ impl GroupReader {
     /// The newest durable checkpoint.
     pub fn checkpoint(&self, epoch: u32) -> Result<Option<Checkpoint>, Error> {
         let space = &self.shard.space;
-        let row = space.read(|| space.group(&*space.rows(), &self.id))?;
+        let row = space.read(|| space.group(&space.rows(), &self.id))?;
         Ok(row.map(|row| row.checkpoint(self.id, epoch)))
     }
 
@@ -41,7 +41,7 @@ impl GroupReader {
         let space = &self.shard.space;
         space.read(|| {
             let rows = space.rows();
-            let row = space.group(&*rows, &self.id)?;
+            let row = space.group(&rows, &self.id)?;
             let checkpoint = row.as_ref().map(|row| row.checkpoint(self.id, epoch));
             // No group has this number, so every page under it is untouched.
             let row = row.unwrap_or_else(|| GroupRow::new(u32::MAX));

@@ -1,7 +1,7 @@
 //! Reading a group from any thread.
 //!
-//! A read takes the shard's lock just long enough to copy what memory has, and a snapshot of the
-//! tables. What memory lacks at that moment is current in that snapshot, so the disk is read with
+//! A read takes the shard's lock just long enough to copy what memory has, and the stack of
+//! layers. What memory lacks at that moment is current in those, so the disk is read with
 //! no lock held, and the whole answer is still as of one number.
 
 use std::ops::RangeInclusive;
@@ -15,12 +15,11 @@ use hearth_core::{
     Standing,
 };
 
-use super::group::Group;
+use super::group::{Group, Held};
 use super::proven::asked_for;
 use super::rows::GroupRow;
 use super::shard::Shard;
 use super::stored::Stored;
-use super::verdicts::{self, Reach};
 use crate::Error;
 use crate::log::Entries;
 use crate::log::block::Block;
@@ -103,11 +102,9 @@ impl GroupReader {
 
     /// The verdicts on edits, and the number that they are as of.
     pub fn decided(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Decided>>), Error> {
-        let held = |group: &Group, id: &_| group.verdicts.peek(id).copied().map(Some);
+        let held = |group: &Group, id: &_| group.decided(id).map(Some);
         self.rows(ids, held, |stored, id| {
-            stored.map_or(Ok(None), |stored| {
-                verdicts::find(stored, id, &mut Reach::default())
-            })
+            stored.map_or(Ok(None), |stored| stored.decided(id))
         })
     }
 
@@ -155,10 +152,7 @@ impl GroupReader {
         let (page, barred) = (PageKey::member(number), Barred::Key(key));
         let held = |group: &Group| {
             let revoked = group.tombstones.peek(&(*did, barred)).is_some();
-            (
-                group.pages.peek(&page).map(|slot| slot.row.clone()),
-                revoked,
-            )
+            (group.pages.peek(&page).map(Held::share), revoked)
         };
         let (seq, is_member) = self.read(held, |stored, _, held| {
             let (cached, revoked) = held.unwrap_or_default();
@@ -292,7 +286,7 @@ impl GroupReader {
             drop(live);
             let (number, seq, held) = match held {
                 Some(held) => held,
-                None => match space.group(&*rows, &self.id)? {
+                None => match space.group(&rows, &self.id)? {
                     Some(row) => (row.number, row.log.seq(), Err(row)),
                     None => return Ok((0, None)),
                 },
@@ -306,7 +300,7 @@ impl GroupReader {
 }
 
 fn held_page(group: &Group, key: &PageKey) -> Option<Arc<Page>> {
-    group.pages.peek(key).map(|slot| slot.row.clone())
+    group.pages.peek(key).map(Held::share)
 }
 
 fn load_page(stored: Option<&Stored>, &key: &PageKey) -> Result<Arc<Page>, Error> {

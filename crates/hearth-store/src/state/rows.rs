@@ -6,17 +6,8 @@ use hearth_core::{Checkpoint, FORMAT_VERSION, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::keys::GroupNo;
-use crate::ShardId;
+use crate::file::Extent;
 use crate::log::block::DeviceNo;
-
-/// What a space holds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum SpaceRow {
-    /// Nothing that is in use: a replaced copy, or one whose import has not ended.
-    Waste,
-    /// The state of a shard.
-    Shard(ShardId, Head),
-}
 
 /// A shard as of one checkpoint. It is the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +17,8 @@ pub struct Head {
     /// A hash of every verdict and every root so far.
     pub digest: Hash,
     pub(super) progress: Progress,
-    /// The length of the file of blocks.
-    pub(super) log_bytes: u64,
+    /// How much of the file of blocks is real.
+    pub(super) log: Extent,
 }
 
 /// What commands change in a shard beside its groups.
@@ -47,7 +38,7 @@ impl Default for Head {
             index: 0,
             digest: Hash([0; 32]),
             progress: Progress::default(),
-            log_bytes: 0,
+            log: Extent::default(),
         }
     }
 }

@@ -12,13 +12,13 @@ use super::desk::Desk;
 use super::flush::Flush;
 use super::group::Group;
 use super::rows::{GroupRow, Head, Progress};
+use super::sheaf::Sheaf;
 use super::space::Space;
+use crate::Error;
 use crate::log::Entries;
-use crate::{Error, ShardId};
 
 /// One copy of a shard's state. One thread at a time may admit and freeze, while others read.
 pub struct Shard {
-    pub(super) id: ShardId,
     pub(super) space: Space,
     pub(super) live: Mutex<Live>,
 }
@@ -52,7 +52,7 @@ pub struct Admission {
 }
 
 impl Shard {
-    pub(super) fn new(id: ShardId, space: Space, head: Head) -> Self {
+    pub(super) fn new(space: Space, head: Head) -> Self {
         let live = Mutex::new(Live {
             groups: HashMap::default(),
             changed: Vec::new(),
@@ -62,7 +62,7 @@ impl Shard {
             flushes: 0,
             head,
         });
-        Self { id, space, live }
+        Self { space, live }
     }
 
     /// The newest stored flush.
@@ -151,7 +151,7 @@ impl Live {
         let group = match self.groups.entry(run.group) {
             Entry::Occupied(group) => group.into_mut(),
             Entry::Vacant(room) => {
-                let row = space.group(&*space.rows(), &run.group)?;
+                let row = space.group(&space.rows(), &run.group)?;
                 room.insert(Box::new(Group::new(
                     row.unwrap_or_else(|| GroupRow::new(progress.groups)),
                 )))
@@ -180,8 +180,9 @@ impl Live {
             self.changed.push(run.group);
         }
         let grown_bytes = group.young_bytes - young_bytes;
-        self.changed_bytes +=
-            grown_bytes + run.run.edits.iter().map(|edit| edit.len()).sum::<usize>();
+        let edits = run.run.edits.iter();
+        let edit_bytes: usize = edits.map(|edit| edit.len() + Sheaf::ROW_BYTES).sum();
+        self.changed_bytes += grown_bytes + edit_bytes;
         space
             .commons
             .young_bytes

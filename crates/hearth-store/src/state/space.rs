@@ -8,14 +8,16 @@ use hearth_core::{Did, GroupId, Page, PageKey};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
+use super::folder::{self, Name};
 use super::keys::{self, GroupKeys, GroupNo, SpaceNo};
-use super::rows::GroupRow;
+use super::rows::{GroupRow, Head};
+use super::sheaf::Stack;
 use super::stored::Stored;
 use crate::disk::Disk;
+use crate::file::BlockFile;
+use crate::layers::{Layer, Recent, Rows, Span};
 use crate::log::block::{Device, DeviceNo, Devices};
-use crate::log::file::BlockFile;
-use crate::tables::{Snapshot, Table, Tables};
-use crate::{Error, codec};
+use crate::{Error, ShardId, codec};
 
 /// Devices' authors are cached in shelves, so that the few look-ups for shelves stay in the
 /// processor's cache during a replay.
@@ -27,32 +29,39 @@ const CACHED_TIMELINES: usize = 2_000;
 
 /// What all of a node's spaces share. Its caches hold only what never changes.
 pub(super) struct Commons {
-    pub(super) tables: Arc<dyn Tables>,
     pub(super) disk: Arc<dyn Disk>,
     /// About how much memory the young generations of all groups' caches take.
     pub(super) young_bytes: AtomicIsize,
+    pub(super) verdicts: Mutex<Stack>,
     pub(super) timelines: Cache<(GroupKeys, PageKey, usize), Arc<Page>>,
     authors: Cache<(GroupKeys, usize), Arc<[OnceLock<Did>; SHELF_DEVICES]>>,
+    /// Layers that were merged away. Closing a large one is slow, so no reader should be the last
+    /// to hold it.
+    pub(super) retired: Mutex<Vec<Arc<Layer>>>,
 }
 
 impl Commons {
-    pub(super) fn new(tables: Arc<dyn Tables>, disk: Arc<dyn Disk>) -> Self {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
         Self {
-            tables,
             disk,
             young_bytes: AtomicIsize::new(0),
+            verdicts: Mutex::default(),
             timelines: Cache::new(CACHED_TIMELINES),
             authors: Cache::new(CACHED_SHELVES),
+            retired: Mutex::default(),
         }
     }
 }
 
-/// One prefix in every table, and one file of blocks.
+/// One file of blocks, and one stack of layers.
 pub(super) struct Space {
+    pub(super) shard: ShardId,
     pub(super) number: SpaceNo,
     pub(super) commons: Arc<Commons>,
-    pub(super) file: BlockFile,
-    /// Each is taken out only after the tables have it.
+    /// The first flush makes it.
+    log: OnceLock<BlockFile>,
+    rows: Mutex<Arc<Rows>>,
+    /// Each is taken out only after the rows have it.
     pub(super) unflushed_devices: Mutex<HashMap<(GroupKeys, DeviceNo), Arc<Device>>>,
     /// Why this copy cannot go on. After it is set, nothing here is used.
     pub(super) damage: OnceLock<&'static str>,
@@ -61,15 +70,49 @@ pub(super) struct Space {
 }
 
 impl Space {
-    pub(super) fn new(number: SpaceNo, commons: &Arc<Commons>) -> Self {
+    pub(super) fn new(shard: ShardId, number: SpaceNo, commons: &Arc<Commons>) -> Self {
         Self {
+            shard,
             number,
             commons: commons.clone(),
-            file: BlockFile::new(commons.disk.clone(), format!("{number:08}.blocks")),
+            log: OnceLock::new(),
+            rows: Mutex::default(),
             unflushed_devices: Mutex::default(),
             damage: OnceLock::new(),
             flaw: OnceLock::new(),
         }
+    }
+
+    /// Opens a new space's log, which is now called `log`, and its layers among `names`. Returns
+    /// their last checkpoint, and removes what an unfinished flush or merge left.
+    pub(super) fn recover(&self, log: &str, names: &[Name]) -> Result<Head, Error> {
+        const MISSING: Error = Error::Damaged("a layer of rows is missing");
+        let disk = &*self.commons.disk;
+        let names = names.iter().filter(|name| name.is_in(self.number));
+        let mut names: Vec<_> = names.filter(|name| name.text != log).collect();
+        names.sort_by_key(|name| name.span().map(|it| (it.after, u64::MAX - it.index)));
+        let (mut rows, mut index, mut left_over) = (Rows::default(), 0, Vec::new());
+        for name in names {
+            match name.span().filter(|span| span.index > index) {
+                Some(span) if span.after == index => {
+                    rows = rows.with(Layer::open(BlockFile::open(disk, &name.text)?, span)?);
+                    index = span.index;
+                }
+                Some(_) => return Err(MISSING),
+                None => left_over.push(&name.text),
+            }
+        }
+        let head: Head = codec::decode(&rows.0.last().ok_or(MISSING)?.note)?;
+        let log = BlockFile::open(disk, log)?;
+        if head.index != index || log.size_bytes()? < head.log.size_bytes {
+            return Err(Error::Damaged("the log's file is too short"));
+        }
+        for name in left_over {
+            folder::remove(disk, name)?;
+        }
+        self.log.get_or_init(|| log);
+        *self.rows.lock() = Arc::new(rows);
+        Ok(head)
     }
 
     /// Does `work` that the copy cannot go on without, unless it is damaged already.
@@ -98,8 +141,60 @@ impl Space {
             .map_or(Ok(()), |why| Err(Error::Damaged(why)))
     }
 
-    pub(super) fn rows(&self) -> Arc<dyn Snapshot> {
-        self.commons.tables.snapshot()
+    pub(super) fn log(&self) -> Result<&BlockFile, Error> {
+        let log = self.log.get();
+        log.ok_or(Error::Damaged("the log's file is missing"))
+    }
+
+    /// The log's file, which is made, durably, if there is none yet.
+    pub(super) fn log_to_write(&self) -> Result<&BlockFile, Error> {
+        if self.log.get().is_none() {
+            let disk = &*self.commons.disk;
+            let log = BlockFile::create(disk, &folder::log(self.shard, self.number))?;
+            disk.sync()?;
+            self.log.get_or_init(|| log);
+        }
+        self.log()
+    }
+
+    /// The rows as the last flush left them. This never waits for the disk.
+    pub(super) fn rows(&self) -> Arc<Rows> {
+        self.rows.lock().clone()
+    }
+
+    /// Makes an empty file for a layer.
+    pub(super) fn draft(&self, span: Span) -> std::io::Result<BlockFile> {
+        BlockFile::create(&*self.commons.disk, &self.name(span, folder::DRAFT))
+    }
+
+    pub(super) fn drop_draft(&self, span: Span) -> std::io::Result<()> {
+        folder::remove(&*self.commons.disk, &self.name(span, folder::DRAFT))
+    }
+
+    /// Makes a finished draft durable and then visible, in the place of any layers that it covers.
+    pub(super) fn add(&self, layer: Layer) -> std::io::Result<()> {
+        let (disk, span, before) = (&*self.commons.disk, layer.span, self.rows());
+        let names = [folder::DRAFT, folder::LAYER].map(|kind| self.name(span, kind));
+        disk.rename(&names[0], &names[1])?;
+        disk.sync()?;
+        *self.rows.lock() = Arc::new(before.with(layer));
+        for old in before.0.iter().filter(|old| span.covers(old.span)) {
+            self.commons.retired.lock().push(old.clone());
+            folder::remove(disk, &self.name(old.span, folder::LAYER))?;
+        }
+        Ok(())
+    }
+
+    /// Removes the space's files. It is gone for good once its log is.
+    pub(super) fn erase(&self) -> std::io::Result<()> {
+        let disk = &*self.commons.disk;
+        folder::remove(disk, &folder::log(self.shard, self.number))?;
+        disk.sync()?;
+        folder::remove_all(disk, |name| name.is_in(self.number))
+    }
+
+    pub(super) fn name(&self, span: Span, kind: &str) -> String {
+        folder::layer(self.shard, self.number, span, kind)
     }
 
     pub(super) fn keys(&self, group: GroupNo) -> GroupKeys {
@@ -113,12 +208,8 @@ impl Space {
     }
 
     /// A group's head, if it has been flushed.
-    pub(super) fn group(
-        &self,
-        rows: &dyn Snapshot,
-        id: &GroupId,
-    ) -> Result<Option<GroupRow>, Error> {
-        let row = rows.get(Table::Groups, &keys::group(self.number, id))?;
+    pub(super) fn group(&self, rows: &Rows, id: &GroupId) -> Result<Option<GroupRow>, Error> {
+        let row = rows.get(&keys::group(id), &mut Recent::default())?;
         row.map(|row| codec::decode(&row)).transpose()
     }
 }
@@ -126,18 +217,12 @@ impl Space {
 /// This finds unflushed devices too.
 impl Devices for Stored<'_> {
     fn device(&self, number: DeviceNo) -> Result<Arc<Device>, Error> {
-        if let Some(device) = self
-            .space
-            .unflushed_devices
-            .lock()
-            .get(&(self.keys, number))
-        {
+        let unflushed = &self.space.unflushed_devices;
+        if let Some(device) = unflushed.lock().get(&(self.keys, number)) {
             return Ok(device.clone());
         }
-        let row = self
-            .space
-            .rows()
-            .get(Table::Groups, &self.keys.device(number))?;
+        let newest = self.space.stored(self.keys.group);
+        let row = newest.get(&self.keys.device(number))?;
         codec::decode(&row.ok_or(Error::Damaged("a device is missing"))?)
     }
 

@@ -1,31 +1,34 @@
 //! Reading one group as a flush left it.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hearth_core::proof::state::{Nodes, Place};
-use hearth_core::rules::{Barred, Tombstone};
-use hearth_core::{Did, Hash, Page, PageKey, Seq};
+use hearth_core::rules::{Barred, Decided, Tombstone};
+use hearth_core::{Did, EditId, Hash, Page, PageKey, Seq};
 
-use super::keys::{GroupKeys, GroupNo, Key};
+use super::keys::{GroupKeys, GroupNo};
 use super::rows::AuthorRow;
 use super::space::Space;
-
+use super::verdicts;
 use crate::Error;
 use crate::codec::{self, Put, Take};
+use crate::layers::{Recent, Rows};
 use crate::log::block::Block;
-use crate::tables::{Snapshot, Table};
 
 /// Passing this many rows costs about as much as seeking.
-const SEEK_ROWS: usize = 16;
+const SEEK_ROWS: usize = 1000;
 const GAP: Error = Error::Damaged("the log has a gap");
 
-/// One group in one snapshot of the tables.
+/// One group as of one checkpoint.
 pub(super) struct Stored<'a> {
     pub(super) space: &'a Space,
-    pub(super) rows: Arc<dyn Snapshot>,
     pub(super) keys: GroupKeys,
+    rows: Arc<Rows>,
+    recent: RefCell<Recent>,
 }
 
 /// Turns a page's encoding into its row. A timeline only repeats the log, so its row is just its
@@ -41,31 +44,42 @@ pub(super) fn page_row(page: &Page, bytes: &mut Vec<u8>) {
 }
 
 /// The row that says where a block lies.
-pub(super) fn block_row(place: &Range<u64>) -> Vec<u8> {
-    codec::encode(&(place.start, place.end - place.start))
+pub(super) fn block_row(place: &Range<u64>) -> (u64, u32) {
+    (place.start, (place.end - place.start) as u32)
 }
 
 impl<'a> Stored<'a> {
-    pub(super) fn new(space: &'a Space, rows: Arc<dyn Snapshot>, group: GroupNo) -> Self {
-        let keys = space.keys(group);
-        Self { space, rows, keys }
+    pub(super) fn new(space: &'a Space, rows: Arc<Rows>, group: GroupNo) -> Self {
+        Self {
+            space,
+            keys: space.keys(group),
+            rows,
+            recent: RefCell::default(),
+        }
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        self.rows.get(key, &mut self.recent.borrow_mut())
     }
 
     pub(super) fn author(&self, did: &Did) -> Result<AuthorRow, Error> {
-        let row = self.rows.get(Table::Groups, &self.keys.author(did))?;
+        let row = self.get(&self.keys.author(did))?;
         row.map_or(Ok(AuthorRow::default()), |row| codec::decode(&row))
     }
 
     pub(super) fn tombstone(&self, did: &Did, barred: &Barred) -> Result<Option<Tombstone>, Error> {
-        let row = self
-            .rows
-            .get(Table::Groups, &self.keys.tombstone(did, barred))?;
+        let row = self.get(&self.keys.tombstone(did, barred))?;
         row.map(|row| codec::decode(&row)).transpose()
+    }
+
+    pub(super) fn decided(&self, id: &EditId) -> Result<Option<Decided>, Error> {
+        let row = self.get(&self.keys.verdict(id))?;
+        row.map(|row| verdicts::take(&row)).transpose()
     }
 
     /// A page, which is empty if it is untouched.
     pub(super) fn page(&self, key: PageKey) -> Result<Arc<Page>, Error> {
-        match (self.rows.get(Table::Pages, &self.keys.page(key))?, key) {
+        match (self.get(&self.keys.page(key))?, key) {
             (Some(numbers), PageKey::Timeline(..)) => self.timeline(key, &numbers),
             (Some(encoded), _) => Ok(Arc::new(Page::decode(key, &encoded)?)),
             (None, _) => Ok(Arc::new(Page::empty(key))),
@@ -74,11 +88,11 @@ impl<'a> Stored<'a> {
 
     /// A page's encoding, unless it is untouched.
     pub(super) fn encoded_page(&self, key: PageKey) -> Result<Option<Vec<u8>>, Error> {
-        match (self.rows.get(Table::Pages, &self.keys.page(key))?, key) {
+        match (self.get(&self.keys.page(key))?, key) {
             (Some(numbers), PageKey::Timeline(..)) => {
                 Ok(Some(self.timeline(key, &numbers)?.encode()))
             }
-            (row, _) => Ok(row),
+            (row, _) => Ok(row.map(|row| row.to_vec())),
         }
     }
 
@@ -93,93 +107,68 @@ impl<'a> Stored<'a> {
             return Ok(page);
         }
         let mut page = Page::Timeline(Vec::with_capacity(seqs.len() + 1));
-        let read = |key_of_block: &[u8], row: &[u8], seqs: &[Seq]| {
-            let mut seqs = seqs.iter().peekable();
-            let wanted = |seq| seqs.next_if_eq(&&seq).is_some();
-            let block = self.block(key_of_block, row)?;
-            block.entries(self, wanted, |entry| page.apply(key, &entry))?;
-            seqs.next().map_or(Ok(()), |_| Err(GAP))
-        };
-        if !self
-            .covering(Table::Blocks, &seqs, |seq| self.keys.block(*seq), read)?
-            .is_empty()
-        {
-            return Err(GAP);
+        let mut seqs = seqs.into_iter().peekable();
+        while let Some(&first) = seqs.peek() {
+            let mut passed = 0;
+            self.scan_blocks(first, |last, row| {
+                passed += 1;
+                if seqs.peek().is_some_and(|&seq| seq <= last) {
+                    let wanted = |seq| seqs.next_if_eq(&seq).is_some();
+                    let block = self.block(last, row)?;
+                    block.entries(self, wanted, |entry| page.apply(key, &entry))?;
+                    passed = 0;
+                }
+                match seqs.peek() {
+                    Some(&seq) if seq <= last => Err(GAP),
+                    next => Ok(next.is_none() || passed == SEEK_ROWS),
+                }
+            })?;
         }
         let page = Arc::new(page);
         cache.insert(name, page.clone());
         Ok(page)
     }
 
-    /// For a table whose rows each cover a range that ends at their key: gives `take` each row
-    /// that covers any of `sorted`, with those that it covers. Returns those past the last row.
-    pub(super) fn covering<'t, T>(
-        &self,
-        table: Table,
-        mut sorted: &'t [T],
-        key_of: impl Fn(&T) -> Key,
-        mut take: impl FnMut(&[u8], &[u8], &[T]) -> Result<(), Error>,
-    ) -> Result<&'t [T], Error> {
-        while let Some(first) = sorted.first() {
-            let (mut passed, mut taken) = (0, Ok(()));
-            let mut visit = |key: &[u8], row: &[u8]| {
-                let covered = sorted
-                    .iter()
-                    .take_while(|item| key_of(item)[..] <= *key)
-                    .count();
-                if covered == 0 {
-                    passed += 1;
-                } else {
-                    (passed, taken) = (0, take(key, row, &sorted[..covered]));
-                    sorted = &sorted[covered..];
-                }
-                if taken.is_err() || sorted.is_empty() || passed == SEEK_ROWS {
-                    return ControlFlow::Break(());
-                }
-                ControlFlow::Continue(())
-            };
-            self.rows
-                .scan(table, &key_of(first), &self.keys.end(), &mut visit)?;
-            taken?;
-            if passed < SEEK_ROWS {
-                break;
-            }
-        }
-        Ok(sorted)
-    }
-
-    /// The block that a row points at.
-    fn block(&self, key: &[u8], row: &[u8]) -> Result<Block, Error> {
-        let (start, length): (u64, u64) = codec::decode(row)?;
-        Ok(Block {
-            last: Seq::from_be_bytes(*key.last_chunk().ok_or(GAP)?),
-            bytes: self.space.file.read(start..start + length)?,
-        })
-    }
-
     /// The blocks that hold `seqs`, which are flushed: all, or enough to pass `limit_bytes`.
     pub(super) fn blocks(&self, seqs: Range<Seq>, limit_bytes: usize) -> Result<Vec<Block>, Error> {
         let (mut blocks, mut covered, mut size_bytes) = (Vec::new(), seqs.start - 1, 0);
-        let mut add = |key: &[u8], row: &[u8]| {
-            let block = self.block(key, row)?;
-            if block.after()? > std::mem::replace(&mut covered, block.last) {
+        self.scan_blocks(seqs.start, |last, row| {
+            let block = self.block(last, row)?;
+            if block.after()? > std::mem::replace(&mut covered, last) {
                 return Err(GAP);
             }
             size_bytes += block.bytes.len();
             blocks.push(block);
             Ok(covered + 1 >= seqs.end || size_bytes >= limit_bytes)
-        };
-        let mut enough = Ok(false);
-        let mut visit = |key: &[u8], row: &[u8]| {
-            enough = add(key, row);
-            match enough {
-                Ok(false) => ControlFlow::Continue(()),
-                _ => ControlFlow::Break(()),
+        })?;
+        Ok(blocks)
+    }
+
+    /// Gives `is_enough` the last number and the row of each block, from the one that holds
+    /// `first`. It must have had enough by the end of the log.
+    fn scan_blocks(
+        &self,
+        first: Seq,
+        mut is_enough: impl FnMut(Seq, &[u8]) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let (from, to) = (self.keys.block(first), self.keys.block(Seq::MAX));
+        let mut ended = Err(GAP);
+        self.rows.scan_appended(&from, &to, |key, row| {
+            if !is_enough(Seq::from_be_bytes(*key.last_chunk().ok_or(GAP)?), row)? {
+                return Ok(ControlFlow::Continue(()));
             }
-        };
-        let (from, to) = (self.keys.block(seqs.start), self.keys.end());
-        self.rows.scan(Table::Blocks, &from, &to, &mut visit)?;
-        enough?.then_some(blocks).ok_or(GAP)
+            ended = Ok(());
+            Ok(ControlFlow::Break(()))
+        })?;
+        ended
+    }
+
+    /// The block that a row points at.
+    fn block(&self, last: Seq, row: &[u8]) -> Result<Block, Error> {
+        let (start, length): (u64, u32) = codec::decode(row)?;
+        let place = start..start.saturating_add(length.into());
+        let bytes = self.space.log()?.read(place)?;
+        Ok(Block { last, bytes })
     }
 }
 
@@ -187,9 +176,8 @@ impl Nodes for Stored<'_> {
     type Error = Error;
 
     fn node(&mut self, place: Place, _: &Hash) -> Result<Cow<'_, [u8]>, Error> {
-        let row = self.rows.get(Table::Pages, &self.keys.node(place))?;
-        Ok(row
-            .ok_or(Error::Damaged("a node of the state's tree is missing"))?
-            .into())
+        let row = self.get(&self.keys.node(place))?;
+        let row = row.ok_or(Error::Damaged("a node of the state's tree is missing"))?;
+        Ok(row.to_vec().into())
     }
 }

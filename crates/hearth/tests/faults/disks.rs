@@ -32,7 +32,7 @@ fn damage_each_kind(replicas: usize, damage: fn(&Path)) {
         scene.inject(&node, Fault::Kill);
         let mut kinds = files::kinds(scene.data(node[0])).into_iter();
         // What a node has set aside as damaged, it never reads again.
-        let in_use = |kind: &str| !kind.contains(".damaged") && !kind.ends_with(".unclaimed");
+        let in_use = |kind: &str| !kind.contains(".damaged");
         let next = kinds.find(|(kind, _)| in_use(kind) && !done.contains(kind));
         if let Some((_, file)) = &next {
             println!("damaging {}", file.display());
@@ -58,7 +58,7 @@ fn a_bit_flips_in_the_log_of_a_running_leader(replicas: usize) {
     let scene = Scene::with(replicas, 1, |_| {});
     pass_seconds(5);
     let leader = scene.leader();
-    files::flip_bit(&files::fullest(&scene.data(leader).join("logs")));
+    files::flip_bit(&files::kinds(scene.data(leader))["state/N-N.blocks"]);
     scene.inspect(leader);
     scene.finish();
 }
@@ -69,31 +69,6 @@ fn each_kind_of_file_is_cut_short(replicas: usize) {
 
 fn each_kind_of_file_goes_missing(replicas: usize) {
     damage_each_kind(replicas, files::remove);
-}
-
-/// State reaches sorted tables, which are read lazily, only once there is plenty of it.
-#[test]
-#[ignore = "takes a quarter of an hour or more, and 2 GB of disk"]
-fn the_tables_of_a_large_group_are_damaged() {
-    let mut scene = Scene::with(3, 1, |_| {});
-    let tables = |scene: &Scene, node| scene.data(node).join("tables/keyspaces/1/tables");
-    let has_table = |node| tables(&scene, node).read_dir().unwrap().next().is_some();
-    let (group, member) = (scene.group(), scene.member(&Line::default(), 0));
-    while !scene.nodes().into_iter().all(has_table) {
-        let posts: Vec<_> = (0..2000).map(|_| member.post(group)).collect();
-        member.await_saved(&posts[posts.len() - 1]);
-    }
-    pass_seconds(3);
-    let damages = [files::flip_bit, files::cut_in_half, files::remove];
-    for (node, damage) in damages.into_iter().enumerate() {
-        scene.inject(&[node], Fault::Kill);
-        damage(&files::fullest(&tables(&scene, node)));
-        scene.undo(&[node], Fault::Kill);
-        scene.recover();
-        scene.inspect(node);
-        scene.recover();
-    }
-    scene.finish();
 }
 
 fn nearly_full_disks_refuse_writes_until_there_is_room(replicas: usize) {
@@ -130,11 +105,7 @@ fn the_leaders_disk_fills_to_the_last_byte(replicas: usize) {
         scene.saved(scene.group()) > saved + 100
     });
     drop(filler);
-    // A write that fails may stop the node, as a failed sync does.
-    let process = &mut scene.cluster.nodes[leader].process;
-    if process.ended().is_some() {
-        process.start().unwrap();
-    }
+    assert!(scene.cluster.nodes[leader].process.ended().is_none());
     scene.finish();
 }
 

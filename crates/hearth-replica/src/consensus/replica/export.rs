@@ -52,10 +52,11 @@ impl Replica {
         };
         if number == chunk.number {
             host.send(from, self.shard, Body::Chunk(Box::new(chunk.clone())));
-        } else if number == chunk.number + 1 && !chunk.last {
+        } else if number > chunk.number && !chunk.last {
             export.number = number;
             let task = Task::Export {
                 export: export.export,
+                number,
             };
             host.output.tasks.push((self.shard, task));
         }
@@ -85,7 +86,7 @@ impl Replica {
         self.exports.insert(to, state);
         host.output
             .tasks
-            .push((self.shard, Task::Export { export }));
+            .push((self.shard, Task::Export { export, number: 0 }));
     }
 
     pub(super) fn on_exported(

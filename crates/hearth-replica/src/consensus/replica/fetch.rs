@@ -131,7 +131,7 @@ impl Replica {
         let task = Task::Import {
             index: chunk.position.task_index,
             chunk: chunk.bytes,
-            first: chunk.number == 0,
+            number: chunk.number,
             last: chunk.last,
         };
         host.output.tasks.push((self.shard, task));
@@ -147,22 +147,20 @@ impl Replica {
             fetch.stage = Stage::Finishing(chunk.position.clone());
             if chunk.position.task_index == 0 {
                 // The shard has never had a command.
-                self.on_imported(host, true);
+                self.on_imported(host, Some(0));
             } else {
                 self.import(host, chunk);
             }
         }
     }
 
-    pub(super) fn on_imported(&mut self, host: &mut Host, accepted: bool) {
+    pub(super) fn on_imported(&mut self, host: &mut Host, next: Option<u64>) {
         let Some(fetch) = self.fetch.take() else {
             return;
         };
-        match fetch.stage {
-            Stage::Importing if accepted => {
-                self.ask(host, fetch.source, fetch.transfer, fetch.number + 1)
-            }
-            Stage::Finishing(position) if accepted => self.install(host, position),
+        match (fetch.stage, next) {
+            (Stage::Importing, Some(next)) => self.ask(host, fetch.source, fetch.transfer, next),
+            (Stage::Finishing(position), Some(_)) => self.install(host, position),
             _ => {
                 tracing::warn!(shard = %self.shard, "a snapshot was not accepted");
                 self.save(host);

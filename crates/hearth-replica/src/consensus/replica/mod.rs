@@ -220,7 +220,7 @@ impl Replica {
                 chunk,
                 last,
             } => self.on_exported(host, export, index, chunk, last),
-            Report::Imported { accepted } => self.on_imported(host, accepted),
+            Report::Imported { next } => self.on_imported(host, next),
             Report::Damaged if self.members.is_alone() => host
                 .output
                 .events

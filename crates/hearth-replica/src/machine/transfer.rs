@@ -1,0 +1,109 @@
+//! Sending and receiving snapshots, and replacing a shard's state.
+
+use hearth_store::state::{Export, Import, Shard};
+
+use super::replica::Replica;
+use super::work::Worker;
+use super::{Error, Machine};
+use crate::ShardId;
+use crate::consensus::Report;
+
+/// What has come of a snapshot is dropped after this many upkeeps with no more of it.
+const IDLE_UPKEEPS: u32 = 600;
+
+impl Machine {
+    pub(super) fn export(
+        &self,
+        worker: &mut Worker,
+        id: ShardId,
+        (export, number): (u64, u64),
+    ) -> Result<(), Error> {
+        let begun = worker.exports.remove(&(id, export));
+        let mut snapshot = begun.unwrap_or_else(|| Export::new(self.shard(id)));
+        let (chunk, last) = snapshot.chunk(number, self.budget.chunk_bytes)?;
+        let index = snapshot.index();
+        if !last {
+            worker.exports.insert((id, export), snapshot);
+        }
+        let report = Report::Exported {
+            export,
+            index,
+            chunk,
+            last,
+        };
+        self.report(id, report);
+        Ok(())
+    }
+
+    pub(super) fn import(
+        &self,
+        worker: &mut Worker,
+        id: ShardId,
+        (index, chunk, last): (u64, &[u8], bool),
+    ) -> Result<(), Error> {
+        let begun = worker.imports.remove(&id).map(|(import, _)| import);
+        let mut import = begun.unwrap_or_else(|| Import::new(&self.store, id));
+        let mut taken = match last {
+            true => import.end(index, chunk).map(|()| 0),
+            false => import.take(index, chunk),
+        };
+        if last && taken.is_ok() {
+            let finish = |old: &Shard| import.finish(&self.store, index, old);
+            taken = self.replace(worker, id, finish).map(|()| 0);
+            import = Import::new(&self.store, id);
+        }
+        worker.imports.insert(id, (import, 0));
+        let next = match taken {
+            Err(Error::Damaged(_)) => None,
+            Err(error) if error.is_disk_full() => None,
+            taken => Some(taken?),
+        };
+        self.report(id, Report::Imported { next });
+        Ok(())
+    }
+
+    /// Drops the parts of snapshots that nobody has gone on with.
+    pub(super) fn expire_imports(&self, worker: &mut Worker) -> Result<(), Error> {
+        let is_idle = |_: &_, (_, idle): &mut (Import, u32)| {
+            *idle += 1;
+            *idle >= IDLE_UPKEEPS
+        };
+        let mut expired = worker.imports.extract_if(.., is_idle);
+        Ok(expired.try_for_each(|(_, (import, _))| import.abandon())?)
+    }
+
+    pub(super) fn discard(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
+        self.replace(worker, id, |old| {
+            self.store.discard(old)?;
+            Ok(self.store.empty_shard(id))
+        })?;
+        self.report(id, Report::Discarded);
+        Ok(())
+    }
+
+    /// Puts what `new` makes in the place of a shard's state.
+    fn replace(
+        &self,
+        worker: &mut Worker,
+        id: ShardId,
+        new: impl FnOnce(&Shard) -> Result<Shard, Error>,
+    ) -> Result<(), Error> {
+        self.listener.before_replace(id)?;
+        let new = Replica::new(id, new(&self.shard(id))?);
+        *self.replica(id).lock() = new;
+        worker.exports.retain(|&(exported, _), _| exported != id);
+        worker.merges.remove(&id);
+        worker.scrub.take_if(|(scrubbed, _)| *scrubbed == id);
+        for flush in worker.flushes.remove(&id).unwrap_or_default() {
+            self.release(flush);
+        }
+        self.listener.replaced(id);
+        Ok(())
+    }
+
+    fn report(&self, id: ShardId, report: Report) {
+        let replica = self.replica(id);
+        let _in_order = replica.lock();
+        self.listener.report(id, report);
+    }
+}

@@ -1,0 +1,215 @@
+//! A file of blocks. Each is stored behind its length and a checksum.
+//!
+//! Whoever holds a file knows its [`Extent`]. Bytes past that are left from a write that never
+//! became real: nothing points at them, and the next write covers them.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::codec::Take;
+use crate::disk::{Disk, File};
+
+/// What a block takes beside its own bytes.
+pub(crate) const HEADER_BYTES: usize = 8;
+/// Blocks are written out once they come to this much.
+const BUFFER_BYTES: usize = 256 << 10;
+/// A long file is synced this often, so that no other file's sync waits behind all of it.
+const UNSYNCED_BYTES: usize = 8 << 20;
+const WRONG_LENGTH: Error = Error::Damaged("a stored block has the wrong length");
+
+/// The start of a file: how long it is, and a checksum of all of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub(crate) size_bytes: u64,
+    pub(crate) checksum: u32,
+}
+
+impl Extent {
+    pub(crate) fn extend(&mut self, bytes: &[u8]) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        hasher.update(bytes);
+        self.checksum = hasher.finalize();
+        self.size_bytes += bytes.len() as u64;
+    }
+}
+
+/// An open file of blocks. Clones share it.
+#[derive(Clone)]
+pub(crate) struct BlockFile(Arc<dyn File>);
+
+impl BlockFile {
+    pub(crate) fn create(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+        Ok(Self(disk.create(name)?.into()))
+    }
+
+    pub(crate) fn open(disk: &dyn Disk, name: &str) -> Result<Self, Error> {
+        Ok(Self(disk.open(name).map_err(damage_if_missing)?.into()))
+    }
+
+    pub(crate) fn size_bytes(&self) -> io::Result<u64> {
+        self.0.size_bytes()
+    }
+
+    /// The block that lies at `place`.
+    pub(crate) fn read(&self, place: Range<u64>) -> Result<Bytes, Error> {
+        let bytes = self.read_raw(&place)?;
+        if checked_length(place.start, &bytes)? != Some(bytes.len()) {
+            return Err(WRONG_LENGTH);
+        }
+        Ok(Bytes::from(bytes).slice(HEADER_BYTES..))
+    }
+
+    /// Checked, whole blocks from the start of `span`: as many as fit `limit_bytes`, or else one.
+    pub(crate) fn read_span(&self, span: Range<u64>, limit_bytes: u64) -> Result<Vec<u8>, Error> {
+        let end = span.end.min(span.start + limit_bytes.max(1));
+        let mut bytes = self.read_raw(&(span.start..end))?;
+        let mut sound = 0;
+        while let Some(length) = checked_length(span.start + sound as u64, &bytes[sound..])? {
+            sound += length;
+        }
+        bytes.truncate(sound);
+        match sound {
+            0 if end == span.end || limit_bytes > 64 << 20 => Err(WRONG_LENGTH),
+            0 => self.read_span(span.clone(), (end - span.start) * 2),
+            _ => Ok(bytes),
+        }
+    }
+
+    /// Cuts the file, durably, to `limit_bytes` or to a little before its first bad block. `known`
+    /// is a start that need not be read again.
+    pub(crate) fn salvage(&self, mut known: Extent, limit_bytes: u64) -> Result<Extent, Error> {
+        let end = self.size_bytes()?.min(limit_bytes);
+        while known.size_bytes < end {
+            match self.read_span(known.size_bytes..end, BUFFER_BYTES as u64) {
+                Ok(blocks) => known.extend(&blocks),
+                Err(Error::Damaged(_)) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        self.0.truncate(known.size_bytes)?;
+        self.0.sync()?;
+        Ok(known)
+    }
+
+    /// Goes on writing after `start`. One thread at a time may write.
+    pub(crate) fn append(&self, start: Extent) -> Appender {
+        Appender {
+            file: self.clone(),
+            written: start,
+            buffer: Vec::new(),
+            unsynced_bytes: 0,
+        }
+    }
+
+    fn read_raw(&self, span: &Range<u64>) -> Result<Vec<u8>, Error> {
+        let length = span.end.checked_sub(span.start).ok_or(WRONG_LENGTH)?;
+        let mut bytes = vec![0; length as usize];
+        let read = self.0.read_at(span.start, &mut bytes);
+        read.map_err(damage_if_missing)?;
+        Ok(bytes)
+    }
+}
+
+/// Adds to the end of a file. After an error it must be dropped.
+pub(crate) struct Appender {
+    file: BlockFile,
+    written: Extent,
+    buffer: Vec<u8>,
+    unsynced_bytes: usize,
+}
+
+impl Appender {
+    /// Adds a block, and returns where it lies.
+    pub(crate) fn push(&mut self, block: &[u8]) -> io::Result<Range<u64>> {
+        let start = self.size_bytes();
+        self.buffer.extend((block.len() as u32).to_le_bytes());
+        self.buffer.extend(checksum(start, block));
+        self.buffer.extend_from_slice(block);
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.write()?;
+        }
+        Ok(start..self.size_bytes())
+    }
+
+    /// Adds what [`BlockFile::read_span`] gave for the same place in another file.
+    pub(crate) fn push_span(&mut self, blocks: &[u8]) -> io::Result<()> {
+        self.buffer.extend_from_slice(blocks);
+        self.write()
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.written.size_bytes + self.buffer.len() as u64
+    }
+
+    /// Writes out all that was added.
+    pub(crate) fn extent(&mut self) -> io::Result<Extent> {
+        self.write()?;
+        Ok(self.written)
+    }
+
+    /// Makes all that was added durable.
+    pub(crate) fn sync(&mut self) -> io::Result<Extent> {
+        self.write()?;
+        if std::mem::take(&mut self.unsynced_bytes) > 0 {
+            self.file.0.sync()?;
+        }
+        Ok(self.written)
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() {
+            self.file
+                .0
+                .write_at(self.written.size_bytes, &self.buffer)?;
+            self.written.extend(&self.buffer);
+            self.unsynced_bytes += self.buffer.len();
+            self.buffer.clear();
+        }
+        if self.unsynced_bytes >= UNSYNCED_BYTES {
+            self.unsynced_bytes = 0;
+            self.file.0.sync()?;
+        }
+        Ok(())
+    }
+}
+
+/// Where the first block of a checked span lies in it.
+pub(crate) fn first_block(span: &[u8]) -> Option<Range<usize>> {
+    let length = u32::from_le_bytes(*span.first_chunk()?) as usize;
+    Some(HEADER_BYTES..HEADER_BYTES + length)
+}
+
+/// The length, with its header, of the block that `bytes` begin with, if they hold all of it.
+fn checked_length(start: u64, bytes: &[u8]) -> Result<Option<usize>, Error> {
+    let mut bytes = Take(bytes);
+    let (Ok(length), Ok(stored)) = (bytes.array(), bytes.array()) else {
+        return Ok(None);
+    };
+    match bytes.0.get(..u32::from_le_bytes(*length) as usize) {
+        Some(block) if checksum(start, block) == *stored => Ok(Some(HEADER_BYTES + block.len())),
+        Some(_) => Err(Error::Damaged("a stored block fails its checksum")),
+        None => Ok(None),
+    }
+}
+
+/// It covers the block's place too, so a write that went astray is caught.
+fn checksum(start: u64, block: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&start.to_le_bytes());
+    hasher.update(block);
+    hasher.finalize().to_le_bytes()
+}
+
+fn damage_if_missing(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
+            Error::Damaged("a file is missing or too short")
+        }
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,95 @@
+//! Writing a layer, row by row.
+
+use std::io;
+
+use super::{Filter, Key, Layer, Span, lead, shared_bytes};
+use crate::codec::Put;
+use crate::file::{Appender, BlockFile, Extent};
+
+/// A block is closed by the row that takes it past this size.
+const BLOCK_BYTES: usize = 3 << 10;
+const SUMMARY_BLOCK_BYTES: usize = 64 << 10;
+
+/// A layer that is being written.
+pub(crate) struct LayerWriter {
+    layer: Layer,
+    out: Appender,
+    block: Vec<u8>,
+    previous: Key,
+}
+
+impl LayerWriter {
+    /// Starts a layer of about `rows` rows in an empty file.
+    pub(crate) fn new(file: BlockFile, span: Span, rows: u64) -> Self {
+        Self {
+            out: file.append(Extent::default()),
+            block: Vec::with_capacity(2 * BLOCK_BYTES),
+            previous: Key::new(),
+            layer: Layer {
+                span,
+                note: Vec::new(),
+                file,
+                extent: Extent::default(),
+                rows: 0,
+                leads: Vec::new(),
+                ends: Vec::new(),
+                // Most rows are in the bottom layer, and most look-ups that get there find theirs.
+                filter: match span.after {
+                    0 => Filter::default(),
+                    _ => Filter::with_room(rows),
+                },
+            },
+        }
+    }
+
+    /// Adds a row whose key is higher than any so far.
+    #[inline]
+    pub(crate) fn put(&mut self, key: &Key, value: &[u8]) -> io::Result<()> {
+        let shared = shared_bytes(&self.previous, key);
+        assert!(
+            self.previous.get(shared) < key.get(shared),
+            "rows are written in order"
+        );
+        let shared = if self.block.is_empty() { 0 } else { shared };
+        self.block.push(shared as u8);
+        self.block.put_bytes(&key[shared..]);
+        self.block.put_bytes(value);
+        self.previous.clone_from(key);
+        self.layer.filter.add(Filter::hash(key));
+        self.layer.rows += 1;
+        if self.block.len() >= BLOCK_BYTES {
+            self.close_block()?;
+        }
+        Ok(())
+    }
+
+    /// The highest key so far.
+    pub(super) fn last_key(&self) -> &Key {
+        &self.previous
+    }
+
+    /// Ends the file, and syncs it.
+    pub(crate) fn finish(mut self, note: Vec<u8>) -> io::Result<Layer> {
+        if !self.block.is_empty() {
+            self.close_block()?;
+        }
+        self.layer.note = note;
+        self.layer.leads.shrink_to_fit();
+        self.layer.ends.shrink_to_fit();
+        let start = self.out.size_bytes().to_le_bytes();
+        for block in self.layer.summary().chunks(SUMMARY_BLOCK_BYTES) {
+            self.out.push(block)?;
+        }
+        let checksum = self.out.extent()?.checksum.to_le_bytes();
+        self.out.push(&[&start[..], &checksum].concat())?;
+        self.layer.extent = self.out.sync()?;
+        Ok(self.layer)
+    }
+
+    fn close_block(&mut self) -> io::Result<()> {
+        self.layer.ends.push(self.out.push(&self.block)?.end);
+        self.layer.leads.push(lead(&self.previous));
+        self.block.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! The receiver's side. What has come is kept in *parts*, which no shard uses until all are whole.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT, REFUSED};
+use crate::disk::Disk;
+use crate::file::{BlockFile, Extent};
+use crate::state::folder::{self, Name};
+use crate::state::{Shard, Store};
+use crate::{Error, ShardId, codec};
+
+/// What a node has of a shard's snapshots. It outlasts any one transfer.
+pub struct Import {
+    shard: ShardId,
+    disk: Arc<dyn Disk>,
+    /// The files of the snapshot that was listed last.
+    parts: Vec<Part>,
+    /// While that snapshot is coming, the index of its checkpoint.
+    index: Option<u64>,
+}
+
+struct Part {
+    listed: Listed,
+    name: String,
+    file: BlockFile,
+    /// How much of it is here, and synced.
+    held: Extent,
+}
+
+impl Import {
+    /// It takes up whatever parts of the shard are on disk.
+    pub fn new(store: &Store, shard: ShardId) -> Self {
+        Self {
+            shard,
+            disk: store.commons.disk.clone(),
+            parts: Vec::new(),
+            index: None,
+        }
+    }
+
+    /// The shards that have parts on disk.
+    pub fn unfinished(store: &Store) -> io::Result<BTreeSet<ShardId>> {
+        let names = Name::list(&*store.commons.disk)?.into_iter();
+        let parts = names.filter(|name| name.kind() == folder::PART);
+        Ok(parts.map(|name| name.shard).collect())
+    }
+
+    /// Stores a chunk, but not the last, of the snapshot at `index`. Returns the position to ask
+    /// for next. [`Error::Damaged`] is a fault of the chunk's, and any error ends the transfer.
+    pub fn take(&mut self, index: u64, chunk: &[u8]) -> Result<u64, Error> {
+        let is_under_way = self.index.take() == Some(index);
+        let (chunk, (position, wanted)) = (Chunk::decode(chunk)?, self.wanted());
+        let is_next = is_under_way && chunk.position == position;
+        match (chunk.kind, wanted) {
+            _ if chunk.index != index => return Err(REFUSED),
+            (LIST, _) => self.begin(codec::decode(chunk.payload)?)?,
+            (BLOCKS, Some(place)) if is_next => self.parts[place].extend(chunk.payload)?,
+            (MISFIT, Some(place)) if is_next => return self.parts[place].start_again(),
+            _ => return Err(REFUSED),
+        }
+        self.index = Some(index);
+        Ok(self.wanted().0)
+    }
+
+    /// Takes the last chunk, which is refused unless every part is whole.
+    pub fn end(&mut self, index: u64, chunk: &[u8]) -> Result<(), Error> {
+        let is_whole = self.index.take() == Some(index) && self.wanted().1.is_none();
+        let chunk = Chunk::decode(chunk)?;
+        let is_end = (chunk.kind, chunk.index) == (END, index);
+        (is_whole && is_end).then_some(()).ok_or(REFUSED)
+    }
+
+    /// Puts an [ended](Import::end) snapshot in the place of `old`, durably and in one step. After
+    /// [`Error::Damaged`] or a full disk, `old` stands.
+    pub fn finish(self, store: &Store, index: u64, old: &Shard) -> Result<Shard, Error> {
+        let (space, disk) = (store.new_space(self.shard), &*self.disk);
+        let log = self.parts.first().ok_or(REFUSED)?;
+        let open = || {
+            for part in &self.parts[1..] {
+                let span = part.listed.span.ok_or(REFUSED)?;
+                disk.rename(&part.name, &space.name(span, folder::LAYER))?;
+            }
+            let head = space.recover(&log.name, &Name::list(disk)?)?;
+            if (head.index, head.log) != (index, log.held) {
+                return Err(REFUSED);
+            }
+            disk.sync()?;
+            disk.rename(&log.name, &folder::log(self.shard, space.number))?;
+            Ok(head)
+        };
+        let head = match open() {
+            Ok(head) => head,
+            Err(error) => return Err(space.erase().map_or_else(Error::from, |()| error)),
+        };
+        let switch = || {
+            disk.sync()?;
+            store.discard(old)?;
+            let is_spare = |name: &Name| name.shard == self.shard && name.kind() == folder::DAMAGED;
+            folder::remove_all(disk, is_spare)
+        };
+        // Either copy may be the one that a restart finds, so no error here can be waited out.
+        switch().map_err(io::Error::other)?;
+        Ok(Shard::new(space, head))
+    }
+
+    /// Drops what has come so far.
+    pub fn abandon(mut self) -> io::Result<()> {
+        self.parts.clear();
+        self.remove_unlisted()
+    }
+
+    /// The first position that is lacking, and the place of its part.
+    fn wanted(&self) -> (u64, Option<usize>) {
+        let mut position = 1;
+        for (place, part) in self.parts.iter().enumerate() {
+            position += part.held.size_bytes;
+            if part.held != part.listed.whole {
+                return (position, Some(place));
+            }
+        }
+        (position, None)
+    }
+
+    fn begin(&mut self, list: Vec<Listed>) -> Result<(), Error> {
+        let (disk, earlier) = (&*self.disk, std::mem::take(&mut self.parts));
+        for listed in list {
+            let name = folder::part(self.shard, listed.span, listed.whole);
+            let file = match BlockFile::open(disk, &name) {
+                Err(Error::Damaged(_)) => BlockFile::create(disk, &name)?,
+                opened => opened?,
+            };
+            let size_bytes = listed.whole.size_bytes;
+            let known = earlier.iter().find(|part| part.name == name);
+            let known = known
+                .map(|it| it.held)
+                .filter(|it| it.size_bytes <= size_bytes);
+            let mut held = file.salvage(known.unwrap_or_default(), size_bytes)?;
+            if held.size_bytes == size_bytes && held != listed.whole {
+                held = file.salvage(Extent::default(), 0)?;
+            }
+            self.parts.push(Part {
+                listed,
+                name,
+                file,
+                held,
+            });
+        }
+        let kept_bytes: u64 = self.parts.iter().map(|part| part.held.size_bytes).sum();
+        if kept_bytes > 0 {
+            tracing::info!(shard = %self.shard, kept_bytes, "resuming a snapshot");
+        }
+        self.remove_unlisted()?;
+        Ok(self.disk.sync()?)
+    }
+
+    fn remove_unlisted(&self) -> io::Result<()> {
+        folder::remove_all(&*self.disk, |name| {
+            let is_listed = self.parts.iter().any(|part| part.name == name.text);
+            name.shard == self.shard && name.kind() == folder::PART && !is_listed
+        })
+    }
+}
+
+impl Part {
+    fn extend(&mut self, blocks: &[u8]) -> Result<(), Error> {
+        let (mut out, whole) = (self.file.append(self.held), self.listed.whole);
+        out.push_span(blocks)?;
+        self.held = out.sync()?;
+        if blocks.is_empty() || self.held.size_bytes >= whole.size_bytes && self.held != whole {
+            return self.start_again();
+        }
+        Ok(())
+    }
+
+    /// Drops what it holds, which is not the sender's, and so ends the transfer.
+    fn start_again<T>(&mut self) -> Result<T, Error> {
+        self.held = Extent::default();
+        self.file.salvage(self.held, 0)?;
+        Err(REFUSED)
+    }
+}
