@@ -54,6 +54,10 @@ pub struct Report {
     pub reader_lag_ms: Option<Summary>,
     /// How long loading took.
     pub loading_s: f64,
+    /// How many edits a second were answered, in each whole million of the first copy's histories.
+    pub history_per_s: Vec<f64>,
+    /// What the nodes' data folders take for each copy of each entry, bodies aside.
+    pub disk_bytes_per_entry: Option<f64>,
     /// How many earlier runs had added to the kept history.
     pub earlier_runs: u32,
     /// Whether each process had cores of its own.
@@ -110,6 +114,8 @@ pub struct Injected {
     pub at_s: f64,
     /// When it was undone.
     pub until_s: f64,
+    /// How long after that all its nodes said that they were ready.
+    pub ready_after_s: Option<f64>,
 }
 
 /// What one process used, over all its lives.
@@ -125,6 +131,8 @@ pub struct ProcessReport {
     pub peak_mib: f64,
     /// The size of a node's data folder at the end.
     pub disk_mib: Option<f64>,
+    /// How much of that is cached bodies.
+    pub bodies_mib: Option<f64>,
 }
 
 impl Report {
@@ -215,16 +223,26 @@ impl Report {
                 "{late} posts were shown without their bodies, of which {absent} never came"
             )?;
         }
+        if let [first, .., last] = self.history_per_s[..] {
+            let share = 100.0 * last / first;
+            writeln!(
+                f,
+                "the history's first million ran at {first:.0} edits/s, and its last at {last:.0} ({share:.0}%)"
+            )?;
+        }
         for Injected {
             kind,
             nodes,
             at_s,
             until_s,
+            ready_after_s,
         } in &self.faults
         {
+            let ready =
+                ready_after_s.map_or(String::new(), |it| format!("; ready {it:.2} s later"));
             writeln!(
                 f,
-                "fault: {kind} of nodes {nodes:?} from {at_s:.2} s to {until_s:.2} s"
+                "fault: {kind} of nodes {nodes:?} from {at_s:.2} s to {until_s:.2} s{ready}"
             )?;
         }
         Ok(())
@@ -244,6 +262,7 @@ impl Report {
             timed_cpu_s,
             peak_mib,
             disk_mib,
+            ..
         } in &self.processes
         {
             let line = format!(
@@ -252,6 +271,12 @@ impl Report {
                 optional(*disk_mib)
             );
             writeln!(f, "{}", line.trim_end())?;
+        }
+        if let Some(bytes) = self.disk_bytes_per_entry {
+            writeln!(
+                f,
+                "a node's disk holds {bytes:.0} bytes for each entry, bodies aside"
+            )?;
         }
         let pinning = if self.pinned {
             "each process had cores of its own"

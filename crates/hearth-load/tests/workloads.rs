@@ -175,6 +175,8 @@ fn a_storm_meets_all_three_conflicts_and_a_cut_server_waits_five_seconds() {
 fn crashes_cost_time_but_no_promise() {
     let report = Bench::new().pass(&small("crashes"), &[]);
     assert_eq!(report["faults"][1]["nodes"].as_array().unwrap().len(), 2);
+    assert!(number(&report["faults"][1]["ready_after_s"]) > 0.0);
+    assert!(number(&report["disk_bytes_per_entry"]) > 100.0);
     assert!(number(&metric(&report, "verdict_ms", "steady")["max"]) >= 500.0);
 }
 

@@ -2,8 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
@@ -88,6 +88,22 @@ impl Node {
     /// Whether it answers for all its shards.
     pub fn is_ready(&self) -> bool {
         admin::is_ready(self.addresses.admin)
+    }
+
+    /// Asks until it is ready, or the result is dropped. That then holds the time since `began`.
+    pub(crate) fn time_to_ready(&self, began: Instant) -> Arc<OnceLock<Duration>> {
+        let (took, admin) = (Arc::new(OnceLock::new()), self.addresses.admin);
+        let wanted = Arc::downgrade(&took);
+        std::thread::spawn(move || {
+            while let Some(took) = wanted.upgrade() {
+                if admin::is_ready(admin) {
+                    took.get_or_init(|| began.elapsed());
+                    return;
+                }
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        });
+        took
     }
 
     /// What it tells an operator about itself.

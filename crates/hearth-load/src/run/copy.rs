@@ -25,6 +25,9 @@ const LOADING_WINDOW: usize = 100_000;
 /// A history's targets must be acknowledged, so at most this part of it is unanswered at once.
 const HISTORY_PARTS: u64 = 100;
 
+/// A history's rate is taken over this many edits at a time.
+const MILLION: u64 = 1_000_000;
+
 /// One copy of a workload, from its loading to its last trace.
 pub(super) struct Copy<'a> {
     pub(super) workload: Workload,
@@ -34,6 +37,8 @@ pub(super) struct Copy<'a> {
     /// Their times count from time 0.
     pub(super) traces: Vec<Trace>,
     pub(super) history_sent: Sent,
+    /// How many edits a second were answered, in each whole million of its histories.
+    pub(super) history_per_s: Vec<f64>,
     pub(super) lag: Tally,
     pub(super) reader_lag: Tally,
     pub(super) violations: Vec<String>,
@@ -63,6 +68,7 @@ impl<'a> Copy<'a> {
             plans: Vec::new(),
             traces: Vec::new(),
             history_sent: Sent::default(),
+            history_per_s: Vec::new(),
             lag: Tally::default(),
             reader_lag: Tally::default(),
             violations: Vec::new(),
@@ -130,19 +136,23 @@ impl<'a> Copy<'a> {
         let window = ((count / HISTORY_PARTS) as usize).clamp(16, LOADING_WINDOW);
         let (mut chronicler, mut sent, clock) =
             (Chronicler::new(&self.workload, place), 0, self.clock);
-        let began = clock.now();
+        let (mut since, mut rates) = (clock.now(), Vec::new());
+        let mut note = |answered: u64| {
+            if answered >= MILLION * (rates.len() as u64 + 1) {
+                let took = clock.now() - std::mem::replace(&mut since, clock.now());
+                let rate = (MILLION * SECOND as u64) as f64 / took as f64;
+                eprintln!("history: {answered} of {count}, at {rate:.0} edits/s");
+                rates.push(rate);
+            }
+        };
         self.feed(|world| {
+            note(sent - sent.min(world.unanswered() as u64));
             let op =
                 (sent < count && world.unanswered() < window).then(|| chronicler.next(world))??;
             sent += 1;
-            if sent % 1_000_000 == 0 {
-                eprintln!(
-                    "history: {sent} of {count} after {:.1} s",
-                    (clock.now() - began) as f64 / 1e6
-                );
-            }
             Some(op)
         })?;
+        self.history_per_s.extend(rates);
         ensure!(
             sent == count,
             "a history's `groups` and `members` name nobody"

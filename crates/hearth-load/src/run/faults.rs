@@ -1,6 +1,7 @@
 //! Injects a workload's faults at their times, and undoes them.
 
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hearth_core::GroupId;
@@ -24,6 +25,8 @@ pub(super) struct Faults {
     faults: Vec<Planned>,
     /// When groups had no majority. An outage that goes on ends `NEVER`.
     pub(super) outages: Vec<Outage>,
+    /// A fault's place in the report, and how long after its end one of its nodes was ready.
+    recoveries: Vec<(usize, Arc<OnceLock<Duration>>)>,
 }
 
 struct Planned {
@@ -69,6 +72,7 @@ impl Faults {
             steps,
             faults: workload.fault.iter().map(plan).collect(),
             outages: Vec::new(),
+            recoveries: Vec::new(),
         }
     }
 
@@ -93,6 +97,15 @@ impl Faults {
         }
     }
 
+    /// Reports how long each fault's nodes took to be ready, if all are by now.
+    pub(super) fn note_recoveries(&self, report: &mut Report) {
+        for nodes in self.recoveries.chunk_by(|a, b| a.0 == b.0) {
+            let mut times = nodes.iter().map(|(_, took)| took.get());
+            let longest = times.try_fold(Duration::ZERO, |longest, took| Some(longest.max(*took?)));
+            report.faults[nodes[0].0].ready_after_s = longest.map(|took| took.as_secs_f64());
+        }
+    }
+
     fn step(&mut self, cluster: &mut Cluster, report: &mut Report, undo: bool, place: usize) {
         let Fault { kind, at_s, .. } = self.faults[place].fault;
         if !undo {
@@ -107,9 +120,12 @@ impl Faults {
                 .iter_mut()
                 .for_each(|outage| outage.to_us = outage.to_us.min(now));
             report.faults[row].until_s = (now - self.zero) as f64 / 1e6;
-            let failures = nodes
-                .into_iter()
-                .filter_map(|node| cluster.nodes[node].undo(kind).err());
+            let failures = nodes.into_iter().filter_map(|node| {
+                let (node, began) = (&mut cluster.nodes[node], Instant::now());
+                let undone = node.undo(kind);
+                self.recoveries.push((row, node.time_to_ready(began)));
+                undone.err()
+            });
             report
                 .violations
                 .extend(failures.map(|error| format!("a fault did not end cleanly: {error:#}")));
@@ -134,6 +150,7 @@ impl Faults {
             nodes: chosen.iter().map(|node| node + 1).collect(),
             at_s,
             until_s: at_s,
+            ready_after_s: None,
         });
         *struck = Some((chosen, report.faults.len() - 1));
         Ok(())

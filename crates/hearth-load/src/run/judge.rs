@@ -1,5 +1,6 @@
 //! The end of a run: measuring, checking the promises, and filling in the report.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -44,22 +45,20 @@ impl Run<'_> {
             timed_cpu_s: None,
             peak_mib: usage.peak_kib as f64 / 1024.0,
             disk_mib: None,
+            bodies_mib: None,
         };
         let (usages, rows) = (self.usages(), &mut self.report.processes);
         if let Some(cluster) = &self.cluster {
-            let nodes = cluster.nodes.iter().map(|node| {
-                (
-                    &node.process,
-                    Some(cluster::disk_bytes(&node.data) as f64 / MIB),
-                )
-            });
+            let nodes = cluster.nodes.iter();
+            let nodes = nodes.map(|node| (&node.process, Some(&node.data)));
+            let mib = |path: &Path| cluster::disk_bytes(path) as f64 / MIB;
             let processes = nodes.chain(cluster.relays.iter().map(|relay| (relay, None)));
-            for ((process, disk_mib), (usage, before)) in
-                processes.zip(usages.into_iter().zip(at_zero))
+            for ((process, data), (usage, before)) in processes.zip(usages.into_iter().zip(at_zero))
             {
                 rows.push(ProcessReport {
                     timed_cpu_s: Some(usage.cpu_s - before.cpu_s),
-                    disk_mib,
+                    disk_mib: data.map(|data| mib(data)),
+                    bodies_mib: data.map(|data| mib(&data.join("bodies"))),
                     ..row(process.name.clone(), usage)
                 });
             }
@@ -85,7 +84,19 @@ impl Run<'_> {
         if let Some(cluster) = &mut self.cluster {
             self.report.violations.extend(cluster.deaths());
         }
+        played.faults.note_recoveries(&mut self.report);
+        self.weigh_entries();
         Ok(())
+    }
+
+    fn weigh_entries(&mut self) {
+        let report = &mut self.report;
+        let stored_mib = |node: &ProcessReport| Some(node.disk_mib? - node.bodies_mib?);
+        let stored_mib: f64 = report.processes.iter().filter_map(stored_mib).sum();
+        let entries: u64 = report.promises.iter().map(|found| found.entries).sum();
+        let copies = entries as f64 * f64::from(self.workload.population.replicas);
+        report.disk_bytes_per_entry =
+            (stored_mib > 0.0 && entries > 0).then(|| stored_mib * MIB / copies);
     }
 
     fn measure(&mut self, copies: &[Copy], played: &Played) {
@@ -125,6 +136,7 @@ impl Run<'_> {
     fn count(&mut self, copies: &[Copy]) {
         let report = &mut self.report;
         let (mut lag, mut reader_lag) = (Tally::default(), Tally::default());
+        report.history_per_s = copies[0].history_per_s.clone();
         let mut last = clock::seconds(self.workload.duration_s);
         for copy in copies {
             let blocks = self
