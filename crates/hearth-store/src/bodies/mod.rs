@@ -5,6 +5,7 @@
 //! buffer drops the body, and damage only costs what follows it in the file. An *erasure* is
 //! different: it overwrites the bytes in place, and [`Shelf::settle`] makes it durable.
 
+mod index;
 mod segment;
 mod shelf;
 #[cfg(test)]

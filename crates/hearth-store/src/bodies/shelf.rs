@@ -11,15 +11,18 @@ use std::sync::Arc;
 use std::{io, mem};
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use hearth_core::EditId;
 use parking_lot::Mutex;
 
+use super::index::Index;
 use super::segment::{self, LENGTH_BYTES, Place, SEGMENT_BYTES};
 use crate::disk::{Disk, File};
 
 /// Past this many unwritten bytes, new bodies are dropped.
 const UNWRITTEN_BYTES: usize = 32 << 20;
+/// Bodies count as at least this long on average, which bounds the index's memory.
+const LEAST_BODY_BYTES: usize = 512;
 /// How many erasures a [`Ticket`] may fall behind and still be honoured.
 const REMEMBERED_ERASURES: usize = 4096;
 
@@ -39,7 +42,7 @@ pub struct Ticket(u64);
 #[derive(Default)]
 struct State {
     /// By [`key`]. Of two posts with one key, the later pushes the earlier out.
-    index: HashMap<u64, Place>,
+    index: Index,
     segments: BTreeMap<u32, Segment>,
     /// The file that takes new records. A file from before the start never does.
     newest: u32,
@@ -132,7 +135,7 @@ impl Shelf {
     /// Erases a post's body: from reads at once, and from the files at the next `tend`.
     pub fn erase(&self, post: &EditId) {
         let (mut state, key) = (self.state.lock(), key(post));
-        if let Some(place) = state.index.remove(&key) {
+        if let Some(place) = state.index.part(key).remove(&key) {
             state.zero(place);
         }
         if !state.unread.is_empty() {
@@ -147,8 +150,8 @@ impl Shelf {
 
     /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
     pub fn get(&self, post: &EditId) -> Option<Bytes> {
-        let state = self.state.lock();
-        let place = *state.index.get(&key(post))?;
+        let mut state = self.state.lock();
+        let place = *state.index.part(key(post)).get(&key(post))?;
         let segment = state.segments.get(&place.segment())?;
         let record = match place.offset().checked_sub(segment.written) {
             Some(offset) => {
@@ -200,13 +203,11 @@ impl Shelf {
         self.disk.sync()
     }
 
+    /// What it counts for against the cache's limit.
     pub(super) fn size_bytes(&self) -> u64 {
-        self.state
-            .lock()
-            .segments
-            .values()
-            .map(|segment| segment.len() as u64)
-            .sum()
+        let state = self.state.lock();
+        let size_bytes: usize = state.segments.values().map(Segment::len).sum();
+        size_bytes.max(state.index.len() * LEAST_BODY_BYTES) as u64
     }
 
     pub(super) fn tend(&self) -> io::Result<()> {
@@ -273,7 +274,12 @@ impl Shelf {
             let mut state = self.state.lock();
             for (post, place) in batch.iter().rev() {
                 if state.erased_unread.contains(&key(post))
-                    || *state.index.entry(key(post)).or_insert(*place) != *place
+                    || *state
+                        .index
+                        .part(key(post))
+                        .entry(key(post))
+                        .or_insert(*place)
+                        != *place
                 {
                     state.erased.push(*place);
                 }
@@ -318,17 +324,14 @@ impl Shelf {
                 for batch in live.chunks(1024) {
                     let index = &mut self.state.lock().index;
                     for (post, place) in batch {
+                        let index = index.part(key(post));
                         if index.get(&key(post)) == Some(place) {
                             index.remove(&key(post));
                         }
                     }
                 }
             }
-            _ => self
-                .state
-                .lock()
-                .index
-                .retain(|_, place| place.segment() != number),
+            _ => self.state.lock().index.remove_segment(number),
         }
         match self.disk.remove(&number.to_string()) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
@@ -371,7 +374,7 @@ impl State {
             offset,
             segment::write(&mut segment.unwritten, post, body),
         );
-        if let Some(old) = self.index.insert(key(post), place) {
+        if let Some(old) = self.index.part(key(post)).insert(key(post), place) {
             self.zero(old);
         }
     }
