@@ -134,10 +134,7 @@ impl Page {
     /// A post's mark, if this is [its page](PageKey::marks) and anything has happened to it.
     pub fn mark(&self, at: PostAt) -> Option<&Mark> {
         match self {
-            Self::Marks(rows) => rows
-                .binary_search_by_key(&at.index, |mark| mark.index)
-                .ok()
-                .map(|row| &rows[row]),
+            Self::Marks(rows) => posts::find_mark(rows, at.index).ok().map(|row| &rows[row]),
             _ => None,
         }
     }

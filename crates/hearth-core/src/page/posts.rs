@@ -4,7 +4,7 @@ use arrayvec::ArrayString;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use smallvec::SmallVec;
 
-use super::{PageKey, toggle};
+use super::{PAGE_ROWS, PageKey, toggle};
 use crate::log::entry::{Posted, Reacted, Revised};
 use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq, limits};
 
@@ -124,6 +124,25 @@ impl Wrapper {
     }
 }
 
+/// The row of a post's mark, or where it belongs. Marks are large and spread evenly, so walking
+/// from a guess meets fewer cache misses than halving does.
+pub(super) fn find_mark(marks: &[Mark], index: u32) -> Result<usize, usize> {
+    let mut row = marks.len() * (index % PAGE_ROWS) as usize / PAGE_ROWS as usize;
+    while marks.get(row).is_some_and(|mark| mark.index < index) {
+        row += 1;
+    }
+    if marks.get(row).is_some_and(|mark| mark.index == index) {
+        return Ok(row);
+    }
+    while row > 0 && marks[row - 1].index >= index {
+        row -= 1;
+    }
+    match marks.get(row) {
+        Some(mark) if mark.index == index => Ok(row),
+        _ => Err(row),
+    }
+}
+
 pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry) {
     let at = match entry.effect {
         Effect::Post(Posted {
@@ -142,18 +161,16 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
         PageKey::marks(at),
         "an entry is applied only to pages that it touches"
     );
-    let row = marks
-        .binary_search_by_key(&at.index, |mark| mark.index)
-        .unwrap_or_else(|row| {
-            marks.insert(
-                row,
-                Mark {
-                    index: at.index,
-                    ..Mark::default()
-                },
-            );
-            row
-        });
+    let row = find_mark(marks, at.index).unwrap_or_else(|row| {
+        marks.insert(
+            row,
+            Mark {
+                index: at.index,
+                ..Mark::default()
+            },
+        );
+        row
+    });
     let mark = &mut marks[row];
     match &entry.effect {
         Effect::Post(_) => mark.replies = mark.replies.saturating_add(1),

@@ -79,8 +79,7 @@ impl Desk<'_> {
             ..
         } = &mut *self.group;
         authors.get_or(did, |old| {
-            *young_bytes +=
-                Cache::<Did, Slot<Box<AuthorRow>>>::ROW_BYTES + size_of::<AuthorRow>() + 48;
+            *young_bytes += Cache::<Did, Slot<Box<AuthorRow>>>::ROW_BYTES + size_of::<AuthorRow>();
             let load = || {
                 self.space
                     .stored(*number)

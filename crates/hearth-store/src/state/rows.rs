@@ -4,6 +4,7 @@ use hearth_core::proof::{LogTree, state};
 use hearth_core::rules::Author;
 use hearth_core::{Checkpoint, FORMAT_VERSION, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::keys::GroupNo;
 use crate::file::Extent;
@@ -84,5 +85,5 @@ impl GroupRow {
 pub(super) struct AuthorRow {
     pub(super) author: Author,
     /// Their newest devices, oldest first. One that has dropped out gets a new number.
-    pub(super) devices: Vec<(PublicKey, DeviceNo)>,
+    pub(super) devices: SmallVec<[(PublicKey, DeviceNo); 1]>,
 }
