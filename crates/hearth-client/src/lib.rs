@@ -51,6 +51,7 @@ mod follow;
 mod link;
 mod net;
 mod outbox;
+pub mod peer;
 pub mod replay;
 mod session;
 mod view;

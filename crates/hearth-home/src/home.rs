@@ -11,8 +11,9 @@ use crate::Error;
 use crate::keys::KeyFiles;
 use crate::link::Link;
 use crate::members::Members;
+use crate::peers::Peers;
 use crate::store::settings::Host;
-use crate::store::{Database, edits, groups};
+use crate::store::{Database, edits, groups, parcels};
 
 /// A personal server.
 pub(crate) struct Home {
@@ -31,6 +32,7 @@ pub(crate) struct Home {
     pub(crate) unsaved: Notify,
     /// Told whenever verdicts have reached the disk.
     pub(crate) settled: Notify,
+    pub(crate) peers: Peers,
 }
 
 impl Home {
@@ -40,9 +42,13 @@ impl Home {
         keys: KeyFiles,
         host: Host,
         network: Network,
+        peers: Peers,
     ) -> Result<Arc<Self>, Error> {
         let members = Members::load(&db, &keys).await?;
-        let mut link = Link::new(host, network);
+        let mut link = Link::new(host, network, peers.quota());
+        for parcel in db.read(parcels::all).await? {
+            link.cargo.restore(parcel)?;
+        }
         for member in members.iter() {
             link.add_device(member.device.clone());
         }
@@ -60,7 +66,7 @@ impl Home {
         }
         let pending = db.read(|db| {
             let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));
-            let pending = edits::pending(db)?.into_iter();
+            let pending = edits::unanswered(db)?.into_iter();
             pending.map(with_record).collect::<Result<Vec<_>, _>>()
         });
         for (record, stored) in pending.await? {
@@ -76,6 +82,7 @@ impl Home {
             saving: Default::default(),
             unsaved: Notify::new(),
             settled: Notify::new(),
+            peers,
         }))
     }
 }

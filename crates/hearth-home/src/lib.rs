@@ -4,7 +4,8 @@
 //!
 //! A request comes in through the local [`api`]. A write is turned into an edit (`writes`), synced
 //! to disk (`store`), and only then handed to the connection (`link`), which brings back verdicts
-//! and entries. A read (`views`) asks the host to confirm the view before it answers.
+//! and entries. A read (`views`) asks the host to confirm the view before it answers. Other personal
+//! servers are met in `peers`.
 
 pub mod api;
 mod error;
@@ -14,6 +15,7 @@ mod keys;
 mod link;
 mod members;
 mod owning;
+mod peers;
 mod serve;
 mod store;
 mod views;

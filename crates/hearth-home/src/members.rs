@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use hearth_core::{Device, Did, Invalid};
+use hearth_core::{Device, Did, Invalid, PublicKey};
 
 use crate::Error;
 use crate::api::{AddMember, Identity, Origin, Residents};
@@ -26,6 +26,8 @@ pub(crate) struct Member {
     pub(crate) device: Device,
     /// Held from choosing what an edit builds on until it is in the outbox.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held while their edits are fetched from another of their servers.
+    pub(crate) intake: tokio::sync::Mutex<()>,
 }
 
 /// The members, oldest first.
@@ -60,7 +62,14 @@ impl Members {
         self.all.iter()
     }
 
-    fn get(&self, name_or_did: &str) -> Option<&Arc<Member>> {
+    /// The member whom this key signs for here.
+    pub(crate) fn with_key(&self, key: PublicKey) -> Option<Arc<Member>> {
+        self.iter()
+            .find(|it| it.device.key.public() == key)
+            .cloned()
+    }
+
+    pub(crate) fn get(&self, name_or_did: &str) -> Option<&Arc<Member>> {
         self.places.get(name_or_did).map(|&place| &self.all[place])
     }
 
@@ -76,6 +85,7 @@ impl Members {
             name,
             device,
             turn,
+            intake: Default::default(),
         });
         match self.all.get_mut(place) {
             Some(old) => *old = member.clone(),
@@ -167,7 +177,7 @@ impl Home {
     }
 
     /// A member who is here already keeps their name. A newcomer's must be free.
-    fn name_for(&self, did: &Did, name: String) -> Result<String, Error> {
+    pub(crate) fn name_for(&self, did: &Did, name: String) -> Result<String, Error> {
         let members = self.members.read();
         if let Some(member) = members.get(did.as_str()) {
             return Ok(member.name.clone());

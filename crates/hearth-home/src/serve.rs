@@ -14,6 +14,7 @@ use crate::api::routes;
 use crate::folder::{Contact, Folder};
 use crate::home::Home;
 use crate::keys::KeyFiles;
+use crate::peers::{PeerArgs, Peers};
 use crate::store::Database;
 use crate::store::settings::{self, Host};
 
@@ -36,6 +37,8 @@ pub struct HomeArgs {
     /// Where the local API listens; it must be a loopback address
     #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
     listen: SocketAddr,
+    #[command(flatten)]
+    peers: PeerArgs,
 }
 
 impl HomeArgs {
@@ -71,7 +74,8 @@ impl HomeArgs {
 
         let host = self.host(&db).await?;
         let network = self.network(&host)?;
-        let home = Home::open(db, KeyFiles(folder.keys()), host, network).await?;
+        let (peers, door) = Peers::open(self.peers).await?;
+        let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers).await?;
         let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         let api = axum::serve(listener, routes::router(home.clone(), token));
         println!("ready: the personal server's API is at http://{address}");
@@ -79,6 +83,8 @@ impl HomeArgs {
             served = api => served?,
             ended = tokio::spawn(home.clone().run_link()) => ended?,
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
+            ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
+            ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }

@@ -3,6 +3,7 @@
 mod address;
 mod connection;
 mod network;
+pub(crate) mod peer;
 
 use rustix::time::{ClockId, clock_gettime};
 

@@ -90,6 +90,14 @@ impl Network {
         }
     }
 
+    /// Reaches these servers instead.
+    pub fn with_servers(self, servers: Vec<Address>) -> Self {
+        Self {
+            servers: servers.into(),
+            ..self
+        }
+    }
+
     /// Gets streams from `dialer`.
     pub fn with_dialer(self, dialer: Arc<dyn Dial>) -> Self {
         Self { dialer, ..self }

@@ -33,6 +33,11 @@ impl Bodies {
         self.by_post.get(post).map(|held| &held.bytes)
     }
 
+    /// Whether a post's body is held, and its owner allows others to keep it.
+    pub(crate) fn is_cacheable(&self, post: &EditId) -> bool {
+        self.by_post.get(post).is_some_and(|held| !held.uncached)
+    }
+
     /// Those that may be written to disk, oldest first.
     pub(crate) fn cacheable(&self) -> impl Iterator<Item = (EditId, Blob)> {
         let all = (self.by_arrival.values()).map(|post| (*post, &self.by_post[post]));

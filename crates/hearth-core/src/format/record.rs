@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Did, EditId, Invalid, Salt};
+use crate::{Action, Did, EditId, Invalid, Salt};
 
 /// The Lexicon of a post's record, and the collection in its URI.
 pub const POST_COLLECTION: &str = "example.hearth.post";
@@ -40,6 +40,18 @@ pub struct PostUri {
     pub owner: Did,
     /// The edit that made the post.
     pub post: EditId,
+}
+
+impl PostUri {
+    /// The post of `owner`'s that their edit `id` makes, revises or retracts.
+    pub fn touched_by(owner: Did, id: EditId, action: &Action) -> Option<Self> {
+        let post = match *action {
+            Action::Post { .. } => id,
+            Action::Revise { post, .. } | Action::Retract { post } => post,
+            _ => return None,
+        };
+        Some(Self { owner, post })
+    }
 }
 
 impl fmt::Display for PostUri {

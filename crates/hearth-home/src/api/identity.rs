@@ -142,3 +142,14 @@ pub struct RevokeDevice {
     /// Needed if the root key is not on this server.
     pub phrase: Option<String>,
 }
+
+/// Asks for the retractions that a revoked device signed, and that no other has signed since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRetractions {}
+
+/// Signs those retractions again, or stops offering them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecideRetractions {
+    /// Whether to sign them.
+    pub sign: bool,
+}

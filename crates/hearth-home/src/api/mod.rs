@@ -7,6 +7,7 @@
 mod client;
 mod identity;
 mod log;
+mod peers;
 mod reading;
 pub(crate) mod routes;
 mod writing;
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 pub use self::client::Client;
 pub use self::identity::*;
 pub use self::log::*;
+pub use self::peers::*;
 pub use self::reading::*;
 pub use self::writing::*;
 
@@ -55,6 +57,15 @@ methods! {
     "list-devices" ListDevices -> Devices,
     "find-devices" FindDevices -> Devices,
     "revoke-device" RevokeDevice -> Outbox,
+    "list-retractions" ListRetractions -> Outbox,
+    "decide-retractions" DecideRetractions -> Outbox,
+    "offer-pairing" OfferPairing -> Pairing,
+    "accept-pairing" AcceptPairing -> Paired,
+    "peer-address" GetPeerAddress -> PeerAddress,
+    "add-peer" AddPeer -> PeerInfo,
+    "remove-peer" RemovePeer -> PeerList,
+    "list-peers" ListPeers -> PeerList,
+    "sync-peers" SyncPeers -> PeerList,
     "write" Write -> Written,
     "resend" Resend -> Written,
     "retract-all" RetractAll -> Retracting,

@@ -40,6 +40,8 @@ pub struct ServerStatus {
     pub trouble: Option<String>,
     /// How many of the member's edits are pending.
     pub pending: u64,
+    /// How many retractions by revoked devices wait to be signed again.
+    pub retractions_to_sign: usize,
     /// The member's groups.
     pub groups: Vec<GroupSummary>,
 }

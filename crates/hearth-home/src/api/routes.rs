@@ -35,6 +35,19 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, _: ListDevices| async move { home.devices(&me).await })
             .member(|home, me, _: FindDevices| async move { home.find_devices(&me).await })
             .member(|home, me, it: RevokeDevice| async move { home.revoke_device(&me, it).await })
+            .member(
+                |home, me, _: ListRetractions| async move { home.disowned_retractions(&me).await },
+            )
+            .member(|home, me, it: DecideRetractions| async move {
+                home.decide_retractions(&me, it.sign).await
+            })
+            .member(|home, me, it: OfferPairing| async move { home.offer_pairing(me, it) })
+            .server(|home, it: AcceptPairing| async move { home.accept_pairing(it).await })
+            .member(|home, me, _: GetPeerAddress| async move { home.peer_address(&me) })
+            .member(|home, me, it: AddPeer| async move { home.add_peer(&me, &it.address).await })
+            .member(|home, me, it: RemovePeer| async move { home.remove_peer(&me, it.key).await })
+            .member(|home, me, _: ListPeers| async move { home.list_peers(&me).await })
+            .member(|home, me, _: SyncPeers| async move { home.sync_peers(&me).await })
             .member(|home, me, it: Write| async move { home.write(&me, it).await })
             .member(|home, me, it: Resend| async move { home.resend(&me, it).await })
             .member(|home, me, it: RetractAll| async move { home.retract_all(&me, it).await })

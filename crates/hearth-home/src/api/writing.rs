@@ -89,6 +89,8 @@ pub enum Change {
         #[serde(default)]
         uncached: bool,
     },
+    /// Posts the address where this server listens for peers.
+    Publish {},
     /// Gives one's own post a new text.
     Revise { post: PostUri, text: String },
     /// Adds a reaction, or takes it away.

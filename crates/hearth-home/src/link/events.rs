@@ -4,7 +4,8 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use hearth_client::{Applied, Event};
+use hearth_client::peer::Cargo;
+use hearth_client::{Applied, Client, Event};
 use hearth_core::wire::Want;
 use hearth_core::{
     Answer, Did, EditId, Effect, GroupId, PostUri, Reason, Rejection, Seq, Standing, Verdict,
@@ -13,9 +14,12 @@ use hearth_core::{
 use tokio::time::Instant;
 
 use super::{Certainty, Link, News, Note};
-use crate::home::Home;
+use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
 use crate::store::records;
+
+/// A clock that differs from the host's by less than this is taken to be right.
+const SKEW_SLACK_MS: u64 = 10_000;
 
 /// What an event calls for that cannot be done while the link is locked.
 enum Chore {
@@ -28,46 +32,86 @@ impl Home {
     /// Keeps the connection going, for ever.
     pub(crate) async fn run_link(self: Arc<Self>) {
         loop {
-            for chore in poll_fn(|cx| self.poll_link(cx)).await {
-                match chore {
-                    Chore::Supply(want) => self.supply(want).await,
-                    Chore::CheckStandings(group, only) => {
-                        tokio::spawn(self.clone().check_standings(group, only));
-                    }
-                }
-            }
-            self.changed.notify_waiters();
+            let chores = poll_fn(|cx| self.poll_link(cx)).await;
+            self.clone().finish(chores).await;
             tokio::task::yield_now().await;
         }
     }
 
+    async fn finish(self: Arc<Self>, chores: Vec<Chore>) {
+        for chore in chores {
+            match chore {
+                Chore::Supply(want) => self.supply(want).await,
+                Chore::CheckStandings(group, only) => {
+                    tokio::spawn(self.clone().check_standings(group, only));
+                }
+            }
+        }
+        self.changed.notify_waiters();
+    }
+
+    /// Lends the client and the cargo for a peer's sake, and handles the events that follow. A
+    /// member's edit that a peer's frame shows is saved, since the host signed that.
+    pub(crate) fn lend<T>(self: &Arc<Self>, work: impl FnOnce(&mut Client, &mut Cargo) -> T) -> T {
+        let link = &mut *self.link.lock();
+        let result = work(link.connection.client(), &mut link.cargo);
+        let Some(event) = link.client().poll_event() else {
+            return result;
+        };
+        let mut saved = Vec::new();
+        if let Event::Advanced { group, entries, .. } = &event {
+            let own = entries
+                .iter()
+                .map(|it| &it.entry)
+                .filter(|entry| link.is_home_of(&entry.author));
+            saved.extend(own.map(|entry| (*group, entry.author, entry.id, entry.seq)));
+        }
+        let chores = self.handle_all(link, event);
+        for (group, author, id, seq) in saved {
+            link.answered(group, author, id, Answer::Saved(seq));
+        }
+        tokio::spawn(self.clone().finish(chores));
+        result
+    }
+
+    fn poll_link(&self, cx: &mut Context) -> Poll<Vec<Chore>> {
+        let mut link = self.link.lock();
+        let event = ready!(link.connection.poll_event(cx));
+        Poll::Ready(self.handle_all(&mut link, event))
+    }
+
     /// Handles events. It never stops while the client holds one, so a request sees no view that is
     /// ahead of what was learnt from it, such as a ban.
-    fn poll_link(&self, cx: &mut Context) -> Poll<Vec<Chore>> {
-        let (mut link, mut chores) = (self.link.lock(), Vec::new());
-        let mut next = Some(ready!(link.connection.poll_event(cx)));
+    fn handle_all(&self, link: &mut Link, first: Event) -> Vec<Chore> {
+        let (mut next, mut chores) = (Some(first), Vec::new());
         while let Some(event) = next {
+            link.cargo.observe(link.connection.client(), &event);
             chores.extend(link.handle(event));
             next = link.client().poll_event();
         }
-        if !link.notes.is_empty() {
+        link.cargo.drive(link.connection.client());
+        if !link.notes.is_empty() || link.cargo.has_changes() {
             self.unsaved.notify_one();
         }
-        Poll::Ready(chores)
+        chores
     }
 
-    /// Answers the host's request for records.
-    async fn supply(&self, Want { token, group, refs }: Want) {
-        let found = self.db.read(move |db| {
-            let wanted = refs.iter().take(limits::CALL_ITEMS);
-            let found = wanted.filter_map(|wanted| records::get(db, group, wanted).transpose());
-            found.collect::<Result<Vec<_>, _>>()
-        });
-        let bodies = found.await.inspect_err(|error| tracing::error!("{error}"));
-        self.link
-            .lock()
-            .client()
-            .supply(token, bodies.unwrap_or_default());
+    /// Answers the host's request for members' records, and for bodies that are kept for others.
+    async fn supply(
+        &self,
+        Want {
+            token,
+            group,
+            mut refs,
+        }: Want,
+    ) {
+        refs.truncate(limits::CALL_ITEMS);
+        let wanted = refs.clone();
+        let found = self.db.read(move |db| records::get_all(db, group, &wanted));
+        let found = found.await.inspect_err(|error| tracing::error!("{error}"));
+        let (mut bodies, mut link) = (found.unwrap_or_default(), self.link.lock());
+        bodies.extend(refs.iter().filter_map(|it| link.cargo.body(group, it)));
+        link.client().supply(token, bodies);
     }
 }
 
@@ -86,6 +130,8 @@ impl Link {
                     .map_or_else(Instant::now, |(since, _)| since);
                 self.offline = Some((since, why));
             }
+            Event::Answers { author, .. } | Event::Refused { author, .. }
+                if !self.is_home_of(&author) => {}
             Event::Answers {
                 group,
                 author,
@@ -156,11 +202,17 @@ impl Link {
             self.host.key = self.client().host();
             self.notes.push(Note::Host(self.host.clone()));
         }
+        let theirs_ms = self.client().greeted_at_ms();
+        let skew_ms = theirs_ms.map_or(0, |ms| (ms as i64).saturating_sub(now_us() as i64 / 1000));
+        if skew_ms.abs_diff(self.host.skew_ms) > SKEW_SLACK_MS {
+            self.host.skew_ms = skew_ms;
+            self.notes.push(Note::Host(self.host.clone()));
+        }
         let epoch = self.client().epoch();
         self.learn_epoch(epoch);
     }
 
-    fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
+    pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         let verdict = match answer {
             Answer::Saved(seq) => Verdict::Saved(seq),
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),
@@ -170,6 +222,7 @@ impl Link {
             }
         };
         self.retries.remove(&id);
+        self.stirred.insert(author);
         self.notes.push(Note::Settled(id, Fate::Decided(verdict)));
         let (standing, since) = match (verdict, self.moves.remove(&id)) {
             (Verdict::Saved(seq), Some(to)) => (to, seq),
@@ -218,6 +271,7 @@ impl Link {
                         self.refuse(group, author);
                     }
                 }
+                Effect::RevokeKey { key } => self.notes.push(Note::PeerRevoked(author, key)),
                 _ => {}
             }
         }

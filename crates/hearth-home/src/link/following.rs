@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hearth_client::peer::warm_members;
 use hearth_client::{Applied, Following, Start, View};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{ChannelNo, Device, Did, GroupId, Seq, Standing};
@@ -17,6 +18,8 @@ use crate::store::groups::Membership;
 
 /// Bytes of bodies that a view holds.
 pub(crate) const VIEW_BODY_BYTES: usize = 8 << 20;
+/// Bytes of the newest frames that a view holds for peers.
+const VIEW_FRAME_BYTES: usize = 512 << 10;
 /// How many channels' newest posts are fetched unasked, so that they can be read offline.
 const WARM_CHANNELS: usize = 16;
 /// How many posts of each.
@@ -142,6 +145,14 @@ impl Link {
             })
         };
         self.groups.iter().filter_map(membership).collect()
+    }
+
+    /// The groups that a member has to do with, and may see a view of.
+    pub(crate) fn visible(&mut self, member: &Did) -> Vec<GroupId> {
+        let groups = self.memberships(member).into_iter().map(|it| it.group);
+        groups
+            .filter(|&group| self.view_for(group, member).is_some())
+            .collect()
     }
 
     /// The group's view, if there is one and `member` may see it.
@@ -271,6 +282,7 @@ impl Link {
         let best = followed.best_reader();
         let subscribed = std::mem::replace(&mut followed.reader, best).is_some();
         let Some(reader) = best else {
+            self.cargo.forget(group);
             if client.unfollow(group).is_some_and(|view| view.seq() > 0) {
                 self.notes.push(Note::ViewLost(group));
             }
@@ -285,9 +297,21 @@ impl Link {
             start: saved.map_or(Start::Head, |view| Start::Saved(Box::new(view))),
             member,
             max_body_bytes: VIEW_BODY_BYTES,
+            max_frame_bytes: VIEW_FRAME_BYTES,
             ..Following::default()
         };
         client.follow(group, following);
+    }
+
+    /// Begins with a view from another of a member's servers, if there is still none here.
+    pub(crate) fn adopt_view(&mut self, group: GroupId, view: View) {
+        let client = self.connection.client();
+        if let Some(followed) = self.groups.get_mut(&group)
+            && client.view(group).and_then(View::core).is_none()
+        {
+            (followed.reader, followed.unsaved, followed.reshaped) = (None, true, true);
+            self.follow(group, Some(view));
+        }
     }
 
     /// A member has a new device, whose pass may be taken where the old one's was not.
@@ -344,7 +368,7 @@ impl Link {
             .and_then(View::core)
             .map(|core| core.channels.len());
         let Some(channels) = channels else { return };
-        followed.warming = false;
+        followed.warming = !warm_members(client, group);
         for channel in 0..channels.min(WARM_CHANNELS) {
             let window = client.posts(group, channel as ChannelNo, None, WARM_POSTS);
             followed.warming |= window.is_none();

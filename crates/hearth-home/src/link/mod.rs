@@ -9,20 +9,21 @@ mod events;
 mod following;
 mod saving;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use hearth_client::peer::{Cargo, Quota};
 use hearth_client::{Client, Config, Connection, Network, Queued};
 use hearth_core::wire::call::{Body, Method};
 use hearth_core::wire::{AttachedBody, Problem, ProblemCode, Reply, Submission};
-use hearth_core::{Action, Device, Did, EditId, GroupId, PublicKey, Retry, Standing};
+use hearth_core::{Action, Device, Did, EditId, GroupId, PostUri, PublicKey, Retry, Standing};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub(crate) use self::following::{Certainty, Followed, News, Seat, VIEW_BODY_BYTES};
 pub(crate) use self::saving::Note;
 use crate::Error;
-use crate::home::Home;
+use crate::home::{Home, now_us};
 use crate::store::edits::Stored;
 use crate::store::settings::Host;
 
@@ -49,10 +50,14 @@ pub(crate) struct Link {
     calls: HashMap<u64, oneshot::Sender<Reply>>,
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
+    /// What is carried for other members.
+    pub(crate) cargo: Cargo,
+    /// The members who have had a new edit or verdict since peers last looked.
+    pub(crate) stirred: HashSet<Did>,
 }
 
 impl Link {
-    pub(crate) fn new(host: Host, network: Network) -> Self {
+    pub(crate) fn new(host: Host, network: Network, quota: Quota) -> Self {
         let config = Config {
             host: host.key,
             ..Config::default()
@@ -74,7 +79,50 @@ impl Link {
             moves: HashMap::new(),
             calls: HashMap::new(),
             notes: Vec::new(),
+            cargo: Cargo::new(quota),
+            stirred: HashSet::new(),
         }
+    }
+
+    /// Takes the host of the server that this one is paired with, if it has never met one.
+    pub(crate) fn adopt_host(&mut self, mut host: Host) -> Result<(), Error> {
+        if self.host.key.is_some() || !self.groups.is_empty() {
+            return Ok(());
+        }
+        if !self.host.servers.is_empty() {
+            host.servers = self.host.servers.clone();
+        }
+        host.skew_ms = 0;
+        let servers = host.servers.iter().map(|address| address.parse());
+        let network = self
+            .network()
+            .clone()
+            .with_servers(servers.collect::<Result<_, _>>()?);
+        let mut new = Self::new(host.clone(), network, Quota::default());
+        // This wakes the task that waits on the old connection.
+        self.client();
+        (self.host, self.offline) = (new.host, new.offline);
+        std::mem::swap(&mut self.connection, &mut new.connection);
+        for device in self.devices.values() {
+            self.connection.client().hold(device.clone());
+        }
+        self.notes.push(Note::Host(host));
+        Ok(())
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// The time by the host's clock, which is the one that ends invites and timeouts.
+    pub(crate) fn host_time_ms(&self) -> u64 {
+        (now_us() / 1000).saturating_add_signed(self.host.skew_ms)
+    }
+
+    /// Drops a post's bodies from all that waits to be sent.
+    pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
+        self.client().erase(group, uri);
+        self.cargo.erase(group, uri);
     }
 
     pub(crate) fn client(&mut self) -> &mut Client {
@@ -134,6 +182,11 @@ impl Link {
         record: Option<Body>,
         backlog: bool,
     ) -> Result<(), Error> {
+        self.stirred.insert(stored.author);
+        self.cargo.discard(stored.group, stored.id());
+        if let (Action::Retract { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
+            self.cargo.erase(stored.group, uri);
+        }
         let client = self.connection.client();
         let uncached = record.as_ref().is_some_and(|record| record.uncached);
         let body = record.map(|record| record.bytes);

@@ -9,9 +9,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hearth_client::peer::Parcel;
 use hearth_core::page::Channel;
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, EditId, GroupId, PostUri, PublicKey, Reason, Verdict};
+use hearth_core::{Action, Did, EditId, GroupId, PostUri, PublicKey, Reason, Verdict};
 use rusqlite::Connection;
 
 use super::Link;
@@ -21,7 +22,7 @@ use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::settings::{self, Host};
-use crate::store::{members, records};
+use crate::store::{members, parcels, peers, records};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -42,6 +43,10 @@ pub(crate) enum Note {
     ViewLost(GroupId),
     Retracted(GroupId, PostUri),
     Revoked(Did, PublicKey),
+    /// Someone who does not live here revoked a device.
+    PeerRevoked(Did, PublicKey),
+    /// What an edit that is carried for a peer now is, if it is still here.
+    Parcel(EditId, Option<Box<Parcel>>),
     /// The host has no such group, so a member's pending edits to it end with this message.
     NoSuchGroup(GroupId, Did, String),
 }
@@ -123,6 +128,8 @@ impl Link {
                 views.push((group, view.save()));
             }
         }
+        let parcels = self.cargo.changes().into_iter();
+        (self.notes).extend(parcels.map(|(id, parcel)| Note::Parcel(id, parcel.map(Box::new))));
         let notes = std::mem::take(&mut self.notes);
         Batch { notes, views }
     }
@@ -161,6 +168,13 @@ impl Batch {
                 Note::Revoked(member, key) => {
                     members::note_device(db, member, &KnownDevice::revoked(*key))?;
                 }
+                Note::PeerRevoked(owner, key) => peers::revoke(db, owner, *key)?,
+                Note::Parcel(id, parcel) => {
+                    parcels::replace(db, *id, parcel.as_deref())?;
+                    parcel
+                        .iter()
+                        .try_for_each(|parcel| keep_if_disowned(db, parcel))?;
+                }
                 Note::NoSuchGroup(group, author, message) => {
                     for stored in edits::pending_in(db, author, *group)? {
                         edits::settle(db, stored.id(), &Fate::Refused(message.clone()))?;
@@ -174,6 +188,18 @@ impl Batch {
         }
         Ok(sending)
     }
+}
+
+/// A revoked device's retraction may come back to its member by way of a fellow member.
+fn keep_if_disowned(db: &Connection, parcel: &Parcel) -> Result<(), Error> {
+    if let Some(verdict @ Verdict::Rejected(_)) = parcel.verdict {
+        let stored = Stored::open(parcel.run.clone(), Fate::Decided(verdict))?;
+        let retracts = matches!(stored.edit.action, Action::Retract { .. });
+        if retracts && stored.is_disowned() && members::lives_here(db, &stored.author)? {
+            edits::put(db, &stored)?;
+        }
+    }
+    Ok(())
 }
 
 /// Two rejections are also news: that the post was retracted, or the key revoked, elsewhere.

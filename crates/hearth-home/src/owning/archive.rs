@@ -4,8 +4,9 @@
 //! and can carry those that are still pending without the key that signed them.
 
 use futures_util::future::join_all;
+use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri, Run};
+use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
 use crate::Error;
@@ -13,6 +14,7 @@ use crate::api::{
     Archive, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS, Records,
 };
 use crate::home::Home;
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
@@ -79,23 +81,7 @@ impl Home {
         let _turn = member.turn.lock().await;
         let (checked, added) = self.db.write(move |db| checked.store(db, &did)).await?;
 
-        let mut imported = Imported::default();
-        {
-            let mut link = self.link.lock();
-            for membership in &checked.memberships {
-                link.keep_seat(membership.group, did);
-            }
-            for (group, uri) in checked.tombstones {
-                link.client().erase(group, uri);
-            }
-            for edit in added {
-                imported.edits += 1;
-                if edit.stored.fate == Fate::Pending {
-                    imported.pending += 1;
-                    link.send(&edit.stored, edit.record, edit.backlog)?;
-                }
-            }
-        }
+        let imported = checked.take_up(&mut self.link.lock(), added)?;
         // Where the member stands is for the host to say, not the file.
         let groups = checked
             .memberships
@@ -113,11 +99,7 @@ fn with_records(db: &Connection, did: &Did) -> Result<Vec<(Stored, Option<Body>)
 }
 
 fn exported((stored, record): (Stored, Option<Body>)) -> Item {
-    let (verdict, refusal) = match stored.fate {
-        Fate::Pending => (None, None),
-        Fate::Decided(verdict) => (Some(verdict), None),
-        Fate::Refused(message) => (None, Some(message)),
-    };
+    let (verdict, refusal) = stored.fate.parts();
     Item::Edit {
         run: stored.run,
         verdict,
@@ -128,13 +110,13 @@ fn exported((stored, record): (Stored, Option<Body>)) -> Item {
     }
 }
 
-/// Part of an export whose every edit is the member's own, with the record that it pins.
+/// What came from an export or from another device, where every edit is the member's own, with the record that it pins.
 #[derive(Default)]
-struct Checked {
-    devices: Vec<KnownDevice>,
-    tombstones: Vec<(GroupId, PostUri)>,
-    memberships: Vec<Membership>,
-    edits: Vec<Prepared>,
+pub(crate) struct Checked {
+    pub(crate) devices: Vec<KnownDevice>,
+    pub(crate) tombstones: Vec<(GroupId, PostUri)>,
+    pub(crate) memberships: Vec<Membership>,
+    pub(crate) edits: Vec<Prepared>,
 }
 
 impl Checked {
@@ -151,7 +133,7 @@ impl Checked {
                  `hearth account recover` or `hearth device request`, and name them with --as"
             )));
         }
-        let mut checked = Self::default();
+        let (mut checked, mut edits) = (Self::default(), Vec::new());
         for item in items.into_iter().skip(1) {
             match item {
                 Item::Member { .. } => {
@@ -183,35 +165,33 @@ impl Checked {
                     uncached,
                     ..
                 } => {
-                    Run::open(&run)?.verify()?;
-                    let fate = verdict.map(Fate::Decided).or(refusal.map(Fate::Refused));
-                    let stored = Stored::open(run, fate.unwrap_or(Fate::Pending))?;
-                    let pinned = stored.edit.action.content();
-                    if stored.author != member
-                        || body
-                            .as_ref()
-                            .is_some_and(|body| !pinned.is_some_and(|it| it.matches(body)))
-                    {
-                        return Err(Invalid::Mismatch("an edit's author or record").into());
-                    }
-                    let record = stored.uri().zip(body).map(|(uri, bytes)| Body {
-                        uri,
-                        bytes,
+                    let erased = false;
+                    edits.push(peer::Item {
+                        run,
+                        body,
                         uncached,
-                    });
-                    checked.edits.push(Prepared {
-                        stored,
-                        record,
-                        backlog: true,
+                        erased,
+                        verdict,
+                        refusal,
                     });
                 }
             }
+        }
+        for edit in Genuine::check(edits)? {
+            if edit.author != member {
+                return Err(Invalid::Mismatch("an edit's author").into());
+            }
+            checked.edits.push(Prepared::of(edit.item)?);
         }
         Ok(checked)
     }
 
     /// Returns the rest, and the edits that are new, each with its record unless that is retracted.
-    fn store(mut self, db: &Connection, did: &Did) -> Result<(Self, Vec<Prepared>), Error> {
+    pub(crate) fn store(
+        mut self,
+        db: &Connection,
+        did: &Did,
+    ) -> Result<(Self, Vec<Prepared>), Error> {
         self.devices
             .iter()
             .try_for_each(|device| members::note_device(db, did, device))?;
@@ -224,10 +204,31 @@ impl Checked {
         let mut added = Vec::new();
         for mut edit in self.edits.drain(..) {
             if edit.store(db)? {
-                edit.record = edit.stored.record(db)?;
+                let sent = edit.stored.fate == Fate::Pending;
+                edit.record = sent.then(|| edit.stored.record(db)).transpose()?.flatten();
                 added.push(edit);
             }
         }
         Ok((self, added))
+    }
+
+    /// Tells the link of what was stored, and sends those of the `added` edits that are pending.
+    pub(crate) fn take_up(&self, link: &mut Link, added: Vec<Prepared>) -> Result<Imported, Error> {
+        for membership in &self.memberships {
+            link.keep_seat(membership.group, membership.member);
+        }
+        for &(group, uri) in &self.tombstones {
+            link.erase(group, uri);
+        }
+        let mut imported = Imported::default();
+        for edit in added {
+            imported.edits += 1;
+            link.keep_seat(edit.stored.group, edit.stored.author);
+            if edit.stored.fate == Fate::Pending {
+                imported.pending += 1;
+                link.send(&edit.stored, edit.record, edit.backlog)?;
+            }
+        }
+        Ok(imported)
     }
 }

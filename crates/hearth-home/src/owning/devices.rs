@@ -191,7 +191,7 @@ impl Home {
     }
 
     /// The member's root key: from their phrase, or else from this server.
-    fn root(&self, member: &Member, phrase: Option<&str>) -> Result<Seed, Error> {
+    pub(crate) fn root(&self, member: &Member, phrase: Option<&str>) -> Result<Seed, Error> {
         let public = member.did.root_key()?;
         let Some(phrase) = phrase else {
             return self.keys.load(public)?.ok_or_else(|| {

@@ -5,3 +5,5 @@ mod archive;
 mod devices;
 mod retract_all;
 mod search;
+
+pub(crate) use self::archive::Checked;

@@ -3,15 +3,15 @@
 //! This server knows the posts that were made on it. Those from other devices, lost ones included,
 //! are found in the groups' logs.
 
-use hearth_core::{Action, PostUri, Reason, Verdict};
+use hearth_core::{Action, PostUri};
 
 use super::search::Traces;
 use crate::Error;
-use crate::api::{RetractAll, Retracting};
+use crate::api::{Outbox, RetractAll, Retracting};
 use crate::home::Home;
 use crate::link::Note;
 use crate::members::Member;
-use crate::store::edits::{self, Fate, Stored};
+use crate::store::edits::{self, Fate};
 use crate::writes::writing;
 
 impl Home {
@@ -62,7 +62,7 @@ impl Home {
                         };
                         self.link.lock().note(Note::Retracted(group, uri));
                     }
-                    Action::Retract { post } if !by_revoked_key(stored) => {
+                    Action::Retract { post } if !stored.is_disowned() => {
                         traces.retracted.insert(post);
                         under_way.extend((stored.fate == Fate::Pending).then(|| stored.clone()));
                     }
@@ -84,8 +84,38 @@ impl Home {
         edits.extend(self.accept(prepared).await?);
         Ok(Retracting { edits, unsearched })
     }
-}
 
-fn by_revoked_key(stored: &Stored) -> bool {
-    matches!(stored.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::KeyRevoked)
+    /// The retractions that a revoked device signed, and that no other has signed since.
+    pub(crate) async fn disowned_retractions(&self, member: &Member) -> Result<Outbox, Error> {
+        let did = member.did;
+        Ok(self.states(
+            &self
+                .db
+                .read(move |db| edits::disowned_retractions(db, &did))
+                .await?,
+        ))
+    }
+
+    /// Signs those again if `sign`, and else stops offering them. They may be a thief's.
+    pub(crate) async fn decide_retractions(
+        &self,
+        member: &Member,
+        sign: bool,
+    ) -> Result<Outbox, Error> {
+        let (did, _turn) = (member.did, member.turn.lock().await);
+        if !sign {
+            self.db
+                .write(move |db| edits::dismiss_retractions(db, &did))
+                .await?;
+        }
+        let offered = self
+            .db
+            .read(move |db| edits::disowned_retractions(db, &did))
+            .await?;
+        let again = offered
+            .into_iter()
+            .map(|it| self.prepare(&member.device, Some(it.group), writing(it.edit.action)));
+        let edits = self.accept(again.collect::<Result<_, _>>()?).await?;
+        Ok(Outbox { edits })
+    }
 }

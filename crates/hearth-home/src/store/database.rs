@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::Error;
 
 const SCHEMA: &str = include_str!("schema.sql");
-const SCHEMA_VERSION: u32 = 1;
+const SCHEMA_VERSION: u32 = 2;
 const QUEUED_JOBS: usize = 1024;
 const SETTINGS: &str = "
     PRAGMA journal_mode = TRUNCATE;
@@ -56,6 +56,7 @@ impl Database {
                 )));
             }
         }
+        db.execute_batch(super::stamps::WATCH)?;
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         std::thread::Builder::new()
             .name("database".into())

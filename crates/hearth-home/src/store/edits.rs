@@ -1,15 +1,20 @@
 //! The durable outbox: every edit that a member made, signed, and what became of it.
 
+use std::collections::HashSet;
+
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
-    Action, Blob, Did, Draft, Edit, EditId, GroupId, Invalid, PostUri, PublicKey, Reason,
+    Action, Blob, Class, Did, Draft, Edit, EditId, GroupId, Invalid, PostUri, PublicKey, Reason,
     Rejection, Run, Seq, Verdict,
 };
 use rusqlite::{Connection, Params, Row};
 
-use super::{damaged, execute, records, rows};
+use super::{damaged, did, execute, records, rows};
 use crate::Error;
 use crate::api::Status;
+
+/// The refusal of an edit that a device told of after it was revoked.
+pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server does not send it.";
 
 /// What became of an edit. Only a verdict is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +23,21 @@ pub(crate) enum Fate {
     Decided(Verdict),
     /// The host would not take it, for this reason, and stored no verdict.
     Refused(String),
+}
+
+impl Fate {
+    pub(crate) fn of(verdict: Option<Verdict>, refusal: Option<String>) -> Self {
+        (verdict.map(Self::Decided).or(refusal.map(Self::Refused))).unwrap_or(Self::Pending)
+    }
+
+    /// What [`Fate::of`] takes.
+    pub(crate) fn parts(self) -> (Option<Verdict>, Option<String>) {
+        match self {
+            Self::Pending => (None, None),
+            Self::Decided(verdict) => (Some(verdict), None),
+            Self::Refused(message) => (None, Some(message)),
+        }
+    }
 }
 
 /// One of a member's edits.
@@ -59,13 +79,7 @@ impl Stored {
 
     /// The author's post that this makes, revises or retracts.
     pub(crate) fn uri(&self) -> Option<PostUri> {
-        let post = match self.edit.action {
-            Action::Post { .. } => self.id(),
-            Action::Revise { post, .. } | Action::Retract { post } => post,
-            _ => return None,
-        };
-        let owner = self.author;
-        Some(PostUri { owner, post })
+        PostUri::touched_by(self.author, self.id(), &self.edit.action)
     }
 
     /// The record that this pins, unless that was erased.
@@ -80,6 +94,15 @@ impl Stored {
     /// Whether it is saved, or still may be.
     pub(crate) fn stands(&self) -> bool {
         self.fate == Fate::Pending || self.seq().is_some()
+    }
+
+    /// Whether it failed for who signed it, so that another device's would not have.
+    pub(crate) fn is_disowned(&self) -> bool {
+        match &self.fate {
+            Fate::Decided(Verdict::Rejected(why)) => why.reason == Reason::KeyRevoked,
+            Fate::Refused(message) => message == DISOWNED,
+            _ => false,
+        }
     }
 
     /// Its number, if it is saved.
@@ -104,20 +127,34 @@ impl Stored {
     }
 }
 
-/// Adds an edit, and returns whether it is new. One that is here already only learns its fate.
+/// Adds an edit, and returns whether it is new. One that is here already only learns its fate,
+/// as hearsay.
 pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
-    let sql = "INSERT OR IGNORE INTO edits (id, author, grp, run, post, shapes)
-               VALUES (?, ?, ?, ?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO edits (id, author, grp, run, post, shapes, withdraws)
+               VALUES (?, ?, ?, ?, ?, ?, ?)";
+    let withdraws = stored.edit.action.class() == Class::Withdrawal;
     let post = stored.uri().map(|uri| uri.post.0);
     let (id, author, run) = (stored.id(), stored.author.as_str(), &stored.run[..]);
-    let params = (id.0, author, stored.group.0, run, post, stored.shapes());
+    let params = (
+        id.0,
+        author,
+        stored.group.0,
+        run,
+        post,
+        stored.shapes(),
+        withdraws,
+    );
     let added = execute(db, sql, params)? > 0;
-    settle(db, id, &stored.fate)?;
+    set_fate(db, id, &stored.fate, !added)?;
     Ok(added)
 }
 
-/// Records what became of an edit that has no verdict yet.
+/// Records what the host said of an edit. That replaces hearsay, and never a verdict.
 pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
+    set_fate(db, id, fate, false)
+}
+
+fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(), Error> {
     let (seq, rejection, refusal) = match fate {
         Fate::Pending => return Ok(()),
         Fate::Decided(Verdict::Saved(seq)) => (Some(seq), None, None),
@@ -126,15 +163,19 @@ pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Err
     };
     let reason = rejection.map(|rejection| rejection.reason as u8);
     let cause = rejection.and_then(|rejection| rejection.cause);
-    let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?
-               WHERE id = ? AND seq IS NULL AND reason IS NULL";
-    execute(db, sql, (seq, reason, cause, refusal, id.0)).map(drop)
+    let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5
+               WHERE id = ? AND (seq IS NULL AND reason IS NULL OR hearsay AND NOT ?5)";
+    execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0)).map(drop)
 }
 
 /// Makes every saved edit pending again, and returns them, oldest first.
 pub(crate) fn reopen_saved(db: &Connection) -> Result<Vec<Stored>, Error> {
     let mut saved = select(db, "WHERE seq IS NOT NULL ORDER BY place", [])?;
-    execute(db, "UPDATE edits SET seq = NULL WHERE seq IS NOT NULL", [])?;
+    execute(
+        db,
+        "UPDATE edits SET seq = NULL, hearsay = 0 WHERE seq IS NOT NULL",
+        [],
+    )?;
     saved
         .iter_mut()
         .for_each(|stored| stored.fate = Fate::Pending);
@@ -146,9 +187,17 @@ pub(crate) fn get(db: &Connection, id: EditId) -> Result<Option<Stored>, Error> 
     Ok(select(db, "WHERE id = ?", [id.0])?.pop())
 }
 
-/// Every member's pending edits, oldest first.
-pub(crate) fn pending(db: &Connection) -> Result<Vec<Stored>, Error> {
-    let sql = "INDEXED BY pending_edits WHERE pending ORDER BY place";
+/// Whether there is an edit with this id.
+pub(crate) fn exists(db: &Connection, id: EditId) -> Result<bool, Error> {
+    Ok(db
+        .prepare_cached("SELECT 1 FROM edits WHERE id = ?")?
+        .exists([id.0])?)
+}
+
+/// Every member's edits that the host has not answered, oldest first.
+pub(crate) fn unanswered(db: &Connection) -> Result<Vec<Stored>, Error> {
+    let sql = "WHERE place IN (SELECT place FROM edits INDEXED BY pending_edits WHERE pending
+               UNION ALL SELECT place FROM edits WHERE hearsay) ORDER BY place";
     select(db, sql, [])
 }
 
@@ -208,9 +257,56 @@ pub(crate) fn shaping(
 
 /// A member's revocations of devices.
 pub(crate) fn revocations(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
-    let mut all = newest(db, author, None, None)?;
+    let sql = "WHERE author = ? AND withdraws AND post IS NULL ORDER BY place";
+    let mut all = select(db, sql, [author.as_str()])?;
     all.retain(|stored| matches!(stored.edit.action, Action::RevokeKey { .. }));
     Ok(all)
+}
+
+/// A member's retractions that are pending, or that failed for who signed them.
+pub(crate) fn unsaved_retractions(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
+    let sql = "WHERE author = ? AND withdraws AND post IS NOT NULL AND seq IS NULL ORDER BY place";
+    let mut all = select(db, sql, [author.as_str()])?;
+    all.retain(|stored| stored.stands() || stored.is_disowned());
+    Ok(all)
+}
+
+/// The retractions by a member's revoked devices that the member has yet to sign again or dismiss.
+pub(crate) fn disowned_retractions(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY failed_withdrawals WHERE author = ? AND post IS NOT NULL
+               AND withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed
+               AND (reason = ? OR refusal = ?) ORDER BY place";
+    let (mut open, mut seen) = (Vec::new(), HashSet::new());
+    for stored in select(
+        db,
+        sql,
+        (author.as_str(), Reason::KeyRevoked as u8, DISOWNED),
+    )? {
+        let uri = stored.uri().expect("a retraction names a post");
+        let again = |other: &Stored| {
+            (other.group, &other.edit.action) == (stored.group, &stored.edit.action)
+                && !other.is_disowned()
+        };
+        if seen.insert((stored.group, uri)) && !of_post(db, &uri)?.iter().any(again) {
+            open.push(stored);
+        }
+    }
+    Ok(open)
+}
+
+/// Stops offering a member's [`disowned_retractions`].
+pub(crate) fn dismiss_retractions(db: &Connection, author: &Did) -> Result<(), Error> {
+    let sql = "UPDATE edits SET dismissed = 1 WHERE author = ?
+               AND withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed";
+    execute(db, sql, [author.as_str()]).map(drop)
+}
+
+/// The members who have pending edits, each with every group that those are for.
+pub(crate) fn waiting(db: &Connection) -> Result<Vec<(Did, GroupId)>, Error> {
+    let sql = "SELECT DISTINCT author, grp FROM edits INDEXED BY pending_edits WHERE pending";
+    rows(db, sql, [], |row| {
+        Ok((did(row, "author")?, GroupId(row.get(1)?)))
+    })
 }
 
 fn select(db: &Connection, rest: &str, params: impl Params) -> Result<Vec<Stored>, Error> {

@@ -31,6 +31,13 @@ pub(crate) fn all(db: &Connection) -> Result<Vec<Row>, Error> {
     })
 }
 
+/// Whether this member is here.
+pub(crate) fn lives_here(db: &Connection, did: &Did) -> Result<bool, Error> {
+    Ok(db
+        .prepare_cached("SELECT 1 FROM members WHERE did = ?")?
+        .exists([did.as_str()])?)
+}
+
 /// Adds a member, or gives one who is here already a new device key.
 pub(crate) fn put(db: &Connection, member: &Row) -> Result<(), Error> {
     let sql = "INSERT INTO members VALUES (?1, ?2, ?3, ?4)
@@ -68,6 +75,9 @@ pub(crate) fn note_device(
 ) -> Result<(), Error> {
     let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
                SET name = iif(?3 = '', name, ?3), revoked = revoked OR ?4";
+    if device.revoked {
+        super::peers::revoke(db, member, device.key)?;
+    }
     let params = (member.as_str(), device.key.0, &device.name, device.revoked);
     execute(db, sql, params).map(drop)
 }

@@ -7,9 +7,12 @@ mod database;
 pub(crate) mod edits;
 pub(crate) mod groups;
 pub(crate) mod members;
+pub(crate) mod parcels;
+pub(crate) mod peers;
 pub(crate) mod records;
 pub(crate) mod settings;
 mod slots;
+pub(crate) mod stamps;
 #[cfg(test)]
 mod tests;
 

@@ -37,6 +37,17 @@ pub(crate) fn get(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Optio
     Ok(found.pop())
 }
 
+/// Those of these versions that are here.
+pub(crate) fn get_all(
+    db: &Connection,
+    group: GroupId,
+    refs: &[BodyRef],
+) -> Result<Vec<Body>, Error> {
+    refs.iter()
+        .filter_map(|at| get(db, group, at).transpose())
+        .collect()
+}
+
 /// Erases every version of a post, for good.
 pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO tombstones VALUES (?, ?, ?)";

@@ -31,16 +31,25 @@ CREATE TABLE edits (
     post BLOB,
     -- Whether it changes the profile, a channel or a role, which later edits may name.
     shapes INTEGER NOT NULL,
+    -- Whether it is a retraction, an abandonment or a revocation.
+    withdraws INTEGER NOT NULL,
     seq INTEGER,
     reason INTEGER,
     cause INTEGER,
     refusal TEXT,
+    -- Whether it was pending here, and only another device has given its verdict. It is still sent.
+    hearsay INTEGER NOT NULL DEFAULT 0,
+    -- Whether it is a revoked device's retraction that the member chose not to sign again.
+    dismissed INTEGER NOT NULL DEFAULT 0,
     pending INTEGER AS (coalesce(seq, reason, refusal) IS NULL)
 );
 CREATE INDEX edits_by_author ON edits (author, place);
 CREATE INDEX edits_by_post ON edits (post, place) WHERE post IS NOT NULL;
 CREATE INDEX shaping_edits ON edits (author, grp, place) WHERE shapes;
 CREATE INDEX pending_edits ON edits (author, grp, place) WHERE pending;
+CREATE INDEX hearsay_edits ON edits (place) WHERE hearsay;
+CREATE INDEX failed_withdrawals ON edits (author, place)
+    WHERE withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed;
 
 -- The members' own records, one for each version of a post.
 CREATE TABLE records (
@@ -79,3 +88,16 @@ CREATE TABLE memberships (
 
 -- Each group's view, with other people's bodies, which all the members here share.
 CREATE TABLE views (grp BLOB PRIMARY KEY, slot INTEGER NOT NULL, size INTEGER NOT NULL);
+
+-- The peers that a member added or paired with, and where to dial them.
+CREATE TABLE peers (
+    member TEXT NOT NULL,
+    key BLOB NOT NULL,
+    endpoint TEXT NOT NULL,
+    -- Whose device the key is, once it has answered.
+    did TEXT,
+    PRIMARY KEY (key, member)
+) WITHOUT ROWID;
+
+-- The edits that are carried for others, with their bodies.
+CREATE TABLE parcels (id BLOB PRIMARY KEY, slot INTEGER NOT NULL, size INTEGER NOT NULL) WITHOUT ROWID;

@@ -15,6 +15,8 @@ pub(crate) struct Host {
     pub(crate) key: Option<hearth_core::PublicKey>,
     /// Their highest epoch so far.
     pub(crate) epoch: Option<u32>,
+    /// How far their clock is ahead of this machine's.
+    pub(crate) skew_ms: i64,
 }
 
 /// The host that was last stored.

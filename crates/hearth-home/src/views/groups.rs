@@ -10,7 +10,7 @@ use crate::api::{
     AsOf, ChannelInfo, GroupInfo, GroupSummary, Groups, InviteInfo, ListMembers, MemberInfo,
     Members, PAGE_ITEMS, RoleInfo, ServerStatus,
 };
-use crate::home::{Home, now_us};
+use crate::home::Home;
 use crate::link::Note;
 use crate::members::Member;
 use crate::store::edits;
@@ -72,10 +72,13 @@ impl Home {
 
     pub(crate) async fn status(&self, member: &Member) -> Result<ServerStatus, Error> {
         let did = member.did;
-        let pending = self
-            .db
-            .read(move |db| edits::count_pending(db, &did))
-            .await?;
+        let counts = self.db.read(move |db| {
+            Ok((
+                edits::count_pending(db, &did)?,
+                edits::disowned_retractions(db, &did)?.len(),
+            ))
+        });
+        let (pending, retractions_to_sign) = counts.await?;
         let groups = self.groups(member).await?.groups;
         let members = self.members.read().iter().len();
         let link = self.link.lock();
@@ -88,6 +91,7 @@ impl Home {
             connected: trouble.is_none(),
             trouble,
             pending,
+            retractions_to_sign,
             groups,
         })
     }
@@ -101,11 +105,13 @@ impl Home {
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
         let info = {
             let mut link = self.link.lock();
+            let now_ms = link.host_time_ms();
             let (view, as_of) = visit.view(&mut link)?;
             describe(
                 group,
                 as_of,
                 view.core().expect("a shown view has its core"),
+                now_ms,
             )
         };
         self.save_view(group).await;
@@ -133,9 +139,9 @@ impl Home {
 
         let page = {
             let mut link = self.link.lock();
+            let now_ms = link.host_time_ms();
             let (view, mut as_of) = visit.view(&mut link)?;
             let core = view.core().expect("a shown view has its core");
-            let now_ms = now_us() / 1000;
             let numbers = request.from..end.min(core.known);
             let held = numbers.clone().map_while(|number| {
                 let found = view.page(PageKey::member(number))?.member(number)?;
@@ -211,8 +217,7 @@ impl Home {
     }
 }
 
-fn describe(group: GroupId, as_of: AsOf, core: &Core) -> GroupInfo {
-    let now_ms = now_us() / 1000;
+fn describe(group: GroupId, as_of: AsOf, core: &Core, now_ms: u64) -> GroupInfo {
     let channels = core.channels.iter().map(|channel| ChannelInfo {
         id: channel.id,
         name: channel.name.clone(),

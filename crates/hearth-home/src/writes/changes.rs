@@ -2,18 +2,20 @@
 //!
 //! No rule is checked here: whether the member may do it is for the group to decide.
 
+use hearth_client::peer::Card;
 use hearth_core::page::Core;
-use hearth_core::{Action, GroupId, PostUri, Profile, RoleSpec};
+use hearth_core::{Action, GroupId, PostUri, Profile, Record, RoleSpec, Salt};
 
 use super::invite::InviteCode;
 use super::outlook::{channel_in, role_in};
-use super::texts::with_record;
+use super::texts::{with_body, with_record};
 use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
 use crate::api::{Change, Write, Written};
-use crate::home::{Home, now_us};
+use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
+use crate::peers::card_channel;
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
@@ -48,13 +50,31 @@ impl Home {
                 })?
             }
             Change::Revise { post, text } => self.revision(member, group, post, text).await?,
+            Change::Publish {} => {
+                let card = self.peers.card(member)?.to_string();
+                let core = self
+                    .current_outlook(member, group, REFRESH_PATIENCE)
+                    .await?;
+                let (_, channel) = card_channel(&core).ok_or_else(|| {
+                    Error::NotFound("the group has no open channel to publish in".into())
+                })?;
+                let record = Record {
+                    kind: Card::KIND.into(),
+                    ..Record::post(card, Salt(rand::random()))
+                };
+                with_body(&record, false, |content| Action::Post {
+                    channel: channel.id,
+                    content,
+                    parent: None,
+                })?
+            }
             Change::Join {} => writing(Action::Join { invitation }),
             Change::CreateInvite { uses, lasts_ms } => {
                 let key = secret.insert(Seed::random()).key().public();
                 writing(Action::CreateInvite {
                     key,
                     uses,
-                    expires: from_now(lasts_ms),
+                    expires: self.in_ms(lasts_ms),
                 })
             }
             change => writing(self.action(member, group, change).await?),
@@ -196,7 +216,11 @@ impl Home {
                 }
             }
             Change::Timeout { member, lasts_ms } => {
-                let until = if lasts_ms == 0 { 0 } else { from_now(lasts_ms) };
+                let until = if lasts_ms == 0 {
+                    0
+                } else {
+                    self.in_ms(lasts_ms)
+                };
                 Action::Timeout { member, until }
             }
             Change::HandOver { member } => Action::HandOver { member },
@@ -231,11 +255,13 @@ impl Home {
             | Change::Join {}
             | Change::CreateInvite { .. }
             | Change::Post { .. }
+            | Change::Publish {}
             | Change::Revise { .. } => unreachable!("these are written by the caller"),
         })
     }
-}
 
-fn from_now(lasts_ms: u64) -> u64 {
-    (now_us() / 1000).saturating_add(lasts_ms)
+    /// The host's time, this long from now.
+    fn in_ms(&self, lasts_ms: u64) -> u64 {
+        self.link.lock().host_time_ms().saturating_add(lasts_ms)
+    }
 }

@@ -12,17 +12,18 @@ mod texts;
 use std::time::Duration;
 
 use hearth_client::Writing;
+use hearth_client::peer::Item;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Blob, Class, Device, GroupId};
+use hearth_core::{Action, Blob, Class, Device, GroupId, Invalid};
 use rusqlite::Connection;
 
 pub(crate) use self::outlook::channel_in;
 use crate::Error;
-use crate::api::EditState;
+use crate::api::{EditState, KnownDevice};
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::records;
+use crate::store::{members, records};
 
 /// Pending edits of all members together. Past it, only withdrawals are accepted.
 const PENDING_EDITS: usize = 1_000_000;
@@ -43,11 +44,34 @@ pub(crate) fn writing(action: Action) -> Writing {
 }
 
 impl Prepared {
-    /// Stores the edit, and returns whether it is new. A retraction erases its post's records at once.
+    /// An edit that another server had, and whose signatures and record have been checked.
+    pub(crate) fn of(item: Item) -> Result<Self, Invalid> {
+        let stored = Stored::open(item.run, Fate::of(item.verdict, item.refusal))?;
+        let uncached = item.uncached;
+        let record = stored.uri().zip(item.body).map(|(uri, bytes)| Body {
+            uri,
+            bytes,
+            uncached,
+        });
+        Ok(Self {
+            stored,
+            record,
+            backlog: true,
+        })
+    }
+
+    /// Stores the edit, and returns whether it is new. A retraction erases its post's records at once,
+    /// unless it is known to be a revoked device's.
     pub(crate) fn store(&self, db: &Connection) -> Result<bool, Error> {
         let (stored, group) = (&self.stored, self.stored.group);
-        if let (Action::Retract { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
-            records::retract(db, group, &uri)?;
+        match (&stored.edit.action, stored.uri()) {
+            (Action::Retract { .. }, Some(uri)) if !stored.is_disowned() => {
+                records::retract(db, group, &uri)?
+            }
+            (&Action::RevokeKey { key }, _) => {
+                members::note_device(db, &stored.author, &KnownDevice::revoked(key))?
+            }
+            _ => {}
         }
         if let Some(record) = &self.record {
             records::put(db, group, record)?;

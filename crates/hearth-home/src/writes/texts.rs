@@ -125,7 +125,15 @@ impl Home {
             Ok((versions, uncached))
         });
         let (versions, uncached) = known.await?;
-        let replaces = match versions.iter().rfind(|stored| stored.fate == Fate::Pending) {
+        // Versions from other devices come in the order of their clocks, which may be wrong.
+        let is_last = |stored: &&Stored| {
+            let replaces = |other: &Stored| matches!(other.edit.action, Action::Revise { replaces, .. } if replaces == stored.id());
+            stored.fate == Fate::Pending
+                && !versions
+                    .iter()
+                    .any(|other| other.stands() && replaces(other))
+        };
+        let replaces = match versions.iter().rfind(is_last) {
             Some(pending) => pending.id(),
             None => {
                 let shown = match self.visit(member, group, REFRESH_PATIENCE).await {
@@ -153,7 +161,16 @@ pub(super) fn with_record(
     uncached: bool,
     action: impl FnOnce(Content) -> Action,
 ) -> Result<Writing, Error> {
-    let body = Blob::of(&Record::post(text, Salt(rand::random())));
+    with_body(&Record::post(text, Salt(rand::random())), uncached, action)
+}
+
+/// An edit that pins `record`.
+pub(super) fn with_body(
+    record: &Record,
+    uncached: bool,
+    action: impl FnOnce(Content) -> Action,
+) -> Result<Writing, Error> {
+    let body = Blob::of(record);
     Invalid::within("the post's size in bytes", body.len(), limits::BODY_BYTES)
         .map_err(|large| Error::Invalid(format!("{large}; shorten it, or split it in two")))?;
     Ok(Writing {

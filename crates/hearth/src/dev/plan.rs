@@ -34,6 +34,9 @@ pub(super) struct Process {
     /// Where a node reports its status.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) admin: Option<SocketAddr>,
+    /// Where a personal server listens for peers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    peer_listen: Option<SocketAddr>,
     pub(super) dir: PathBuf,
     /// The program and its arguments, which work from any folder.
     pub(super) command: Vec<String>,
@@ -65,6 +68,7 @@ impl Plan {
                 pid: 0,
                 address: config.listen,
                 admin: Some(config.admin_listen),
+                peer_listen: None,
                 dir: path.parent().expect("a file has a folder").into(),
                 command: [&program, "server", "--config", &text(&path)?]
                     .map(Into::into)
@@ -78,6 +82,7 @@ impl Plan {
         for name in HOMES {
             let old = earlier.iter().find(|process| process.name == name);
             let (address, dir) = (ports.take(old.map(|old| old.address))?, folder.join(name));
+            let peer_listen = ports.take(old.and_then(|old| old.peer_listen))?;
             let start = [
                 &program,
                 "home",
@@ -85,6 +90,7 @@ impl Plan {
                 &text(&dir)?,
                 "--listen",
                 &address.to_string(),
+                &format!("--peer-listen={peer_listen}"),
             ];
             processes.push(Process {
                 name: name.into(),
@@ -92,6 +98,7 @@ impl Plan {
                 pid: 0,
                 address,
                 admin: None,
+                peer_listen: Some(peer_listen),
                 command: start
                     .map(Into::into)
                     .into_iter()

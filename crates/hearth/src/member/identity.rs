@@ -8,8 +8,9 @@ use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::PublicKey;
 use hearth_home::api::{
-    AddMember, Devices, FindDevices, GrantDevice, Identity, ListDevices, ListResidents, Origin,
-    RemoveRootKey, RequestDevice, RevokeDevice, ShowPhrase, WhoAmI,
+    AddMember, DecideRetractions, Devices, FindDevices, GrantDevice, Identity, ListDevices,
+    ListResidents, ListRetractions, Origin, RemoveRootKey, RequestDevice, RevokeDevice, ShowPhrase,
+    WhoAmI,
 };
 
 use super::Session;
@@ -75,6 +76,15 @@ pub(crate) enum Device {
     Find,
     /// Revoke a device in all your groups, for good
     Revoke { key: PublicKey },
+    /// List the retractions that a revoked device could not make
+    Retractions {
+        /// Sign them all again, here
+        #[arg(long)]
+        sign: bool,
+        /// Keep the posts, and stop asking
+        #[arg(long, conflicts_with = "sign")]
+        dismiss: bool,
+    },
 }
 
 impl Command {
@@ -119,6 +129,27 @@ impl Command {
             Self::Device(Device::Accept { grant, name }) => add(name, Origin::Grant(grant)),
             Self::Device(Device::List) => session.show(&home.call(&ListDevices {})?, show_devices),
             Self::Device(Device::Find) => session.show(&home.call(&FindDevices {})?, show_devices),
+            Self::Device(Device::Retractions { sign: true, .. }) => {
+                session.report_all(home.call(&DecideRetractions { sign: true })?.edits)
+            }
+            Self::Device(Device::Retractions { dismiss, .. }) => {
+                let offered = match dismiss {
+                    true => home.call(&DecideRetractions { sign: false })?,
+                    false => home.call(&ListRetractions {})?,
+                };
+                session.show(&offered, |offered| {
+                    for (edit, uri) in offered.edits.iter().filter_map(|it| Some((it, it.uri?))) {
+                        output::line(format!("{}  {uri}", edit.id))?;
+                    }
+                    output::line(match offered.edits.len() {
+                        0 => "No retraction waits to be signed again.",
+                        _ => {
+                            "A revoked device tried to retract these posts. If that was you, add \
+                              --sign, or `hearth resend` some by id; if not, add --dismiss."
+                        }
+                    })
+                })
+            }
             Self::Device(Device::Revoke { key }) => {
                 let phrase = phrase_if_needed(session)?;
                 session.report_all(home.call(&RevokeDevice { key, phrase })?.edits)
@@ -127,9 +158,22 @@ impl Command {
     }
 }
 
-fn phrase_if_needed(session: &Session) -> Result<Option<String>> {
+pub(super) fn phrase_if_needed(session: &Session) -> Result<Option<String>> {
     let here = session.home.call(&WhoAmI {})?.root_key_here;
     (!here).then(read_phrase).transpose()
+}
+
+/// Tells a person of retractions that wait for their word.
+pub(super) fn mention_retractions(session: &Session) -> Result<()> {
+    if !session.json
+        && let count @ 1.. = session.home.call(&ListRetractions {})?.edits.len()
+    {
+        output::note(format!(
+            "note: a revoked device of yours could not retract {count} of your posts; to sign that \
+             again here, see `hearth device retractions`"
+        ));
+    }
+    Ok(())
 }
 
 fn read_phrase() -> Result<String> {

@@ -5,6 +5,7 @@ mod identity;
 mod moderation;
 mod outbox;
 mod ownership;
+mod peers;
 mod posts;
 mod reading;
 mod roles;
@@ -82,6 +83,8 @@ pub(crate) enum Command {
     Identity(identity::Command),
     #[command(flatten)]
     Ownership(ownership::Command),
+    #[command(flatten)]
+    Peers(peers::Command),
 }
 
 impl Command {
@@ -100,6 +103,7 @@ impl Command {
             Self::Outbox(command) => command.run(session),
             Self::Identity(command) => command.run(session),
             Self::Ownership(command) => command.run(session),
+            Self::Peers(command) => command.run(session),
         }
     }
 }

@@ -52,6 +52,7 @@ impl Command {
         match self {
             Self::Outbox { status, limit } => {
                 let outbox = session.home.call(&ListOutbox { status, limit })?;
+                super::identity::mention_retractions(session)?;
                 session.show(&outbox, |outbox| show_edits(&outbox.edits))
             }
             Self::Flush => {

@@ -94,7 +94,10 @@ impl Command {
             Self::Pins { group, list } => {
                 session.show(&home.call(&ListPins { group, list })?, show_pins)
             }
-            Self::Status => session.show(&home.call(&GetStatus {})?, show_status),
+            Self::Status => {
+                super::identity::mention_retractions(session)?;
+                session.show(&home.call(&GetStatus {})?, show_status)
+            }
         }
     }
 }

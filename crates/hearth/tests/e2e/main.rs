@@ -1,14 +1,19 @@
 //! Hearth as its users meet it: real processes, started by `hearth dev` and driven by the command line.
 
 mod audit;
+mod carriers;
 mod commands;
 mod dev;
 mod durability;
 mod erasure;
+mod false_peers;
 mod harness;
 mod keys;
 mod offline;
 mod outages;
 mod ownership;
+mod pairing;
 mod private;
+mod published;
 mod reads;
+mod scale;

@@ -1,12 +1,14 @@
 //! A running `hearth dev`, whose processes can be killed, restarted and cut off.
 
 mod cli;
+mod mock_peer;
+mod scenes;
 mod slow_link;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{BufRead, BufReader};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -17,7 +19,8 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
 pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
-pub(crate) use self::slow_link::slow_link;
+pub(crate) use self::mock_peer::{MockPeer, Question};
+pub(crate) use self::slow_link::{counted_link, slow_link};
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -61,6 +64,8 @@ pub(crate) struct Dev {
     running: BTreeMap<String, Running>,
     /// A port of ours that refuses connections.
     dead_end: TcpSocket,
+    /// What keeps other tests off the ports of added personal servers, as `hearth dev` does.
+    marks: Vec<UdpSocket>,
 }
 
 impl Dev {
@@ -73,6 +78,7 @@ impl Dev {
             processes: Vec::new(),
             running: BTreeMap::new(),
             dead_end,
+            marks: Vec::new(),
         };
         dev.start_again();
         dev
@@ -120,11 +126,18 @@ impl Dev {
 
     /// Starts one more personal server, with no member yet.
     pub(crate) fn add_home(&mut self, name: &str) -> Cli {
+        let servers = NODES.map(|node| format!("--server={}", self.process(node).address));
+        self.add_home_with(name, &servers)
+    }
+
+    /// The same, with these options in place of its host's addresses.
+    pub(crate) fn add_home_with(&mut self, name: &str, options: &[String]) -> Cli {
         let dir = self.dir().join(name);
         let mut command = [HEARTH, "home", "--home", dir.to_str().unwrap()]
             .map(String::from)
             .to_vec();
-        command.extend(NODES.map(|node| format!("--server={}", self.process(node).address)));
+        command.extend_from_slice(options);
+        command.push(format!("--peer-listen={}", self.reserve_port()));
         let (role, address) = ("home".into(), String::new());
         self.processes.push(Process {
             name: name.into(),
@@ -137,6 +150,16 @@ impl Dev {
         });
         self.restart(name);
         Cli::new(&dir)
+    }
+
+    fn reserve_port(&mut self) -> SocketAddr {
+        loop {
+            let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(10_000..30_000)));
+            if let (Ok(mark), Ok(_)) = (UdpSocket::bind(address), TcpListener::bind(address)) {
+                self.marks.push(mark);
+                return address;
+            }
+        }
     }
 
     /// `kill -9`, and waits until the process is gone.
@@ -193,9 +216,18 @@ impl Dev {
         self.reroute(name, self.dead_end.local_addr().unwrap());
     }
 
+    /// Starts a personal server that is not running, where it can reach no group server.
+    pub(crate) fn restart_offline(&mut self, name: &str) {
+        self.run_against(name, self.dead_end.local_addr().unwrap());
+    }
+
     /// Restarts a personal server with `server` as the only address of its host.
     pub(crate) fn reroute(&mut self, name: &str, server: SocketAddr) {
         self.kill(name);
+        self.run_against(name, server);
+    }
+
+    fn run_against(&mut self, name: &str, server: SocketAddr) {
         let mut command = self.process(name).command.clone();
         command.retain(|word| !word.starts_with("--server="));
         command.push(format!("--server={server}"));

@@ -2,12 +2,23 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 /// An address that leads to `target`, with this round trip.
 pub(crate) fn slow_link(target: SocketAddr, round_trip: Duration) -> SocketAddr {
+    link(target, round_trip, Arc::default())
+}
+
+/// An address that leads to `target`, and the bytes that have passed it, both ways.
+pub(crate) fn counted_link(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>) {
+    let bytes = Arc::<AtomicUsize>::default();
+    (link(target, Duration::ZERO, bytes.clone()), bytes)
+}
+
+fn link(target: SocketAddr, round_trip: Duration, bytes: Arc<AtomicUsize>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
@@ -17,15 +28,16 @@ pub(crate) fn slow_link(target: SocketAddr, round_trip: Duration) -> SocketAddr 
                     near.try_clone().unwrap(),
                     far.try_clone().unwrap(),
                     round_trip / 2,
+                    bytes.clone(),
                 );
-                pass_on(far, near, round_trip / 2);
+                pass_on(far, near, round_trip / 2, bytes.clone());
             }
         }
     });
     address
 }
 
-fn pass_on(mut from: TcpStream, mut to: TcpStream, delay: Duration) {
+fn pass_on(mut from: TcpStream, mut to: TcpStream, delay: Duration, passed: Arc<AtomicUsize>) {
     let (sender, on_the_way) = mpsc::sync_channel(1024);
     thread::spawn(move || {
         let mut buffer = vec![0; 64 << 10];
@@ -39,6 +51,7 @@ fn pass_on(mut from: TcpStream, mut to: TcpStream, delay: Duration) {
         let _ = to.set_nodelay(true);
         let _ = on_the_way.iter().try_for_each(|(due, bytes)| {
             thread::sleep(due.saturating_duration_since(Instant::now()));
+            passed.fetch_add(bytes.len(), Ordering::Relaxed);
             to.write_all(&bytes)
         });
         let _ = to.shutdown(Shutdown::Both);

@@ -1,0 +1,204 @@
+//! A line to a peer: messages over TLS 1.3, each after its length.
+//!
+//! The certificate is made at each start and means nothing. Who is at the other end is proven
+//! inside, by a signature over a secret that TLS derives for this connection alone, so someone in
+//! the middle has two different secrets and can pass neither proof on.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::{Hash, Invalid};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::rustls::client::Resumption;
+use tokio_rustls::rustls::client::danger::{
+    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
+};
+use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::{
+    self, ClientConfig, DigitallySignedStruct, ServerConfig, SignatureScheme, version::TLS13,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::peer::Line;
+
+/// How long one message may take to come or go.
+const MESSAGE_PATIENCE: Duration = Duration::from_secs(60);
+/// How long one of a name's addresses may take to accept a connection.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const PROTOCOL: &[u8] = b"hearth-peer/1";
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-hearth-peer";
+
+/// Makes lines.
+pub struct Tls {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+/// One connection between two personal servers.
+pub struct TlsLine {
+    stream: TlsStream<TcpStream>,
+    binding: Hash,
+}
+
+impl Tls {
+    /// Makes a certificate.
+    pub fn new() -> io::Result<Self> {
+        Self::configure().map_err(io::Error::other)
+    }
+
+    fn configure() -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let made = rcgen::generate_simple_self_signed([])?;
+        let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(vec![made.cert.der().clone()], key.into())?;
+        (server.alpn_protocols, server.send_tls13_tickets) = (vec![PROTOCOL.into()], 0);
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(AnyCertificate(provider)))
+            .with_no_client_auth();
+        (client.alpn_protocols, client.resumption) =
+            (vec![PROTOCOL.into()], Resumption::disabled());
+        Ok(Self {
+            acceptor: Arc::new(server).into(),
+            connector: Arc::new(client).into(),
+        })
+    }
+
+    /// Connects to the first of `addresses` that accepts.
+    pub async fn dial(&self, addresses: Vec<SocketAddr>) -> io::Result<TlsLine> {
+        let mut failure = io::Error::other("the name has no address");
+        for address in addresses {
+            match timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await {
+                Ok(Ok(stream)) => {
+                    stream.set_nodelay(true)?;
+                    let stream = self.connector.connect(address.ip().into(), stream).await?;
+                    let secret =
+                        stream
+                            .get_ref()
+                            .1
+                            .export_keying_material([0; 32], EXPORTER_LABEL, None);
+                    return TlsLine::new(stream.into(), secret);
+                }
+                Ok(Err(error)) => failure = error,
+                Err(late) => failure = late.into(),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Answers a connection.
+    pub async fn accept(&self, stream: TcpStream) -> io::Result<TlsLine> {
+        stream.set_nodelay(true)?;
+        let stream = self.acceptor.accept(stream).await?;
+        let secret = stream
+            .get_ref()
+            .1
+            .export_keying_material([0; 32], EXPORTER_LABEL, None);
+        TlsLine::new(stream.into(), secret)
+    }
+}
+
+impl TlsLine {
+    fn new(
+        stream: TlsStream<TcpStream>,
+        secret: Result<[u8; 32], rustls::Error>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            stream,
+            binding: Hash(secret.map_err(io::Error::other)?),
+        })
+    }
+}
+
+impl Line for TlsLine {
+    fn binding(&self) -> Hash {
+        self.binding
+    }
+
+    async fn send(&mut self, message: Vec<u8>) -> io::Result<()> {
+        let length = u32::try_from(message.len()).map_err(io::Error::other)?;
+        let write = async {
+            self.stream
+                .write_all(&[&length.to_be_bytes(), &message[..]].concat())
+                .await?;
+            self.stream.flush().await
+        };
+        timeout(MESSAGE_PATIENCE, write).await?
+    }
+
+    async fn receive(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
+        let read = async {
+            let length = self.stream.read_u32().await? as usize;
+            Invalid::within("a peer's message in bytes", length, max_bytes)
+                .map_err(io::Error::other)?;
+            // The buffer grows only as the bytes come.
+            let mut message = Vec::new();
+            let read = (&mut self.stream)
+                .take(length as u64)
+                .read_to_end(&mut message)
+                .await?;
+            (read == length)
+                .then_some(message)
+                .ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
+        };
+        timeout(MESSAGE_PATIENCE, read)
+            .await?
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => io::Error::other("the peer hung up"),
+                _ => error,
+            })
+    }
+}
+
+/// Checks only that the server holds its certificate's key.
+#[derive(Debug)]
+struct AnyCertificate(Arc<CryptoProvider>);
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(
+            message,
+            certificate,
+            signature,
+            &self.0.signature_verification_algorithms,
+        )
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.signature_verification_algorithms.supported_schemes()
+    }
+}

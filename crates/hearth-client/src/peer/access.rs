@@ -1,0 +1,224 @@
+//! What a peer may be told of a group.
+//!
+//! A server never names a private group to anyone whom it does not know as a member. Anything in
+//! one is given only on the host's word, asked for just before, that the peer is a member now and
+//! their key is not revoked. The one exception is a member's own queued edits, which go to a peer
+//! whom that member chose, as long as the last view that they have lists the peer.
+
+use foldhash::HashMap;
+use futures_util::future::join_all;
+use hearth_core::page::PAGE_ROWS;
+use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::GetMembers;
+use hearth_core::{Did, GroupId, Page, PageKey, Seq, Standing};
+
+use super::{Failure, Line, Peer, Session, Site};
+use crate::{Client, View};
+
+/// How long the host's word on a peer is relied on.
+const WORD_MS: u64 = 2_000;
+/// Questions to the host at once.
+const CALLS: usize = 16;
+/// The pages of members that every view holds, so that peers are known when the host is away.
+const WARM_PAGES: u32 = 32;
+/// The most groups that one side names.
+const NAMED_GROUPS: usize = 16_384;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Clearance {
+    /// The peer may read the group up to this entry.
+    Reader(Seq),
+    /// The group is private, and only a view that may be stale says that the peer is a member.
+    Listed,
+    /// The peer is not known to be a member.
+    Outsider,
+}
+
+/// One side's judge of the other, for one session.
+pub(super) struct Access<'a, S> {
+    pub(super) site: &'a S,
+    pub(super) peer: Peer,
+    /// Whether the member here chose this peer.
+    chosen: bool,
+    /// The groups that this side named.
+    pub(super) named: Vec<GroupId>,
+    /// Those that the peer named too.
+    pub(super) shared: Vec<GroupId>,
+    /// What the host said, and when that was asked.
+    words: HashMap<GroupId, (Clearance, u64)>,
+    /// Whether the host failed to answer, so that it is not waited for again.
+    pub(super) cut_off: bool,
+}
+
+impl<L: Line> Session<L> {
+    /// Syncs the groups that the member here shares with `peer`, whom they may have `chosen`.
+    pub async fn sync_groups(
+        &mut self,
+        site: &impl Site,
+        peer: Peer,
+        chosen: bool,
+    ) -> Result<(), Failure> {
+        let (named, shared, words) = Default::default();
+        let mut access = Access {
+            site,
+            peer,
+            chosen,
+            named,
+            shared,
+            words,
+            cut_off: false,
+        };
+        let mut theirs: Vec<GroupId>;
+        if self.dialled {
+            access.name(None).await;
+            self.send(&access.named).await?;
+            theirs = self.receive().await?;
+            theirs.sort_unstable();
+        } else {
+            theirs = self.receive().await?;
+            theirs.sort_unstable();
+            access.name(Some(&theirs)).await;
+            self.send(&access.named).await?;
+        }
+        access.shared = access.named.clone();
+        access
+            .shared
+            .retain(|group| theirs.binary_search(group).is_ok());
+        self.tally.groups = access.shared.len() as u64;
+        for taking in [self.dialled, !self.dialled] {
+            match taking {
+                true => self.take(&mut access).await?,
+                false => self.give(&mut access).await?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<S: Site> Access<'_, S> {
+    /// Chooses the groups to name. A listener asks the host only about those that it has `heard`.
+    async fn name(&mut self, heard: Option<&[GroupId]>) {
+        let mut groups = self.site.groups();
+        groups.truncate(NAMED_GROUPS);
+        let mut asked = groups.clone();
+        asked.retain(|group| heard.is_none_or(|heard| heard.binary_search(group).is_ok()));
+        for some in asked.chunks(CALLS) {
+            self.ask_host(some).await;
+        }
+        for group in groups {
+            // Frames prove themselves, so a public group's are worth asking anyone for.
+            if self.last_known(group) != Clearance::Outsider
+                || heard.is_none() && self.is_public(group)
+            {
+                self.named.push(group);
+            }
+        }
+    }
+
+    /// Where the peer stands with a group now.
+    pub(super) async fn clearance(&mut self, group: GroupId) -> Clearance {
+        if !self.shared.contains(&group) {
+            return Clearance::Outsider;
+        }
+        let now_ms = self.site.with(|client, _| client.now_ms());
+        if self
+            .words
+            .get(&group)
+            .is_none_or(|(_, asked_ms)| asked_ms + WORD_MS < now_ms)
+        {
+            self.ask_host(&[group]).await;
+        }
+        self.last_known(group)
+    }
+
+    /// Whether the member's own queued edits may go to a peer who has this clearance.
+    pub(super) fn entrusts(&self, clearance: Clearance) -> bool {
+        match clearance {
+            Clearance::Reader(_) => true,
+            Clearance::Listed => self.chosen,
+            Clearance::Outsider => false,
+        }
+    }
+
+    pub(super) fn last_known(&self, group: GroupId) -> Clearance {
+        if let Some((clearance, _)) = self.words.get(&group) {
+            return *clearance;
+        }
+        if self.peer.did == self.site.device().author {
+            return Clearance::Reader(Seq::MAX);
+        }
+        let listed = self.site.with(|client, _| {
+            client
+                .view(group)
+                .is_some_and(|it| lists(it, &self.peer.did))
+        });
+        match (listed, self.is_public(group)) {
+            (true, true) => Clearance::Reader(Seq::MAX),
+            (true, false) => Clearance::Listed,
+            (false, _) => Clearance::Outsider,
+        }
+    }
+
+    fn is_public(&self, group: GroupId) -> bool {
+        self.site.with(|client, _| {
+            let core = client.view(group).and_then(View::core);
+            core.is_some_and(|core| core.profile.public)
+        })
+    }
+
+    async fn ask_host(&mut self, groups: &[GroupId]) {
+        groups.iter().for_each(|group| _ = self.words.remove(group));
+        if self.cut_off {
+            return;
+        }
+        let Peer { did, key } = self.peer;
+        let asked_ms = self.site.with(|client, _| client.now_ms());
+        let ask = |&group| {
+            self.site.call(GetMembers {
+                group,
+                did: Some(did),
+                key: Some(key),
+                from: 0,
+                limit: Some(1),
+            })
+        };
+        let replies = join_all(groups.iter().map(ask)).await;
+        for (&group, reply) in groups.iter().zip(replies) {
+            let clearance = match reply {
+                Ok(reply) if !reply.stale => match reply.members.first() {
+                    Some(member) if member.standing == Standing::Active => {
+                        // With its page held, the view knows the peer when the host is away.
+                        let page = [PageKey::member(member.number)];
+                        self.site.with(|client, _| client.load(group, &page));
+                        Clearance::Reader(reply.seq)
+                    }
+                    _ => Clearance::Outsider,
+                },
+                Err(problem) if problem.error != ProblemCode::Unavailable => Clearance::Outsider,
+                _ => {
+                    self.cut_off = true;
+                    continue;
+                }
+            };
+            self.words.insert(group, (clearance, asked_ms));
+        }
+    }
+}
+
+fn lists(view: &View, did: &Did) -> bool {
+    view.pages().any(|(_, page)| match page {
+        Page::Members(rows) => rows
+            .iter()
+            .any(|row| row.did == *did && row.standing == Standing::Active),
+        _ => false,
+    })
+}
+
+/// Fetches a group's first pages of members into its view. Returns whether they are all held.
+pub fn warm_members(client: &mut Client, group: GroupId) -> bool {
+    let Some(core) = client.view(group).and_then(View::core) else {
+        return false;
+    };
+    let pages = 0..core.known.div_ceil(PAGE_ROWS).min(WARM_PAGES);
+    client.load(group, &pages.map(PageKey::Members).collect::<Vec<_>>())
+}

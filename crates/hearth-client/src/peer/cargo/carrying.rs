@@ -1,0 +1,205 @@
+//! Bringing parcels to the host, and their receipts back.
+//!
+//! Many servers may hold one parcel, and return together. So each first asks for the verdict, which
+//! costs the host one look-up, and sends only what has none. The same question, asked again after
+//! the verdict, brings the receipt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::wire::call::{BodyRef, GetVerdicts};
+use hearth_core::wire::{AttachedBody, Call, Reply, Submission};
+use hearth_core::{Answer, EditId, GroupId, Wait};
+
+use super::{Cargo, Held, Hold};
+use crate::{Client, Event};
+
+/// The parcels of one group in one question, and in the outbox before the next is asked.
+const WINDOW: usize = 512;
+/// How long a parcel may wait in the outbox for an edit that has not come.
+const WAIT_MS: u64 = 30_000;
+/// How long it is then put off. That doubles each time, up to an hour.
+const REST_MS: u64 = 15_000;
+const REST_DOUBLINGS: u8 = 8;
+/// How often a receipt is asked for in vain.
+const RECEIPT_TRIES: u8 = 3;
+
+/// Where a group's parcels are on their way.
+#[derive(Default)]
+pub(super) struct Trips {
+    /// Those to ask about: by when, and then withdrawals first.
+    due: BTreeSet<(u64, bool, EditId)>,
+    /// The question that is out.
+    asking: Option<(u64, Vec<EditId>)>,
+    /// Those in the outbox, and since when.
+    pub(super) sent: BTreeMap<EditId, u64>,
+    /// Whether the server in use has been told of the saved bodies here, but for `unannounced`.
+    pub(super) announced: bool,
+    pub(super) unannounced: Vec<BodyRef>,
+}
+
+impl Trips {
+    pub(super) fn plan(&mut self, id: EditId, held: &Held, at_ms: u64) {
+        self.due.insert((at_ms, !held.withdraws, id));
+    }
+}
+
+impl Cargo {
+    /// Does what is due. Call it after a round of events, and every second or so.
+    pub fn drive(&mut self, client: &mut Client) {
+        if client.is_connected() {
+            for (&group, hold) in &mut self.holds {
+                hold.announce(client, group);
+                hold.ask(client, group);
+            }
+        }
+    }
+
+    /// Takes in one of the client's events. It must see them all.
+    pub fn observe(&mut self, client: &mut Client, event: &Event) {
+        match event {
+            Event::Connected { .. } => self
+                .holds
+                .values_mut()
+                .for_each(|hold| hold.trips.announced = false),
+            Event::Reply { token, reply } => {
+                for hold in self.holds.values_mut() {
+                    if let Some((_, ids)) = hold.trips.asking.take_if(|(ours, _)| ours == token) {
+                        hold.looked_up(client, ids, reply);
+                    }
+                }
+            }
+            Event::Answers { group, answers, .. } if let Some(hold) = self.holds.get_mut(group) => {
+                for &(id, answer) in answers {
+                    hold.answered(client, *group, id, answer);
+                }
+            }
+            Event::Refused { group, edits, .. } => {
+                edits.iter().for_each(|&id| self.discard(*group, id))
+            }
+            Event::Advanced { group, entries, .. }
+                if let Some(hold) = self.holds.get_mut(group) =>
+            {
+                entries
+                    .iter()
+                    .for_each(|applied| hold.apply(&applied.entry));
+            }
+            Event::Reset { group, seq, .. } if let Some(hold) = self.holds.get_mut(group) => {
+                hold.retain(Held::is_open);
+                for (id, held) in &mut hold.parcels {
+                    held.parcel.since = *seq;
+                    hold.changed.insert(*id);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Hold {
+    fn announce(&mut self, client: &mut Client, group: GroupId) {
+        let mut kept = std::mem::take(&mut self.trips.unannounced);
+        if !std::mem::replace(&mut self.trips.announced, true) {
+            let saved = self.parcels.values().filter(|held| !held.is_open());
+            kept = saved.filter_map(Held::kept).collect();
+        }
+        client.keep(
+            &kept
+                .iter()
+                .map(|body| body.digest(group))
+                .collect::<Vec<_>>(),
+        );
+    }
+
+    fn ask(&mut self, client: &mut Client, group: GroupId) {
+        let (trips, mut ids) = (&mut self.trips, Vec::new());
+        while trips.asking.is_none()
+            && ids.len() < WINDOW
+            && let Some(&(at_ms, ordinary, id)) = trips.due.first()
+            && at_ms <= client.now_ms()
+            && (trips.sent.len() < WINDOW || !ordinary && trips.sent.len() < 2 * WINDOW)
+        {
+            trips.due.pop_first();
+            let unproven = self
+                .parcels
+                .get(&id)
+                .is_some_and(|held| held.parcel.receipt.is_none());
+            if unproven && !trips.sent.contains_key(&id) {
+                ids.push(id);
+            }
+        }
+        if !ids.is_empty() {
+            let question = GetVerdicts {
+                group,
+                ids: ids.clone(),
+                runs: Vec::new(),
+                signed: true,
+            };
+            let reader = client.reader(group).cloned();
+            trips.asking = Some((
+                client.call(Call::GetVerdicts(question), reader.as_ref()),
+                ids,
+            ));
+        }
+    }
+
+    /// If the question failed, its parcels are sent anyway.
+    fn looked_up(&mut self, client: &mut Client, ids: Vec<EditId>, reply: &Reply) {
+        if let Reply::GetVerdicts(found) = reply {
+            for signed in &found.receipts {
+                if let Ok(receipt) = signed.unverified() {
+                    self.prove(&receipt, signed.clone());
+                }
+            }
+        }
+        for id in ids {
+            match self.parcels.get(&id) {
+                Some(held) if held.is_open() => {
+                    let attach = |bytes| AttachedBody {
+                        edit: 0,
+                        bytes,
+                        uncached: false,
+                    };
+                    let (run, bodies) = (
+                        held.parcel.run.clone(),
+                        held.parcel.body.clone().map(attach),
+                    );
+                    let submission = Submission {
+                        token: 0,
+                        run,
+                        bodies: Vec::from_iter(bodies),
+                        backlog: true,
+                    };
+                    client.carry(submission).expect("the run was opened before");
+                    self.trips.sent.insert(id, client.now_ms());
+                }
+                Some(held) if held.parcel.receipt.is_none() && held.rests < RECEIPT_TRIES => {
+                    self.rest(client, id)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn answered(&mut self, client: &mut Client, group: GroupId, id: EditId, answer: Answer) {
+        let Answer::Retry(retry) = answer else {
+            return self.decide(id, answer.verdict().expect("not a retry"));
+        };
+        let overdue = self
+            .trips
+            .sent
+            .get(&id)
+            .is_some_and(|sent_ms| sent_ms + WAIT_MS <= client.now_ms());
+        if overdue && matches!(retry.why, Wait::Waiting | Wait::UnknownGroup) {
+            client.cancel(group, &self.parcels[&id].author, id);
+            self.trips.sent.remove(&id);
+            self.rest(client, id);
+        }
+    }
+
+    fn rest(&mut self, client: &Client, id: EditId) {
+        let held = self.parcels.get_mut(&id).expect("a parcel that is held");
+        let rest_ms = REST_MS << held.rests.min(REST_DOUBLINGS);
+        held.rests = held.rests.saturating_add(1);
+        self.trips.plan(id, held, client.now_ms() + rest_ms);
+    }
+}

@@ -1,0 +1,277 @@
+//! Answering a fellow member's server in its turn. A question that it has no right to ask gets the
+//! same answer as one about a group that this server has never heard of: nothing.
+
+use foldhash::HashSet;
+use hearth_core::wire::PostStatus;
+use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetLog, GetVerdicts};
+use hearth_core::{Blob, EditId, Frame, GroupId, Invalid, PostAt, Receipt, Seq, Signed};
+
+use super::access::{Access, Clearance};
+use super::session::Question;
+use super::{BATCH_BYTES, Batch, Failure, Index, Item, Line, Session, Site, Stamp};
+
+/// The questions that a peer may ask in one turn, for each group that this side named.
+const QUESTIONS: usize = 256;
+/// The bytes that it may be sent in one turn. It is then told that there is no more.
+const TURN_BYTES: u64 = 64 << 20;
+
+impl<L: Line> Session<L> {
+    pub(super) async fn give(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
+        let (mut asked, last_byte) = (0, self.tally.bytes + TURN_BYTES);
+        let mut offered: Option<(GroupId, Clearance, Index)> = None;
+        while let Some(question) = self.question().await? {
+            asked += 1;
+            let most = QUESTIONS * (access.named.len() + 1);
+            Invalid::within("the number of its questions", asked, most)?;
+            let (Question::Ranges {
+                group: Some(group), ..
+            }
+            | Question::Items {
+                group: Some(group), ..
+            }
+            | Question::Verdicts { group, .. }
+            | Question::Frames { group, .. }
+            | Question::Bodies { group, .. }) = question
+            else {
+                return Err(Invalid::Shape("its question names no group").into());
+            };
+            let clearance = match self.tally.bytes < last_byte {
+                true => access.clearance(group).await,
+                false => Clearance::Outsider,
+            };
+            match question {
+                Question::Ranges { ranges, .. } => {
+                    let index = access.offered(&mut offered, group, clearance).await?;
+                    self.send(&Blob::from(index.answer(&ranges)?)).await?;
+                }
+                Question::Items { ids, .. } => {
+                    let index = access.offered(&mut offered, group, clearance).await?;
+                    self.send(&access.items(group, index, &ids).await?).await?;
+                }
+                Question::Verdicts { ids, .. } => {
+                    self.send(&access.receipts(group, clearance, ids).await)
+                        .await?
+                }
+                Question::Frames { after, .. } => {
+                    self.send(&access.frames(group, clearance, after).await)
+                        .await?
+                }
+                Question::Bodies { posts, .. } => {
+                    self.send(&access.bodies(group, clearance, &posts).await?)
+                        .await?
+                }
+                Question::Done { .. } => unreachable!("it ends the turn"),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<S: Site> Access<'_, S> {
+    /// The edits that the peer may take, of the member's `own` and the cargo.
+    pub(super) fn offer(&self, group: GroupId, clearance: Clearance, own: &[Stamp]) -> Index {
+        let mut index = Index::default();
+        if let Clearance::Reader(_) = clearance {
+            index.update(self.site.with(|_, cargo| cargo.stamps(group)));
+        }
+        if self.entrusts(clearance) {
+            index.update(own.iter().copied());
+        }
+        index
+    }
+
+    /// [`Access::offer`], made anew only if the `last` was for another group or kind of clearance.
+    async fn offered<'i>(
+        &self,
+        last: &'i mut Option<(GroupId, Clearance, Index)>,
+        group: GroupId,
+        clearance: Clearance,
+    ) -> Result<&'i Index, Failure> {
+        let kind = std::mem::discriminant;
+        last.take_if(|(of, was, _)| (*of, kind(was)) != (group, kind(&clearance)));
+        if last.is_none() {
+            let own = match self.entrusts(clearance) {
+                true => self.site.queued(group).await?,
+                false => Vec::new(),
+            };
+            *last = Some((group, clearance, self.offer(group, clearance, &own)));
+        }
+        Ok(&last.as_ref().expect("just made").2)
+    }
+
+    /// Those of the first of `ids` that are on offer.
+    async fn items(&self, group: GroupId, offer: &Index, ids: &[EditId]) -> Result<Batch, Failure> {
+        let (mut carried, mut own, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut answered = ids.len();
+        self.site.with(|_, cargo| {
+            for (place, &id) in ids
+                .iter()
+                .enumerate()
+                .filter(|(_, id)| offer.get(**id).is_some())
+            {
+                if bytes >= BATCH_BYTES {
+                    answered = place;
+                    break;
+                }
+                match cargo.item(group, id) {
+                    Some(item) => {
+                        bytes += item.bytes();
+                        carried.push((place, item));
+                    }
+                    None => own.push((place, id)),
+                }
+            }
+        });
+        let batch = self
+            .site
+            .items(own.iter().map(|(_, id)| *id).collect(), false)
+            .await?;
+        answered = own
+            .get(batch.answered)
+            .map_or(answered, |(place, _)| *place);
+        carried.retain(|(place, _)| *place < answered);
+        let plain = |Item {
+                         run,
+                         body,
+                         uncached,
+                         ..
+                     }| Item {
+            run,
+            body: body.filter(|_| !uncached),
+            ..Item::default()
+        };
+        let own = batch.items.into_iter().map(plain);
+        let items = own
+            .chain(carried.into_iter().map(|(_, item)| item))
+            .collect();
+        Ok(Batch {
+            answered,
+            items,
+            epoch: None,
+        })
+    }
+
+    async fn receipts(
+        &self,
+        group: GroupId,
+        clearance: Clearance,
+        mut ids: Vec<EditId>,
+    ) -> Vec<Signed<Receipt>> {
+        let reads = matches!(clearance, Clearance::Reader(_));
+        let mut receipts = Vec::new();
+        self.site.with(|_, cargo| {
+            ids.retain(|&id| {
+                let held = cargo.receipt(group, id);
+                let held = held.filter(|(author, _)| reads || *author == self.peer.did);
+                held.map(|(_, receipt)| receipts.push(receipt)).is_none()
+            });
+        });
+        if reads && !self.cut_off && !ids.is_empty() {
+            let (runs, signed) = (Vec::new(), true);
+            let found = self
+                .site
+                .call(GetVerdicts {
+                    group,
+                    ids,
+                    runs,
+                    signed,
+                })
+                .await;
+            receipts.extend(found.into_iter().flat_map(|found| found.receipts));
+        }
+        receipts
+    }
+
+    /// Frames that go on from `after`: the host's, or if it is away, those that the view holds.
+    async fn frames(&self, group: GroupId, clearance: Clearance, after: Seq) -> Vec<Frame> {
+        let Clearance::Reader(last) = clearance else {
+            return Vec::new();
+        };
+        if after < last && !self.cut_off {
+            let (limit, evidence) = ((last - after).try_into().ok(), false);
+            if let Ok(log) = self
+                .site
+                .call(GetLog {
+                    group,
+                    after,
+                    limit,
+                    evidence,
+                })
+                .await
+            {
+                return log.frame.into_iter().collect();
+            }
+        }
+        let due = |frame: &&Frame| {
+            frame
+                .header
+                .unverified()
+                .is_ok_and(|it| after < it.last && it.last <= last)
+        };
+        self.site.with(|client, _| {
+            let held = client
+                .view(group)
+                .into_iter()
+                .flat_map(|view| &view.recent.frames);
+            let mut frames = held.filter(due).peekable();
+            let first = frames
+                .peek()
+                .and_then(|frame| frame.header.unverified().ok());
+            match first.is_some_and(|header| header.first - 1 <= after) {
+                true => frames.cloned().collect(),
+                false => Vec::new(),
+            }
+        })
+    }
+
+    /// The bodies of those posts that this view would show, where their owners allow it.
+    async fn bodies(
+        &self,
+        group: GroupId,
+        clearance: Clearance,
+        posts: &[PostAt],
+    ) -> Result<Vec<Body>, Failure> {
+        let Clearance::Reader(last) = clearance else {
+            return Ok(Vec::new());
+        };
+        let (mut refs, mut held) = (Vec::new(), Vec::new());
+        self.site.with(|client, cargo| {
+            let Some(view) = client.view(group) else {
+                return;
+            };
+            for post in posts.iter().filter_map(|&at| view.post(at)) {
+                if post.seq <= last
+                    && matches!(post.status, PostStatus::Available | PostStatus::Unavailable)
+                {
+                    let (uri, cid, uncached) = (
+                        post.uri,
+                        post.cid,
+                        !view.bodies.is_cacheable(&post.uri.post),
+                    );
+                    refs.push(BodyRef { uri, cid });
+                    let shown = post.body.map(|bytes| Body {
+                        uri,
+                        bytes,
+                        uncached,
+                    });
+                    held.extend(cargo.body(group, &BodyRef { uri, cid }).or(shown));
+                }
+            }
+        });
+        // The owner's own record comes first, since it knows best whether others may keep it.
+        let mut bodies = self.site.records(group, refs.clone()).await?;
+        let mut found: HashSet<_> = bodies.iter().map(|body| body.uri).collect();
+        bodies.extend(held.into_iter().filter(|body| found.insert(body.uri)));
+        refs.retain(|wanted| !found.contains(&wanted.uri));
+        if !refs.is_empty() && !self.cut_off {
+            let fetched = self.site.call(GetBodies { group, refs }).await;
+            bodies.extend(fetched.into_iter().flat_map(|reply| reply.bodies));
+        }
+        let mut bytes = 0;
+        bodies.retain(|body| {
+            bytes += body.bytes.len();
+            !body.uncached && bytes <= BATCH_BYTES
+        });
+        Ok(bodies)
+    }
+}

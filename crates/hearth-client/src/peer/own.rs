@@ -1,0 +1,99 @@
+//! Sync between two servers of one member, which share everything of that member's.
+//!
+//! Each can sign anything as the member, so each believes the other's verdicts and tombstones.
+//! Edits and records are checked all the same.
+
+use std::io;
+use std::sync::Arc;
+
+use hearth_core::{Blob, Invalid};
+
+use super::session::Question;
+use super::{Failure, Genuine, Index, Line, Session, Site, Stamp};
+
+/// Enough to list eight million edits. What is left is found by the next session.
+const ROUNDS: usize = 1024;
+
+/// All that a server has of one member's.
+pub trait Archive: Site {
+    /// Waits until no other session is taking for this member, and keeps any from doing so while
+    /// the result is held. Two would fetch the same edits.
+    fn intake(&self) -> impl Future<Output = impl Send> + Send;
+    /// Every edit of theirs, with the marks `WITHDRAWS`, `DECIDED` and `ERASED`.
+    fn index(&self) -> impl Future<Output = io::Result<Arc<Index>>> + Send;
+    /// Stores edits of theirs durably, or adds to what is known of them. Verdicts are of `epoch`.
+    fn keep(
+        &self,
+        edits: Vec<Genuine>,
+        epoch: Option<u32>,
+    ) -> impl Future<Output = io::Result<()>> + Send;
+}
+
+impl<L: Line> Session<L> {
+    /// Leaves both sides with all that either has. The caller has made sure that the peer is a
+    /// device of the same member's, and is not revoked.
+    pub async fn sync_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {
+        for taking in [self.dialled, !self.dialled] {
+            match taking {
+                true => self.take_own(archive).await?,
+                false => self.give_own(archive).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {
+        let _alone = archive.intake().await;
+        let index = archive.index().await?;
+        let theirs = self.compare(None, &index, ROUNDS).await?.theirs;
+        let news = theirs
+            .into_iter()
+            .filter_map(|stamp| match index.get(stamp.id) {
+                None => Some((stamp, false)),
+                Some(ours) => stamp.has(!ours.marks).then_some((stamp, true)),
+            });
+        let mut news: Vec<(Stamp, bool)> = news.collect();
+        // The archive changes its index in place only while nobody holds it.
+        drop(index);
+        news.sort_by_key(|(stamp, bare)| (stamp.urgency().0, *bare));
+        let mut taken = 0;
+        for alike in news.chunk_by(|a, b| a.1 == b.1).collect::<Vec<_>>() {
+            let ids: Vec<_> = alike.iter().map(|(stamp, _)| stamp.id).collect();
+            let (mut ids, bare) = (&ids[..], alike[0].1);
+            while !ids.is_empty() {
+                let (edits, epoch) = self.fetch(None, &mut ids, bare).await?;
+                if edits.iter().any(|it| it.author != archive.device().author) {
+                    return Err(Invalid::Mismatch("an edit's author").into());
+                }
+                let count = edits.len() as u64;
+                archive.keep(edits, epoch).await?;
+                *(if bare {
+                    &mut self.tally.verdicts
+                } else {
+                    &mut taken
+                }) += count;
+            }
+        }
+        self.tally.taken += taken;
+        self.send(&Question::Done { taken, left: 0 }).await
+    }
+
+    async fn give_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {
+        let index = archive.index().await?;
+        while let Some(question) = self.question().await? {
+            match question {
+                Question::Ranges {
+                    group: None,
+                    ranges,
+                } => self.send(&Blob::from(index.answer(&ranges)?)).await?,
+                Question::Items {
+                    group: None,
+                    ids,
+                    bare,
+                } => self.send(&archive.items(ids, bare).await?).await?,
+                _ => return Err(Invalid::Shape("it asked about a group too early").into()),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! A side's turn to take from a fellow member's server. It believes only signatures: the author's
+//! on an edit, and the host's on a frame or a verdict. A body must match its hash.
+
+use hearth_core::wire::PostStatus;
+use hearth_core::wire::call::Body;
+use hearth_core::{ChannelNo, EditId, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits};
+
+use super::access::{Access, Clearance};
+use super::session::Question;
+use super::{Failure, Line, Session, Site, Stamp};
+use crate::{Client, View};
+
+/// Questions of one kind about one group. What is left waits for the next session.
+const ROUNDS: usize = 32;
+/// The channels whose missing bodies are asked for.
+const BODY_CHANNELS: usize = 16;
+
+impl<L: Line> Session<L> {
+    pub(super) async fn take(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
+        let (site, taken_before, mut left) = (access.site, self.tally.taken, 0);
+        for group in access.shared.clone() {
+            // Frames come first: they may show that the peer has joined, or is banned.
+            let fresh = site.with(|client, _| client.status(group).is_some_and(|it| it.fresh));
+            let behind = access.cut_off || !fresh;
+            if behind {
+                self.take_frames(site, group).await?;
+            }
+            let clearance = access.clearance(group).await;
+            if clearance != Clearance::Outsider {
+                left += self.take_edits(access, group, clearance).await?;
+            }
+            if behind {
+                self.take_bodies(site, group).await?;
+            }
+        }
+        // A carrier tells even a member who has since been banned what became of their edits.
+        for group in access.named.clone() {
+            if !access.shared.contains(&group) && access.entrusts(access.last_known(group)) {
+                let own = site.queued(group).await?;
+                self.take_verdicts(site, group, &own, &own).await?;
+            }
+        }
+        site.save().await?;
+        let taken = self.tally.taken - taken_before;
+        self.send(&Question::Done { taken, left }).await
+    }
+
+    async fn take_frames(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
+        let seq = |client: &Client| client.view(group).map_or(0, View::seq);
+        for _ in 0..ROUNDS {
+            let after = site.with(|client, _| seq(client));
+            let frames: Vec<Frame> = self.ask(Question::Frames { group, after }).await?;
+            let mut entries = 0;
+            for frame in frames {
+                let gained = site.with(|client, _| {
+                    let before = seq(client);
+                    client
+                        .offer_frame(group, frame)
+                        .map(|()| seq(client) - before)
+                })?;
+                if gained == 0 {
+                    break;
+                }
+                entries += gained;
+            }
+            self.tally.entries += entries;
+            if entries == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the edits that the peer has and the verdicts on those that it lacks. Returns how many
+    /// edits there was no room for.
+    async fn take_edits(
+        &mut self,
+        access: &mut Access<'_, impl Site>,
+        group: GroupId,
+        clearance: Clearance,
+    ) -> Result<u64, Failure> {
+        let (site, from) = (access.site, access.peer.did);
+        let own = site.queued(group).await?;
+        if !access.entrusts(clearance) {
+            self.tally.withheld += own.len() as u64;
+        }
+        // Ranges give away ids, so the set is the one that this peer could take anyway.
+        let index = access.offer(group, clearance, &own);
+        let mut found = self.compare(Some(group), &index, ROUNDS).await?;
+        self.take_verdicts(site, group, &found.ours, &own).await?;
+
+        site.with(|_, cargo| found.theirs.retain(|stamp| cargo.lacks(group, *stamp)));
+        if found.theirs.is_empty() {
+            return Ok(0);
+        }
+        let wanted = site.foreign(found.theirs).await?;
+        let ids: Vec<_> = wanted.iter().map(|stamp| stamp.id).collect();
+        let (mut ids, mut left) = (&ids[..], 0);
+        for _ in 0..ROUNDS {
+            if ids.is_empty() {
+                break;
+            }
+            let urgent = wanted[wanted.len() - ids.len()].has(Stamp::WITHDRAWS);
+            if !site.with(|_, cargo| cargo.has_room(&from, urgent)) {
+                break;
+            }
+            let (mut edits, _) = self.fetch(Some(group), &mut ids, false).await?;
+            edits.retain(|edit| edit.group == group);
+            let offered = edits.len() as u64;
+            let taken = site.with(|client, cargo| cargo.take(client, group, from, edits));
+            self.tally.taken += taken;
+            left += offered - taken;
+            if taken == 0 {
+                break;
+            }
+        }
+        Ok(left + ids.len() as u64)
+    }
+
+    /// Asks for the verdicts on `asked`, some of which are among the member's `own` edits.
+    async fn take_verdicts(
+        &mut self,
+        site: &impl Site,
+        group: GroupId,
+        asked: &[Stamp],
+        own: &[Stamp],
+    ) -> Result<(), Failure> {
+        let own: foldhash::HashSet<EditId> = own.iter().map(|stamp| stamp.id).collect();
+        let signer = site.with(|client, _| client.view(group).and_then(|it| it.host.zip(it.epoch)));
+        let Some((host, epoch)) = signer else {
+            return Ok(());
+        };
+        for some in asked.chunks(limits::CALL_ITEMS).take(ROUNDS) {
+            let ids = some.iter().map(|stamp| stamp.id).collect();
+            let receipts: Vec<Signed<Receipt>> =
+                self.ask(Question::Verdicts { group, ids }).await?;
+            Invalid::within("the number of receipts", receipts.len(), some.len())?;
+            let mut proven = Vec::new();
+            for signed in receipts {
+                let receipt = signed.verify(host)?;
+                if (receipt.group, receipt.epoch) == (group, epoch) {
+                    proven.push((receipt, signed));
+                }
+            }
+            self.tally.verdicts += proven.len() as u64;
+            let verdicts = proven
+                .iter()
+                .map(|(receipt, _)| (receipt.id, receipt.verdict));
+            site.settle(
+                group,
+                &verdicts
+                    .filter(|(id, _)| own.contains(id))
+                    .collect::<Vec<_>>(),
+            );
+            site.with(|_, cargo| {
+                proven
+                    .into_iter()
+                    .for_each(|(receipt, signed)| cargo.prove(&receipt, signed))
+            });
+        }
+        Ok(())
+    }
+
+    async fn take_bodies(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
+        for channel in 0..BODY_CHANNELS as ChannelNo {
+            let posts = site.with(|client, _| unavailable(client, group, channel));
+            if posts.is_empty() {
+                continue;
+            }
+            let bodies: Vec<Body> = self.ask(Question::Bodies { group, posts }).await?;
+            Invalid::within("the number of bodies", bodies.len(), limits::CALL_ITEMS)?;
+            self.tally.bodies += site.with(|client, _| {
+                let taken = bodies
+                    .into_iter()
+                    .map(|it| client.offer_body(group, it.uri, it.bytes));
+                taken.map(u64::from).sum::<u64>()
+            });
+        }
+        Ok(())
+    }
+}
+
+/// The newest posts of a channel that the view holds without their bodies, newest first.
+fn unavailable(client: &mut Client, group: GroupId, channel: ChannelNo) -> Vec<PostAt> {
+    let held = client
+        .view(group)
+        .map_or(0, |view| view.posts(channel, None, u32::MAX).len());
+    let window = (held > 0).then(|| client.posts(group, channel, None, held as u32));
+    let posts = window.flatten().into_iter().flat_map(|it| it.posts).rev();
+    let missing = posts.filter(|post| post.status == PostStatus::Unavailable);
+    missing
+        .map(|post| PostAt {
+            channel,
+            index: post.index,
+        })
+        .collect()
+}

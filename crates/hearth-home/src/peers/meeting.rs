@@ -1,0 +1,199 @@
+//! One meeting with a peer, from the connection to the last message, on either side.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_client::peer::{Endpoint, Failure, Knock, Peer, Session, Tally, TlsLine};
+use hearth_core::Invalid;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, timeout};
+
+use super::contacts::Contact;
+use super::site::Resident;
+use crate::api::{Meeting, PeerKind};
+use crate::home::{Home, now_us};
+use crate::store::peers;
+
+/// How long a connection may take until both sides know who the other is.
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the groups may take. What is left waits for the next meeting.
+const GROUPS_PATIENCE: Duration = Duration::from_secs(100);
+/// The connections that are answered at once: in all, and from one address.
+const CALLERS: usize = 256;
+const CALLERS_AT_ONE_ADDRESS: usize = 16;
+/// The addresses of one name that are tried.
+const ADDRESSES: usize = 3;
+
+/// `work`, unless it takes longer than a greeting may.
+pub(super) async fn promptly<T>(
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    timeout(GREETING_PATIENCE, work)
+        .await
+        .map_err(io::Error::from)?
+}
+
+/// The record of a meeting that has just ended.
+pub(super) fn minutes(began: Instant, tally: Tally, outcome: Result<(), Failure>) -> Meeting {
+    Meeting {
+        time: now_us() / 1000,
+        took_us: began.elapsed().as_micros() as u64,
+        tally,
+        error: outcome.err().map(|failure| failure.to_string()),
+    }
+}
+
+impl Home {
+    /// Dials a peer and syncs with it.
+    pub(super) async fn meet(self: &Arc<Self>, contact: &Contact) -> Meeting {
+        let (began, mut tally) = (Instant::now(), Tally::default());
+        let outcome = self.call_on(contact, &mut tally).await;
+        let meeting = minutes(began, tally, outcome);
+        self.peers.schedule.lock().met(contact, meeting.clone());
+        meeting
+    }
+
+    async fn call_on(
+        self: &Arc<Self>,
+        contact: &Contact,
+        tally: &mut Tally,
+    ) -> Result<(), Failure> {
+        let member = self
+            .member(Some(contact.member.as_str()))
+            .await
+            .map_err(io::Error::from)?;
+        let (mut session, peer) = promptly(async {
+            let mut session = self
+                .dial(&contact.card.endpoint, contact.kind == PeerKind::Published)
+                .await?;
+            let peer = session.knock(&member.device, contact.card.key).await?;
+            Ok((session, peer))
+        })
+        .await?;
+        if contact.did.is_some_and(|did| did != peer.did) {
+            return Err(Invalid::Mismatch("the member who answers").into());
+        }
+        let outcome = Resident {
+            home: self.clone(),
+            member,
+        }
+        .sync(&mut session, peer)
+        .await;
+        *tally = session.tally;
+        outcome
+    }
+
+    /// A name is looked up once, so what is dialled is what was checked.
+    pub(super) async fn dial(
+        &self,
+        endpoint: &Endpoint,
+        published: bool,
+    ) -> io::Result<Session<TlsLine>> {
+        let found = tokio::net::lookup_host((&*endpoint.host, endpoint.port)).await?;
+        let addresses: Vec<SocketAddr> = found.take(ADDRESSES).collect();
+        if published && !addresses.iter().all(|it| self.peers.may_dial(*it)) {
+            return Err(io::Error::other(
+                "it is published, and not on the open internet, so it is never dialled",
+            ));
+        }
+        Ok(Session::new(self.peers.tls.dial(addresses).await?, true))
+    }
+
+    /// Answers peers, for ever.
+    pub(crate) async fn keep_answering(self: Arc<Self>, door: Option<TcpListener>) {
+        let Some(door) = door else {
+            return std::future::pending().await;
+        };
+        // Each connection holds a clone of its address's mark.
+        let mut callers = HashMap::<IpAddr, Arc<()>>::new();
+        loop {
+            let Ok((stream, from)) = door.accept().await else {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            callers.retain(|_, mark| Arc::strong_count(mark) > 1);
+            let all: usize = callers
+                .values()
+                .map(|mark| Arc::strong_count(mark) - 1)
+                .sum();
+            let mark = callers.entry(network_of(from.ip())).or_default();
+            if all < CALLERS && Arc::strong_count(mark) <= CALLERS_AT_ONE_ADDRESS {
+                let (home, mark) = (self.clone(), mark.clone());
+                tokio::spawn(async move {
+                    if let Err(failure) = home.answer(stream).await {
+                        tracing::debug!("a peer at {from}: {:?}", failure.to_string());
+                    }
+                    drop(mark);
+                });
+            }
+        }
+    }
+
+    async fn answer(self: Arc<Self>, stream: TcpStream) -> Result<(), Failure> {
+        let (mut session, greeted) = promptly(async {
+            let mut session = Session::new(self.peers.tls.accept(stream).await?, false);
+            let greeted = match session.knocked().await? {
+                Knock::Pair { proof, .. } => self.answer_pairing(&mut session, proof).await?,
+                Knock::Sync { key, .. } => {
+                    let member = self.members.read().with_key(key);
+                    let Some(member) = member else {
+                        session
+                            .refuse("no member here has that key; ask for a new address")
+                            .await?;
+                        return Ok((session, None));
+                    };
+                    session.greet(&member.device).await?;
+                    Some((member, session.greeted().await?))
+                }
+            };
+            Ok((session, greeted))
+        })
+        .await?;
+        match greeted {
+            Some((member, peer)) => {
+                Resident { home: self, member }
+                    .sync(&mut session, peer)
+                    .await
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Resident {
+    /// All that follows the greetings.
+    pub(super) async fn sync(
+        &self,
+        session: &mut Session<TlsLine>,
+        peer: Peer,
+    ) -> Result<(), Failure> {
+        let (db, did) = (&self.home.db, self.member.did);
+        let chosen = db
+            .read(move |db| peers::chosen(db, &did, peer.key))
+            .await
+            .map_err(io::Error::from)?;
+        if chosen == Some(false) {
+            db.write(move |db| peers::identify(db, peer))
+                .await
+                .map_err(io::Error::from)?;
+        }
+        if peer.did == did {
+            self.sync_own(session, peer).await?;
+        }
+        let groups = session.sync_groups(self, peer, chosen.is_some());
+        timeout(GROUPS_PATIENCE, groups)
+            .await
+            .map_err(io::Error::from)?
+    }
+}
+
+/// One machine can have every address of an IPv6 network.
+fn network_of(ip: IpAddr) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 64 << 64).into()),
+        ip => ip,
+    }
+}

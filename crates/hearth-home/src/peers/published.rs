@@ -1,0 +1,86 @@
+//! Addresses that members publish in a group.
+//!
+//! An address is a post, whose record is of its own kind. So it is in no log, only members who can
+//! read the group learn it, its owner can retract it, and a moderator can hide it.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+use hearth_client::View;
+use hearth_client::peer::{Card, is_foreign, is_global, warm_members};
+use hearth_core::page::{Channel, Core};
+use hearth_core::{ChannelNo, Did, GroupId, Record, cbor};
+
+use super::Peers;
+use crate::link::Link;
+
+/// The channel for addresses, if a group has one.
+const CHANNEL: &str = "peers";
+/// How many of that channel's newest posts are looked at.
+const POSTS: u32 = 200;
+
+/// Where a group's addresses are published: in `peers`, or else in its first open channel.
+pub(crate) fn card_channel(core: &Core) -> Option<(ChannelNo, &Channel)> {
+    let open = || {
+        (0..)
+            .zip(&core.channels)
+            .filter(|(_, it)| it.closed.is_none())
+    };
+    open()
+        .find(|(_, it)| it.name == CHANNEL)
+        .or_else(|| open().next())
+}
+
+/// The newest address of each member who published one, newest first.
+pub(super) fn cards(view: &View) -> Vec<(Did, Card)> {
+    let channel = view.core().and_then(card_channel);
+    let posts = channel.map(|(number, _)| view.posts(number, None, POSTS));
+    let mut cards: Vec<(Did, Card)> = Vec::new();
+    for post in posts.into_iter().flatten().rev() {
+        if let Some(Ok(record)) = post.body.as_deref().map(cbor::decode::<Record>)
+            && record.kind == Card::KIND
+            && let Ok(card) = record.text.parse()
+            && cards.iter().all(|(owner, _)| *owner != post.uri.owner)
+        {
+            cards.push((post.uri.owner, card));
+        }
+    }
+    cards
+}
+
+impl Link {
+    /// Fetches what a view needs to find and know its peers once the host is out of reach.
+    pub(super) fn prepare_for_peers(&mut self, group: GroupId) {
+        let client = self.client();
+        let channel = client
+            .view(group)
+            .and_then(View::core)
+            .and_then(card_channel);
+        if let Some((number, _)) = channel {
+            client.posts(group, number, None, POSTS);
+            warm_members(client, group);
+        }
+    }
+}
+
+impl Peers {
+    /// Whether an address that someone published may be dialled.
+    pub(super) fn may_dial(&self, address: SocketAddr) -> bool {
+        let ip = address.ip();
+        self.args
+            .peer_networks
+            .iter()
+            .any(|network| network.contains(ip))
+            || is_global(ip) && own_address_towards(address).is_some_and(|own| is_foreign(ip, own))
+    }
+}
+
+/// The address that this machine would dial from. Connecting a UDP socket sends nothing.
+fn own_address_towards(address: SocketAddr) -> Option<IpAddr> {
+    let any: IpAddr = match address {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    socket.connect(address).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}

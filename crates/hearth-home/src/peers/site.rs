@@ -1,0 +1,177 @@
+//! This server, as one member's session with a peer sees it.
+
+use std::io;
+use std::sync::Arc;
+
+use hearth_client::Client;
+use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Item, Site, Stamp};
+use hearth_core::wire::Problem;
+use hearth_core::wire::call::{Body, BodyRef, Method};
+use hearth_core::{Device, EditId, GroupId, Verdict};
+use rusqlite::Connection;
+
+use crate::Error;
+use crate::home::Home;
+use crate::members::Member;
+use crate::owning::Checked;
+use crate::store::edits::{self, Stored};
+use crate::store::{records, settings, stamps};
+use crate::writes::Prepared;
+
+/// A member, at home.
+pub(super) struct Resident {
+    pub(super) home: Arc<Home>,
+    pub(super) member: Arc<Member>,
+}
+
+impl Site for Resident {
+    fn device(&self) -> &Device {
+        &self.member.device
+    }
+
+    fn groups(&self) -> Vec<GroupId> {
+        self.home.link.lock().visible(&self.member.did)
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&mut Client, &mut Cargo) -> T) -> T {
+        self.home.lend(work)
+    }
+
+    async fn call<M: Method + Send>(&self, input: M) -> Result<M::Output, Problem> {
+        self.home.call(&self.member.device, input).await
+    }
+
+    async fn queued(&self, group: GroupId) -> io::Result<Vec<Stamp>> {
+        let did = self.member.did;
+        Ok(self
+            .home
+            .db
+            .read(move |db| stamps::queued(db, &did, group))
+            .await?)
+    }
+
+    async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {
+        let did = self.member.did;
+        let batch = self.home.db.read(move |db| {
+            let (epoch, mut bytes) = (settings::host(db)?.epoch, 0);
+            let mut batch = Batch {
+                epoch,
+                ..Batch::default()
+            };
+            for id in ids {
+                if bytes >= BATCH_BYTES {
+                    break;
+                }
+                batch.answered += 1;
+                if let Some(stored) = edits::get(db, id)?.filter(|stored| stored.author == did) {
+                    let item = item(db, stored, bare)?;
+                    bytes += item.bytes();
+                    batch.items.push(item);
+                }
+            }
+            Ok(batch)
+        });
+        Ok(batch.await?)
+    }
+
+    async fn foreign(&self, stamps: Vec<Stamp>) -> io::Result<Vec<Stamp>> {
+        let foreign = self.home.db.read(move |db| {
+            let foreign =
+                |stamp: Stamp| edits::exists(db, stamp.id).map(|own| (!own).then_some(stamp));
+            stamps
+                .into_iter()
+                .filter_map(|it| foreign(it).transpose())
+                .collect()
+        });
+        Ok(foreign.await?)
+    }
+
+    async fn records(&self, group: GroupId, refs: Vec<BodyRef>) -> io::Result<Vec<Body>> {
+        Ok(self
+            .home
+            .db
+            .read(move |db| records::get_all(db, group, &refs))
+            .await?)
+    }
+
+    fn settle(&self, group: GroupId, verdicts: &[(EditId, Verdict)]) {
+        let mut link = self.home.link.lock();
+        for &(id, verdict) in verdicts {
+            link.answered(group, self.member.did, id, verdict.into());
+        }
+    }
+
+    async fn save(&self) -> io::Result<()> {
+        // With the host in reach, a view that a crash sets back is soon made up.
+        let views = self.home.link.lock().trouble().is_some();
+        Ok(self.home.save(views).await?)
+    }
+}
+
+impl Archive for Resident {
+    async fn intake(&self) -> impl Send {
+        self.member.intake.lock().await
+    }
+
+    async fn index(&self) -> io::Result<Arc<Index>> {
+        let (did, indexes) = (self.member.did, self.home.peers.indexes.clone());
+        let index = self.home.db.read(move |db| {
+            let mut indexes = indexes.lock();
+            let changed = match indexes.contains_key(&did) {
+                true => stamps::changed(db, &did)?,
+                false => stamps::all(db, &did)?,
+            };
+            let index = indexes.entry(did).or_default();
+            if !changed.is_empty() {
+                Arc::make_mut(index).update(changed);
+            }
+            Ok(index.clone())
+        });
+        Ok(index.await?)
+    }
+
+    async fn keep(&self, edits: Vec<Genuine>, epoch: Option<u32>) -> io::Result<()> {
+        let (did, _turn) = (self.member.did, self.member.turn.lock().await);
+        let stored = self.home.db.write(move |db| {
+            // A verdict from before the host lost data may no longer hold.
+            let (current, mut checked) = (epoch >= settings::host(db)?.epoch, Checked::default());
+            for mut edit in edits {
+                let erased = edit.uri().filter(|_| edit.item.erased);
+                checked
+                    .tombstones
+                    .extend(erased.map(|uri| (edit.group, uri)));
+                edit.item
+                    .verdict
+                    .take_if(|it| !current && matches!(it, Verdict::Saved(_)));
+                checked.edits.push(Prepared::of(edit.item)?);
+            }
+            checked.store(db, &did)
+        });
+        let (checked, added) = stored.await?;
+        let mut link = self.home.link.lock();
+        checked.take_up(&mut link, added)?;
+        link.stirred.insert(did);
+        self.home.settled.notify_waiters();
+        Ok(())
+    }
+}
+
+/// An edit as it goes to another of its author's servers.
+pub(super) fn item(db: &Connection, stored: Stored, bare: bool) -> Result<Item, Error> {
+    let pins = stored
+        .uri()
+        .filter(|_| stored.edit.action.content().is_some());
+    let erased = pins.map_or(Ok(false), |uri| {
+        records::is_retracted(db, stored.group, &uri)
+    })?;
+    let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
+    let (verdict, refusal) = stored.fate.parts();
+    Ok(Item {
+        run: stored.run,
+        uncached: record.as_ref().is_some_and(|record| record.uncached),
+        body: record.map(|record| record.bytes),
+        erased,
+        verdict,
+        refusal,
+    })
+}

@@ -1,0 +1,60 @@
+//! The peers that members here chose.
+
+use hearth_client::peer::{Card, Peer};
+use hearth_core::{Did, Invalid, PublicKey};
+use rusqlite::Connection;
+
+use super::{damaged, did, execute, rows};
+use crate::Error;
+
+/// The peers that one member may add.
+const PEERS: usize = 64;
+
+/// Every member's peers, each with its owner if that is known.
+pub(crate) fn all(db: &Connection) -> Result<Vec<(Did, Card, Option<Did>)>, Error> {
+    rows(db, "SELECT * FROM peers", [], |row| {
+        let endpoint = row.get::<_, String>("endpoint")?.parse().map_err(damaged)?;
+        let card = Card {
+            key: PublicKey(row.get("key")?),
+            endpoint,
+        };
+        Ok((did(row, "member")?, card, did(row, "did").ok()))
+    })
+}
+
+/// Adds a peer, or gives one a new address.
+pub(crate) fn put(db: &Connection, member: &Did, card: &Card) -> Result<(), Error> {
+    let sql = "INSERT INTO peers VALUES (?1, ?2, ?3, NULL) ON CONFLICT DO UPDATE SET endpoint = ?3";
+    execute(
+        db,
+        sql,
+        (member.as_str(), card.key.0, card.endpoint.to_string()),
+    )?;
+    let sql = "SELECT count(*) FROM peers WHERE member = ?";
+    let count = db.query_row(sql, [member.as_str()], |row| row.get(0))?;
+    Ok(Invalid::within("the number of your peers", count, PEERS)?)
+}
+
+/// Whether a member chose this peer, and if so, whether it has answered before.
+pub(crate) fn chosen(db: &Connection, member: &Did, key: PublicKey) -> Result<Option<bool>, Error> {
+    let sql = "SELECT did IS NOT NULL FROM peers WHERE key = ? AND member = ?";
+    Ok(rows(db, sql, (key.0, member.as_str()), |row| Ok(row.get(0)?))?.pop())
+}
+
+/// Remembers whose device a peer is.
+pub(crate) fn identify(db: &Connection, peer: Peer) -> Result<(), Error> {
+    let sql = "UPDATE peers SET did = ? WHERE key = ? AND did IS NULL";
+    execute(db, sql, (peer.did.as_str(), peer.key.0)).map(drop)
+}
+
+/// Removes one of a member's peers, and returns whether there was one.
+pub(crate) fn remove(db: &Connection, member: &Did, key: PublicKey) -> Result<bool, Error> {
+    let sql = "DELETE FROM peers WHERE key = ? AND member = ?";
+    Ok(execute(db, sql, (key.0, member.as_str()))? > 0)
+}
+
+/// Removes a device that its owner revoked from everyone's peers.
+pub(crate) fn revoke(db: &Connection, owner: &Did, key: PublicKey) -> Result<(), Error> {
+    let sql = "DELETE FROM peers WHERE key = ?1 AND (did = ?2 OR member = ?2)";
+    execute(db, sql, (key.0, owner.as_str())).map(drop)
+}

@@ -1,0 +1,83 @@
+//! A member's edits as peers compare them.
+//!
+//! A member's whole set is read once and then kept in memory. From then on triggers note each edit
+//! of theirs that changes, in a table that is never on disk and is undone with its transaction.
+
+use hearth_client::peer::Stamp;
+use hearth_core::{Did, EditId, GroupId};
+use rusqlite::{Connection, Row};
+
+use super::{execute, rows};
+use crate::Error;
+
+/// Run at every start.
+pub(super) const WATCH: &str = "
+    CREATE TEMP TABLE watched (author TEXT PRIMARY KEY) WITHOUT ROWID;
+    CREATE TEMP TABLE touched (author TEXT, place INTEGER, PRIMARY KEY (author, place)) WITHOUT ROWID;
+    CREATE TEMP TRIGGER added AFTER INSERT ON edits WHEN new.author IN watched
+        BEGIN INSERT OR IGNORE INTO touched VALUES (new.author, new.place); END;
+    CREATE TEMP TRIGGER settled AFTER UPDATE ON edits WHEN new.author IN watched
+        BEGIN INSERT OR IGNORE INTO touched VALUES (new.author, new.place); END;
+    CREATE TEMP TRIGGER erased AFTER INSERT ON tombstones WHEN new.owner IN watched
+        BEGIN INSERT OR IGNORE INTO touched SELECT author, place FROM edits INDEXED BY edits_by_post
+            WHERE post = new.post AND author = new.owner; END;
+";
+
+/// Whether an edit pins a record of a post that is retracted.
+const ERASED: &str = "NOT withdraws AND EXISTS (SELECT 1 FROM tombstones AS t
+    WHERE t.post = edits.post AND t.owner = edits.author AND t.grp = edits.grp)";
+
+/// Every edit of a member's. What changes from now on is for [`changed`].
+pub(crate) fn all(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error> {
+    execute(
+        db,
+        "INSERT OR IGNORE INTO watched VALUES (?)",
+        [author.as_str()],
+    )?;
+    own(db, author, "author = ?1")
+}
+
+/// Those that have changed since the last call.
+pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error> {
+    own(
+        db,
+        author,
+        "place IN (SELECT place FROM touched WHERE author = ?1)",
+    )
+}
+
+fn own(db: &Connection, author: &Did, only: &str) -> Result<Vec<Stamp>, Error> {
+    let sql = format!(
+        "SELECT id, withdraws, coalesce(seq, reason) IS NOT NULL, {ERASED} FROM edits WHERE {only}"
+    );
+    let read = |row: &Row| stamp(row, &[Stamp::WITHDRAWS, Stamp::DECIDED, Stamp::ERASED]);
+    let stamps = rows(db, &sql, [author.as_str()], read)?;
+    execute(
+        db,
+        "DELETE FROM touched WHERE author = ?",
+        [author.as_str()],
+    )?;
+    Ok(stamps)
+}
+
+/// A member's pending edits to a group, as a fellow member sees them.
+pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Vec<Stamp>, Error> {
+    let sql = "SELECT id, withdraws, NOT withdraws AND EXISTS (SELECT 1 FROM records AS r
+                   WHERE r.post = edits.post AND r.owner = author AND r.grp = edits.grp AND NOT uncached)
+               FROM edits INDEXED BY pending_edits WHERE pending AND author = ? AND grp = ?";
+    rows(db, sql, (author.as_str(), group.0), |row| {
+        stamp(row, &[Stamp::WITHDRAWS, Stamp::BODY])
+    })
+}
+
+/// Reads an id, and then a column for each of `marks`.
+fn stamp(row: &Row, marks: &[u8]) -> Result<Stamp, Error> {
+    let mut stamp = Stamp {
+        id: EditId(row.get(0)?),
+        marks: 0,
+    };
+    for (mark, column) in marks.iter().zip(1..) {
+        stamp.marks |= mark * row.get::<_, u8>(column)?;
+    }
+    Ok(stamp)
+}
