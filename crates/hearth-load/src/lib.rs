@@ -11,6 +11,7 @@ mod control;
 mod draw;
 mod keys;
 mod measure;
+pub mod peers;
 mod plan;
 mod population;
 mod report;

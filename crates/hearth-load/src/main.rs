@@ -20,6 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 enum Command {
     Run(Box<Options>),
+    Peers(hearth_load::peers::Options),
     /// Hosts simulated clients for a run that was started with --listen. Set HEARTH_LOAD_TOKEN as it is set there.
     Worker {
         /// Where the run listens.
@@ -44,6 +45,10 @@ fn main() -> ExitCode {
 
     let result = match Command::parse() {
         Command::Run(options) => run(&options),
+        Command::Peers(options) => options.run().map(|outcome| {
+            println!("{outcome}");
+            outcome.passed()
+        }),
         Command::Worker { coordinator } => hearth_load::work(&coordinator).map(|()| true),
         Command::Launch {
             cores,

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 
 use hearth_load::cluster::{Cluster, Spec, Volume};
+use hearth_load::peers;
 use hearth_load::workload::Workload;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -282,4 +283,21 @@ fn workers_that_call_in_run_scaled_copies_on_a_running_cluster() {
     );
     assert_eq!(report["promises"].as_array().unwrap().len(), 2);
     assert_eq!(report["promises"][1]["readers"], 5);
+}
+
+#[test]
+fn personal_servers_converge_through_peers() {
+    let hearth = Some(HEARTH.clone());
+    let options = peers::Options {
+        servers: 60,
+        groups: 4,
+        offline: 20,
+        rounds: 12,
+        seed: 1,
+        hearth,
+    };
+    let outcome = options.run().unwrap();
+    assert!(outcome.passed(), "{outcome}");
+    assert!(outcome.carried > 50 && outcome.rejected > 10, "{outcome}");
+    assert_eq!(outcome.views, 120);
 }

@@ -1,6 +1,6 @@
 //! What peer sync needs of a client.
 
-use hearth_core::wire::{ClientMessage, Hold};
+use hearth_core::wire::{ClientMessage, Hold, call};
 use hearth_core::{Device, Frame, GroupId, Hash, Invalid, limits};
 
 use super::Client;
@@ -10,6 +10,12 @@ impl Client {
     /// makes the view fresh. One that does not go on from the view's number is passed over.
     pub fn offer_frame(&mut self, group: GroupId, frame: Frame) -> Result<(), Invalid> {
         let taken = self.with_follower(group, |it, session| it.offered_frame(session, frame));
+        taken.unwrap_or(Ok(()))
+    }
+
+    /// The same for pages that the host signed. A view jumps to them only if it is far behind.
+    pub fn offer_view(&mut self, group: GroupId, view: &call::View) -> Result<(), Invalid> {
+        let taken = self.with_follower(group, |it, session| it.offered_view(session, view));
         taken.unwrap_or(Ok(()))
     }
 

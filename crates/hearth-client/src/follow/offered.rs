@@ -1,13 +1,41 @@
 //! What a peer passes on. A peer's fault is never held against the server in use.
 
+use hearth_core::proof::check_view;
+use hearth_core::wire::call;
 use hearth_core::{Device, Frame, Invalid};
 
 use super::Follower;
 use crate::session::Session;
+use crate::{Event, Reload};
 
 impl Follower {
     pub(crate) fn member(&self) -> Option<&Device> {
         self.options.member.as_ref()
+    }
+
+    /// Jumps to a view that the host signed, if that saves as many entries as any jump must.
+    pub(crate) fn offered_view(
+        &mut self,
+        session: &mut Session,
+        reply: &call::View,
+    ) -> Result<(), Invalid> {
+        let (group, why) = (self.view.group, Reload::Behind);
+        let Some(host) = self.view.host.filter(|_| self.view.core().is_some()) else {
+            return Ok(());
+        };
+        let proven = check_view(reply, group, host)?;
+        let seq = proven.log.seq();
+        let has_core = proven.pages.iter().any(|(_, page)| page.core().is_some());
+        if has_core
+            && proven.epoch == self.view.epoch
+            && seq > self.view.seq + self.options.jump_entries
+        {
+            self.view.rebase(proven);
+            (self.subscribed, self.live_after) = (false, None);
+            (self.loading, self.missing) = Default::default();
+            session.events.push_back(Event::Reset { group, seq, why });
+        }
+        Ok(())
     }
 
     pub(crate) fn offered_frame(

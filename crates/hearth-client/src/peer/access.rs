@@ -2,12 +2,12 @@
 //!
 //! A server never names a private group to anyone whom it does not know as a member. Anything in
 //! one is given only on the host's word, asked for just before, that the peer is a member now and
-//! their key is not revoked. The one exception is a member's own queued edits, which go to a peer
-//! whom that member chose, as long as the last view that they have lists the peer.
+//! their key is not revoked. The one exception is a peer whom the member chose, and whom their last
+//! view lists. It is given that member's own queued edits, and is asked for verdicts by id.
 
 use foldhash::HashMap;
 use futures_util::future::join_all;
-use hearth_core::page::PAGE_ROWS;
+use hearth_core::page::{Core, PAGE_ROWS};
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{Did, GroupId, Page, PageKey, Seq, Standing};
@@ -166,7 +166,7 @@ impl<S: Site> Access<'_, S> {
         })
     }
 
-    async fn ask_host(&mut self, groups: &[GroupId]) {
+    pub(super) async fn ask_host(&mut self, groups: &[GroupId]) {
         groups.iter().for_each(|group| _ = self.words.remove(group));
         if self.cut_off {
             return;
@@ -216,9 +216,11 @@ fn lists(view: &View, did: &Did) -> bool {
 
 /// Fetches a group's first pages of members into its view. Returns whether they are all held.
 pub fn warm_members(client: &mut Client, group: GroupId) -> bool {
-    let Some(core) = client.view(group).and_then(View::core) else {
-        return false;
-    };
+    let pages = client.view(group).and_then(View::core).map(first_members);
+    pages.is_some_and(|pages| client.load(group, &pages))
+}
+
+pub(super) fn first_members(core: &Core) -> Vec<PageKey> {
     let pages = 0..core.known.div_ceil(PAGE_ROWS).min(WARM_PAGES);
-    client.load(group, &pages.map(PageKey::Members).collect::<Vec<_>>())
+    pages.map(PageKey::Members).collect()
 }

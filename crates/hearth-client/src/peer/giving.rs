@@ -3,11 +3,12 @@
 
 use foldhash::HashSet;
 use hearth_core::wire::PostStatus;
-use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetLog, GetVerdicts};
-use hearth_core::{Blob, EditId, Frame, GroupId, Invalid, PostAt, Receipt, Seq, Signed};
+use hearth_core::wire::call::{self, Body, BodyRef, GetBodies, GetLog, GetVerdicts, GetView};
+use hearth_core::{Blob, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Seq, Signed};
 
-use super::access::{Access, Clearance};
+use super::access::{Access, Clearance, first_members};
 use super::session::Question;
+use super::taking::CHANNELS;
 use super::{BATCH_BYTES, Batch, Failure, Index, Item, Line, Session, Site, Stamp};
 
 /// The questions that a peer may ask in one turn, for each group that this side named.
@@ -31,6 +32,7 @@ impl<L: Line> Session<L> {
             }
             | Question::Verdicts { group, .. }
             | Question::Frames { group, .. }
+            | Question::View { group }
             | Question::Bodies { group, .. }) = question
             else {
                 return Err(Invalid::Shape("its question names no group").into());
@@ -60,6 +62,7 @@ impl<L: Line> Session<L> {
                     self.send(&access.bodies(group, clearance, &posts).await?)
                         .await?
                 }
+                Question::View { .. } => self.send(&access.view(group, clearance).await).await?,
                 Question::Done { .. } => unreachable!("it ends the turn"),
             }
         }
@@ -222,6 +225,33 @@ impl<S: Site> Access<'_, S> {
                 false => Vec::new(),
             }
         })
+    }
+
+    /// The host's own answer, with no bodies. It may be newer than the host's word on the peer, so
+    /// that is asked for again.
+    async fn view(&mut self, group: GroupId, clearance: Clearance) -> Option<call::View> {
+        let core = self
+            .site
+            .with(|client, _| client.view(group)?.core().cloned());
+        let core = core.filter(|_| matches!(clearance, Clearance::Reader(_)) && !self.cut_off)?;
+        let keys = [PageKey::Core]
+            .into_iter()
+            .chain(first_members(&core))
+            .collect();
+        let newest = (0..CHANNELS).take(core.channels.len()).collect();
+        let view = self
+            .site
+            .call(GetView {
+                group,
+                keys,
+                newest,
+                bodies: 0,
+            })
+            .await
+            .ok()?;
+        self.ask_host(&[group]).await;
+        matches!(self.last_known(group), Clearance::Reader(last) if view.seq <= last)
+            .then_some(view)
     }
 
     /// The bodies of those posts that this view would show, where their owners allow it.

@@ -65,6 +65,8 @@ pub(super) enum Question {
     Verdicts { group: GroupId, ids: Vec<EditId> },
     /// For the frames that follow an entry.
     Frames { group: GroupId, after: Seq },
+    /// For the newest pages, under the host's signature.
+    View { group: GroupId },
     /// For the bodies of posts.
     Bodies { group: GroupId, posts: Vec<PostAt> },
     /// The turn is over. `taken` edits are on the taker's disk, and it had no room for `left`.
@@ -254,7 +256,7 @@ impl<L: Line> Session<L> {
         let count = match &question {
             Question::Items { ids, .. } | Question::Verdicts { ids, .. } => ids.len(),
             Question::Bodies { posts, .. } => posts.len(),
-            Question::Ranges { .. } | Question::Frames { .. } => 0,
+            Question::Ranges { .. } | Question::Frames { .. } | Question::View { .. } => 0,
             &Question::Done { taken, left } => {
                 self.tally.given = self.tally.given.saturating_add(taken);
                 self.tally.left = self.tally.left.saturating_add(left);

@@ -12,8 +12,10 @@ use crate::{Client, View};
 
 /// Questions of one kind about one group. What is left waits for the next session.
 const ROUNDS: usize = 32;
-/// The channels whose missing bodies are asked for.
-const BODY_CHANNELS: usize = 16;
+/// The channels whose newest pages and missing bodies are asked for.
+pub(super) const CHANNELS: ChannelNo = 16;
+/// A view that gains this many entries from one answer may be far enough behind to jump.
+const FAR_ENTRIES: u64 = 4096;
 
 impl<L: Line> Session<L> {
     pub(super) async fn take(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
@@ -47,7 +49,7 @@ impl<L: Line> Session<L> {
 
     async fn take_frames(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
         let seq = |client: &Client| client.view(group).map_or(0, View::seq);
-        for _ in 0..ROUNDS {
+        for round in 0..ROUNDS {
             let after = site.with(|client, _| seq(client));
             let frames: Vec<Frame> = self.ask(Question::Frames { group, after }).await?;
             let mut entries = 0;
@@ -62,6 +64,16 @@ impl<L: Line> Session<L> {
                     break;
                 }
                 entries += gained;
+            }
+            if round == 0
+                && entries >= FAR_ENTRIES
+                && let Some(view) = self.ask(Question::View { group }).await?
+            {
+                entries = site.with(|client, _| {
+                    client
+                        .offer_view(group, &view)
+                        .map(|()| seq(client).saturating_sub(after))
+                })?;
             }
             self.tally.entries += entries;
             if entries == 0 {
@@ -87,6 +99,9 @@ impl<L: Line> Session<L> {
         // Ranges give away ids, so the set is the one that this peer could take anyway.
         let index = access.offer(group, clearance, &own);
         let mut found = self.compare(Some(group), &index, ROUNDS).await?;
+        if clearance == Clearance::Listed && access.entrusts(clearance) {
+            found.ours.extend(site.with(|_, cargo| cargo.stamps(group)));
+        }
         self.take_verdicts(site, group, &found.ours, &own).await?;
 
         site.with(|_, cargo| found.theirs.retain(|stamp| cargo.lacks(group, *stamp)));
@@ -162,7 +177,7 @@ impl<L: Line> Session<L> {
     }
 
     async fn take_bodies(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
-        for channel in 0..BODY_CHANNELS as ChannelNo {
+        for channel in 0..CHANNELS {
             let posts = site.with(|client, _| unavailable(client, group, channel));
             if posts.is_empty() {
                 continue;
