@@ -83,6 +83,7 @@ impl HomeArgs {
             served = api => served?,
             ended = tokio::spawn(home.clone().run_link()) => ended?,
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
+            ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
             ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
             ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,
             _ = interrupt.recv() => {}

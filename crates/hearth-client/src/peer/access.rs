@@ -40,7 +40,7 @@ pub(super) struct Access<'a, S> {
     pub(super) peer: Peer,
     /// Whether the member here chose this peer.
     chosen: bool,
-    /// The groups that this side named.
+    /// The groups that this side would name. A listener names only those that it has heard.
     pub(super) named: Vec<GroupId>,
     /// Those that the peer named too.
     pub(super) shared: Vec<GroupId>,
@@ -68,22 +68,22 @@ impl<L: Line> Session<L> {
             words,
             cut_off: false,
         };
-        let mut theirs: Vec<GroupId>;
         if self.dialled {
             access.name(None).await;
             self.send(&access.named).await?;
-            theirs = self.receive().await?;
-            theirs.sort_unstable();
-        } else {
-            theirs = self.receive().await?;
-            theirs.sort_unstable();
+        }
+        let mut theirs: Vec<GroupId> = self.receive().await?;
+        theirs.sort_unstable();
+        if !self.dialled {
             access.name(Some(&theirs)).await;
-            self.send(&access.named).await?;
         }
         access.shared = access.named.clone();
         access
             .shared
             .retain(|group| theirs.binary_search(group).is_ok());
+        if !self.dialled {
+            self.send(&access.shared).await?;
+        }
         self.tally.groups = access.shared.len() as u64;
         for taking in [self.dialled, !self.dialled] {
             match taking {

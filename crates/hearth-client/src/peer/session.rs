@@ -13,8 +13,10 @@ use super::{Batch, Failure, Genuine, Index, Line};
 
 /// The most bytes in a message from someone who may be a stranger, and in any question.
 const QUESTION_BYTES: usize = 512 << 10;
-/// The most bytes in an answer. The largest is a view.
-const ANSWER_BYTES: usize = 32 << 20;
+/// The most bytes in an answer.
+const ANSWER_BYTES: usize = 8 << 20;
+/// The most bytes in any other message between one member's servers. The largest is a view.
+const OWN_BYTES: usize = 32 << 20;
 /// The characters of a peer's refusal that are kept.
 const REFUSAL_CHARS: usize = 300;
 
@@ -212,9 +214,9 @@ impl<L: Line> Session<L> {
         self.receive_up_to(QUESTION_BYTES).await
     }
 
-    /// Receives one message that may be long, because this side asked for it.
-    pub async fn answer<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
-        self.receive_up_to(ANSWER_BYTES).await
+    /// Receives one message that may be long, from another of the member's servers.
+    pub async fn receive_long<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
+        self.receive_up_to(OWN_BYTES).await
     }
 
     async fn receive_up_to<T: DeserializeOwned>(&mut self, max_bytes: usize) -> Result<T, Failure> {
@@ -228,16 +230,16 @@ impl<L: Line> Session<L> {
         }
     }
 
-    /// Gives `ours`, and gets the other side's.
+    /// Gives `ours` to another of the member's servers, and gets its own.
     pub async fn swap<T>(&mut self, ours: &T) -> Result<T, Failure>
     where
         T: Serialize + DeserializeOwned + Send + Sync,
     {
         if self.dialled {
             self.send(ours).await?;
-            return self.answer().await;
+            return self.receive_long().await;
         }
-        let theirs = self.answer().await?;
+        let theirs = self.receive_long().await?;
         self.send(ours).await?;
         Ok(theirs)
     }
@@ -247,7 +249,7 @@ impl<L: Line> Session<L> {
         question: Question,
     ) -> Result<T, Failure> {
         self.send(&question).await?;
-        self.answer().await
+        self.receive_up_to(ANSWER_BYTES).await
     }
 
     /// The peer's next question, unless its turn is over.

@@ -121,11 +121,11 @@ impl<L: Line> Session<L> {
             }
             let (mut edits, _) = self.fetch(Some(group), &mut ids, false).await?;
             edits.retain(|edit| edit.group == group);
-            let offered = edits.len() as u64;
-            let taken = site.with(|client, cargo| cargo.take(client, group, from, edits));
+            let (taken, refused) =
+                site.with(|client, cargo| cargo.take(client, group, from, edits));
             self.tally.taken += taken;
-            left += offered - taken;
-            if taken == 0 {
+            left += refused;
+            if taken == 0 && refused > 0 {
                 break;
             }
         }

@@ -8,7 +8,7 @@ use hearth_client::peer::Cargo;
 use hearth_client::{Applied, Client, Event};
 use hearth_core::wire::Want;
 use hearth_core::{
-    Answer, Did, EditId, Effect, GroupId, PostUri, Reason, Rejection, Seq, Standing, Verdict,
+    Answer, Did, EditId, Effect, GroupId, PostUri, Reason, Rejection, Seq, Standing, Verdict, Wait,
     limits,
 };
 use tokio::time::Instant;
@@ -213,6 +213,9 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
+        if !matches!(answer, Answer::Retry(retry) if retry.why != Wait::Waiting) {
+            self.errands.unanswered.remove(&id);
+        }
         let verdict = match answer {
             Answer::Saved(seq) => Verdict::Saved(seq),
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),

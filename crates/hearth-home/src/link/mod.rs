@@ -5,6 +5,7 @@
 //! the link for a moment, and wait on [`Home::until`] for what they asked of it.
 
 mod epoch;
+mod errands;
 mod events;
 mod following;
 mod saving;
@@ -20,6 +21,7 @@ use hearth_core::{Action, Device, Did, EditId, GroupId, PostUri, PublicKey, Retr
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::errands::Errands;
 pub(crate) use self::following::{Certainty, Followed, News, Seat, VIEW_BODY_BYTES};
 pub(crate) use self::saving::Note;
 use crate::Error;
@@ -50,6 +52,7 @@ pub(crate) struct Link {
     calls: HashMap<u64, oneshot::Sender<Reply>>,
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
+    errands: Errands,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
     /// The members who have had a new edit or verdict since peers last looked.
@@ -79,6 +82,7 @@ impl Link {
             moves: HashMap::new(),
             calls: HashMap::new(),
             notes: Vec::new(),
+            errands: Errands::default(),
             cargo: Cargo::new(quota),
             stirred: HashSet::new(),
         }
@@ -174,8 +178,7 @@ impl Link {
         }
     }
 
-    /// Sends an edit that is on disk, until it has a verdict. One that another key signed is
-    /// carried as it is.
+    /// Sends an edit that is on disk, until it has a verdict.
     pub(crate) fn send(
         &mut self,
         stored: &Stored,
@@ -187,34 +190,23 @@ impl Link {
         if let (Action::Retract { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
             self.cargo.erase(stored.group, uri);
         }
-        let client = self.connection.client();
-        let uncached = record.as_ref().is_some_and(|record| record.uncached);
-        let body = record.map(|record| record.bytes);
         let device = self.devices.get(&stored.author);
-        if let Some(device) = device.filter(|device| device.key.public() == stored.key) {
-            let (group, draft) = (stored.group, stored.draft.clone());
-            client.push(
-                device,
-                Queued {
-                    group,
-                    draft,
-                    body,
-                    uncached,
+        match device.filter(|device| device.key.public() == stored.key) {
+            Some(device) => {
+                let queued = Queued {
+                    group: stored.group,
+                    draft: stored.draft.clone(),
+                    uncached: record.as_ref().is_some_and(|record| record.uncached),
+                    body: record.map(|record| record.bytes),
                     backlog,
-                },
-            )?;
-        } else {
-            let attached = body.map(|bytes| AttachedBody {
-                edit: 0,
-                bytes,
-                uncached,
-            });
-            client.carry(Submission {
-                token: 0,
-                run: stored.run.clone(),
-                bodies: attached.into_iter().collect(),
-                backlog,
-            })?;
+                };
+                self.connection.client().push(device, queued)?;
+            }
+            // A revocation must not wait behind what the revoked key signed.
+            None if matches!(stored.edit.action, Action::RevokeKey { .. }) => {
+                self.carry(stored, record, backlog)?
+            }
+            None => self.errands.add(stored),
         }
         match stored.edit.action {
             Action::Found { .. } | Action::Join { .. } => {
@@ -227,9 +219,34 @@ impl Link {
         Ok(())
     }
 
+    /// Sends an edit that another key signed, as it is.
+    fn carry(&mut self, stored: &Stored, record: Option<Body>, backlog: bool) -> Result<(), Error> {
+        let attach = |Body {
+                          bytes, uncached, ..
+                      }| AttachedBody {
+            edit: 0,
+            bytes,
+            uncached,
+        };
+        let (run, bodies) = (stored.run.clone(), Vec::from_iter(record.map(attach)));
+        self.client().carry(Submission {
+            token: 0,
+            run,
+            bodies,
+            backlog,
+        })?;
+        Ok(())
+    }
+
+    /// How many edits the host has yet to answer.
+    pub(crate) fn pending(&mut self) -> usize {
+        self.client().pending() + self.errands.len()
+    }
+
     /// Stops sending an edit.
     pub(crate) fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) {
         self.client().cancel(group, author, id);
+        self.errands.unanswered.remove(&id);
         self.retries.remove(&id);
         self.moves.remove(&id);
     }

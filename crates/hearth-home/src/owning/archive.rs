@@ -82,6 +82,7 @@ impl Home {
         let (checked, added) = self.db.write(move |db| checked.store(db, &did)).await?;
 
         let imported = checked.take_up(&mut self.link.lock(), added)?;
+        self.changed.notify_waiters();
         // Where the member stands is for the host to say, not the file.
         let groups = checked
             .memberships

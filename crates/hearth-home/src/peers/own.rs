@@ -4,14 +4,17 @@
 use std::io;
 
 use hearth_client::View;
-use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, TlsLine};
+use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, Site, TlsLine};
+use hearth_core::wire::call::GetMembers;
 use hearth_core::{Action, Blob, GroupId, Invalid, PublicKey, Seq, Standing, limits};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::site::Resident;
 use crate::Error;
 use crate::api::KnownDevice;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
+use crate::store::groups::Membership;
 use crate::store::{members, settings};
 use crate::views::CONFIRM_PATIENCE;
 
@@ -44,7 +47,8 @@ impl Resident {
             .await
             .map_err(io::Error::from)?
             .devices;
-        let revoked = known.iter().any(|it| it.key == peer.key && it.revoked);
+        let revoked = known.iter().any(|it| it.key == peer.key && it.revoked)
+            || self.host_says_revoked(peer).await?;
         match (revoked, session.swap(&revoked).await?) {
             (false, false) => {}
             (true, both) => {
@@ -66,12 +70,51 @@ impl Resident {
         for taking in [session.dialled(), !session.dialled()] {
             for &group in if taking { &wanted } else { &asked } {
                 match taking {
-                    true => self.adopt(group, session.answer().await?)?,
+                    true => self.adopt(group, session.receive_long().await?)?,
                     false => session.send(&self.view(group)).await?,
                 }
             }
         }
         session.sync_own(self).await
+    }
+
+    /// A revocation goes to all of a member's groups, so any one of them knows of one that this
+    /// server missed: the member is in it, but not by that key.
+    async fn host_says_revoked(&self, Peer { did, key }: Peer) -> io::Result<bool> {
+        let memberships = self.home.link.lock().memberships(&did);
+        let joined = memberships
+            .iter()
+            .filter(|it| it.standing == Some(Standing::Active));
+        let Some(&Membership { group, .. }) = joined.choose(&mut rand::rng()) else {
+            return Ok(false);
+        };
+        let standing = async |key| {
+            let reply = self
+                .call(GetMembers {
+                    group,
+                    did: Some(did),
+                    key,
+                    from: 0,
+                    limit: Some(1),
+                })
+                .await;
+            reply
+                .ok()
+                .filter(|it| !it.stale)
+                .map(|it| (it.seq, it.members.into_iter().next()))
+        };
+        let Some((seq, None)) = standing(Some(key)).await else {
+            return Ok(false);
+        };
+        let member = standing(None).await.and_then(|(_, member)| member);
+        let revoked = member.is_some_and(|it| it.standing == Standing::Active && it.since <= seq);
+        if revoked {
+            self.home
+                .db
+                .write(move |db| members::note_device(db, &did, &KnownDevice::revoked(key)))
+                .await?;
+        }
+        Ok(revoked)
     }
 
     async fn account(&self, known: &[KnownDevice]) -> Result<Account, Error> {

@@ -4,26 +4,29 @@
 //! pause. A member's new edit or verdict ends the pause for their own servers, and for fellow
 //! members' too if the host is out of reach. Published addresses are dialled only then.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::peer::{Card, Tally};
-use hearth_core::Did;
+use hearth_core::wire::ProblemCode;
+use hearth_core::{Did, GroupId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::contacts::Contact;
+use super::published::cards;
 use crate::Error;
 use crate::api::{Meeting, PeerInfo, PeerKind};
 use crate::home::Home;
+use crate::link::Link;
 use crate::store::edits;
 
 /// The shortest pause, and the longest: with the host in reach, and without.
 const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE_CUT_OFF: Duration = Duration::from_secs(8);
-/// How long the host must be silent for the server to count as cut off.
+/// How long the host must be out of reach, or a view stale, for the server to count as cut off.
 const CUT_OFF: Duration = Duration::from_secs(2);
 /// How often views are made ready for that.
 const PREPARE_PERIOD: Duration = Duration::from_secs(60);
@@ -110,18 +113,17 @@ impl Schedule {
 impl Home {
     /// Dials peers as they come due, for ever.
     pub(crate) async fn keep_syncing(self: Arc<Self>) {
-        let (room, mut prepared) = (Arc::new(Semaphore::new(MEETINGS)), None::<Instant>);
+        let (room, mut lookout) = (Arc::new(Semaphore::new(MEETINGS)), Lookout::default());
         let mut ticks = tokio::time::interval(PAUSE);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
             self.expire_offers();
             self.lend(|client, cargo| cargo.drive(client));
-            let (stirred, cut_off) = self.look_at_link(&mut prepared);
-            let contacts = self
-                .contacts(cut_off)
-                .await
-                .inspect_err(|error| tracing::error!("{error}"));
+            let stirred = std::mem::take(&mut self.link.lock().stirred);
+            let (cut_off, lost) = lookout.look(&mut self.link.lock());
+            let contacts = self.contacts(&lost).await;
+            let contacts = contacts.inspect_err(|error| tracing::error!("{error}"));
             let mut schedule = self.peers.schedule.lock();
             schedule
                 .0
@@ -138,34 +140,65 @@ impl Home {
         }
     }
 
-    /// The members who have had news, and whether the server is cut off.
-    fn look_at_link(&self, prepared: &mut Option<Instant>) -> (HashSet<Did>, bool) {
-        let mut link = self.link.lock();
-        if link.trouble().is_none() && prepared.is_none_or(|at| at.elapsed() > PREPARE_PERIOD) {
-            *prepared = Some(Instant::now());
-            link.group_ids()
-                .into_iter()
-                .for_each(|group| link.prepare_for_peers(group));
-        }
-        let cut_off = link.trouble().is_some_and(|(since, _)| since > CUT_OFF);
-        (std::mem::take(&mut link.stirred), cut_off)
-    }
-
-    /// Published servers are dialled for whoever has edits waiting, and for each group's reader.
-    async fn contacts(&self, cut_off: bool) -> Result<Vec<Contact>, Error> {
+    /// The servers that are published in a `lost` group are dialled for its reader, and for whoever
+    /// has edits waiting.
+    async fn contacts(&self, lost: &HashMap<GroupId, Did>) -> Result<Vec<Contact>, Error> {
         let mut contacts = self.chosen_contacts().await?;
-        if cut_off {
+        if !lost.is_empty() {
             let mut needy = self.db.read(edits::waiting).await?;
-            {
-                let mut link = self.link.lock();
-                for group in link.group_ids() {
-                    needy.extend(link.client().reader(group).map(|it| (it.author, group)));
-                }
-            }
-            for (member, group) in HashSet::<_>::from_iter(needy) {
+            needy.retain(|(member, group)| lost.get(group).is_some_and(|reader| reader != member));
+            for (member, group) in lost.iter().map(|(group, did)| (*did, *group)).chain(needy) {
                 self.add_published(&mut contacts, member, group, false);
             }
         }
         Ok(contacts)
+    }
+}
+
+/// Watches for the host to be out of reach. A node that has lost its majority still answers.
+#[derive(Default)]
+struct Lookout {
+    /// Since when each view has been stale.
+    stale: HashMap<GroupId, Instant>,
+    prepared: Option<Instant>,
+}
+
+impl Lookout {
+    /// Whether the server is cut off at all; and the groups that are, and that have published
+    /// addresses, each with the member who reads it.
+    fn look(&mut self, link: &mut Link) -> (bool, HashMap<GroupId, Did>) {
+        let prepare = link.trouble().is_none()
+            && self.prepared.is_none_or(|at| at.elapsed() > PREPARE_PERIOD);
+        if prepare {
+            self.prepared = Some(Instant::now());
+        }
+        let offline = link.trouble().is_some_and(|(since, _)| since > CUT_OFF);
+        let (mut cut_off, mut lost, before) =
+            (offline, HashMap::new(), std::mem::take(&mut self.stale));
+        for group in link.group_ids() {
+            if prepare {
+                link.prepare_for_peers(group);
+            }
+            let problem = link.followed(group).and_then(|it| it.problem.as_ref());
+            let hopeless = problem.is_some_and(|it| it.error != ProblemCode::Unavailable);
+            let client = link.client();
+            if !hopeless && (offline || client.status(group).is_some_and(|it| !it.fresh)) {
+                let since = before.get(&group).copied().unwrap_or_else(Instant::now);
+                self.stale.insert(group, since);
+                if offline || since.elapsed() > CUT_OFF {
+                    cut_off = true;
+                    let published = client
+                        .view(group)
+                        .is_some_and(|view| !cards(view).is_empty());
+                    lost.extend(
+                        client
+                            .reader(group)
+                            .filter(|_| published)
+                            .map(|it| (group, it.author)),
+                    );
+                }
+            }
+        }
+        (cut_off, lost)
     }
 }

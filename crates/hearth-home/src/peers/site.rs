@@ -152,6 +152,7 @@ impl Archive for Resident {
         checked.take_up(&mut link, added)?;
         link.stirred.insert(did);
         self.home.settled.notify_waiters();
+        self.home.changed.notify_waiters();
         Ok(())
     }
 }

@@ -96,6 +96,11 @@ impl Stored {
         self.fate == Fate::Pending || self.seq().is_some()
     }
 
+    /// Whether it was given up on without a verdict.
+    pub(crate) fn is_refused(&self) -> bool {
+        matches!(self.fate, Fate::Refused(_))
+    }
+
     /// Whether it failed for who signed it, so that another device's would not have.
     pub(crate) fn is_disowned(&self) -> bool {
         match &self.fate {

@@ -100,9 +100,7 @@ impl Home {
     ) -> Result<Prepared, Error> {
         let queued = {
             let mut link = self.link.lock();
-            if link.client().pending() >= PENDING_EDITS
-                && writing.action.class() != Class::Withdrawal
-            {
+            if link.pending() >= PENDING_EDITS && writing.action.class() != Class::Withdrawal {
                 return Err(Error::Unavailable(format!(
                     "the outbox holds its limit of {PENDING_EDITS} pending edits; let it drain"
                 )));

@@ -227,7 +227,8 @@ impl Cargo {
         Some((held.author, held.parcel.receipt.clone()?))
     }
 
-    /// Takes those of `edits` that there is room for, and returns how many. A retraction erases its
+    /// Takes those of `edits` that there is room for, and returns how many are new and how many are
+    /// left. A retraction erases its
     /// post's bodies even if there is none.
     pub(super) fn take(
         &mut self,
@@ -235,11 +236,11 @@ impl Cargo {
         group: GroupId,
         from: Did,
         edits: Vec<Genuine>,
-    ) -> u64 {
+    ) -> (u64, u64) {
         let Some((since, mut retracted)) =
             client.view(group).map(|it| (it.seq(), retracted_in(it)))
         else {
-            return 0;
+            return (0, 0);
         };
         let retractions = edits
             .iter()
@@ -249,7 +250,7 @@ impl Cargo {
             client.erase(group, uri);
             retracted.insert(uri);
         }
-        let (mut room, mut taken) = (self.room(&from), 0);
+        let (mut room, mut taken, mut left) = (self.room(&from), 0, 0);
         for edit in edits {
             let hold = self.holds.entry(group).or_default();
             let shown = |uri| !retracted.contains(&uri) && !hold.is_retracted(uri);
@@ -262,7 +263,6 @@ impl Cargo {
             if known
                 .is_some_and(|held| body.is_none() || held.parcel.body.is_some() || !held.is_open())
             {
-                taken += 1;
                 continue;
             }
             self.serial += 1;
@@ -280,11 +280,13 @@ impl Cargo {
             if room.claim(&held) {
                 hold.insert(edit.id, held);
                 taken += 1;
+            } else {
+                left += 1;
             }
         }
         self.make_room(&from);
         self.drive(client);
-        taken
+        (taken, left)
     }
 
     /// Takes in a receipt whose signature holds.

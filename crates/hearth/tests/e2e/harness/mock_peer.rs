@@ -75,7 +75,7 @@ impl MockPeer {
 
     pub(crate) fn ask<T: DeserializeOwned>(&mut self, question: Question) -> T {
         self.send(&question);
-        self.runtime.block_on(self.session.answer()).unwrap()
+        self.runtime.block_on(self.session.receive_long()).unwrap()
     }
 
     /// Ends this side's turn, and has `answer` answer the server's questions. Returns whether the
