@@ -28,7 +28,6 @@ mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::available_parallelism;
 
 use axum::body::Body;
 use axum::routing::post;
@@ -47,7 +46,7 @@ use crate::api::xrpc::{self, Failure};
 use crate::bodies::Bodies;
 use crate::feed::Feeds;
 use crate::node::proposal::Fates;
-use crate::node::{Node, Threads};
+use crate::node::{Node, Threads, half_the_cores};
 use crate::priority::Priority;
 
 /// A node's way in for edits.
@@ -70,7 +69,7 @@ impl Admission {
         config: &Config,
     ) -> Arc<Self> {
         // Checking signatures is at most half of a node's work.
-        let gates = available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
+        let gates = half_the_cores();
         let admission = Arc::new(Self {
             node: node.clone(),
             bodies,

@@ -1,8 +1,8 @@
-//! Which shard the apply thread works on next.
+//! Which shard an apply thread works on next.
 //!
 //! A shard's tasks keep their order, but shards need not: a live command or a read should not wait
-//! for other shards' backlog, however long that has waited. So live tasks go first, oldest first,
-//! and only a flood of them must stop now and then to leave the rest a share.
+//! for other shards' backlog, however long that has waited. So live tasks go first, their shards
+//! in turn, and only a flood of them must stop now and then to leave the rest a share.
 
 use std::collections::VecDeque;
 
@@ -27,8 +27,9 @@ type Place = (ShardId, u64);
 pub(super) struct Agenda {
     /// For each shard, how many tasks were taken, and those that are left.
     shards: HashMap<ShardId, (u64, VecDeque<Work>)>,
-    /// Both are in order of arrival, and neither starts with a task that was taken.
+    /// The shards that have a live task, in turn, each with the number of its last.
     live: VecDeque<Place>,
+    /// The other tasks, in order of arrival. It never starts with one that was taken.
     patient: VecDeque<Place>,
     /// While both kinds wait, how far live tasks are past their share.
     live_lead_bytes: usize,
@@ -42,9 +43,12 @@ impl Agenda {
         };
         let (taken, tasks) = self.shards.entry(work.shard).or_default();
         let place = (work.shard, *taken + tasks.len() as u64);
-        match is_live {
-            true => self.live.push_back(place),
-            false => self.patient.push_back(place),
+        if !is_live {
+            self.patient.push_back(place);
+        } else if let Some(earlier) = self.live.iter_mut().find(|(shard, _)| *shard == work.shard) {
+            *earlier = place;
+        } else {
+            self.live.push_back(place);
         }
         tasks.push_back(work);
     }
@@ -61,7 +65,10 @@ impl Agenda {
         let work = tasks.pop_front()?;
         *taken += 1;
         let is_taken = |(shard, number): &mut Place| *number < self.shards[shard].0;
-        while self.live.pop_front_if(is_taken).is_some() {}
+        if is_live {
+            self.live.rotate_left(1);
+        }
+        self.live.retain_mut(|place| !is_taken(place));
         while self.patient.pop_front_if(is_taken).is_some() {}
 
         let size_bytes = match &work.task {
@@ -117,6 +124,12 @@ mod tests {
     fn a_live_command_passes_other_shards_backlog_but_never_its_own() {
         let commands = [(1, false), (2, false), (1, false), (2, true), (2, false)];
         assert_eq!(order(&commands), [1, 3, 0, 2, 4]);
+    }
+
+    #[test]
+    fn a_flooded_shard_does_not_hold_up_anothers_live_command() {
+        let commands = [(1, true), (1, true), (1, true), (2, true)];
+        assert_eq!(order(&commands), [0, 3, 1, 2]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The threads that run the machine: one applies commands, and one does its background work.
+//! The threads that run the machine: some apply commands, and one does its background work.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
@@ -104,7 +104,7 @@ impl Applier {
     }
 }
 
-/// Flushes, merges and moves snapshots, until the apply thread stops.
+/// Flushes, merges and moves snapshots, until the apply threads stop.
 pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Result<()> {
     let mut upkeep_at = Instant::now();
     loop {

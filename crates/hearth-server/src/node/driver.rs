@@ -46,7 +46,7 @@ pub(super) enum Waiter {
     Read(oneshot::Sender<Result<(), Refusal>>),
 }
 
-/// One task for the apply thread.
+/// One task for an apply thread.
 pub(super) struct Work {
     pub(super) shard: ShardId,
     pub(super) task: Task,
@@ -57,7 +57,8 @@ pub(super) struct Driver {
     pub(super) node: Arc<Node>,
     pub(super) consensus: Consensus,
     pub(super) jobs: Sender<wal::Job>,
-    pub(super) work: Sender<Vec<Work>>,
+    /// One for each apply thread. A shard's tasks always go to the same.
+    pub(super) work: Vec<Sender<Vec<Work>>>,
     pub(super) herald: Arc<Herald>,
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
@@ -175,22 +176,7 @@ impl Driver {
         }
         // Routes go first, so that reads of a shard stop before its state is discarded.
         self.announce(output.events);
-        if !output.tasks.is_empty() {
-            let work = output.tasks.into_iter().map(|(shard, task)| {
-                let token = match task {
-                    Task::Apply { token, .. } => token,
-                    Task::Read(token) => Some(token),
-                    _ => None,
-                };
-                let waiter = token.and_then(|token| self.waiters.remove(&token));
-                Work {
-                    shard,
-                    task,
-                    waiter,
-                }
-            });
-            self.work.send(work.collect()).ok();
-        }
+        self.hand_out(output.tasks);
 
         if self.has_plan && self.consensus.is_ready() {
             self.node.folder.remove_plan()?;
@@ -203,6 +189,28 @@ impl Driver {
             asker.send(()).ok();
         }
         Ok(())
+    }
+
+    fn hand_out(&mut self, tasks: Vec<(ShardId, Task)>) {
+        let mut batches: Vec<_> = self.work.iter().map(|_| Vec::new()).collect();
+        for (shard, task) in tasks {
+            let token = match task {
+                Task::Apply { token, .. } => token,
+                Task::Read(token) => Some(token),
+                _ => None,
+            };
+            let waiter = token.and_then(|token| self.waiters.remove(&token));
+            batches[usize::from(shard.0) % self.work.len()].push(Work {
+                shard,
+                task,
+                waiter,
+            });
+        }
+        for (applier, batch) in self.work.iter().zip(batches) {
+            if !batch.is_empty() {
+                applier.send(batch).ok();
+            }
+        }
     }
 
     fn announce(&mut self, events: Vec<Event>) {

@@ -1,12 +1,12 @@
 //! One node: its replicas, the threads that drive them, and its links to the other nodes.
 //!
-//! Five threads do the work, and each hands on a whole batch at a time:
+//! Five kinds of thread do the work, and each hands on a whole batch at a time:
 //!
 //! | Thread | Its job |
 //! |---|---|
 //! | `consensus` | Runs Raft for all shards, and itself reads and writes the quick links. |
 //! | `wal` | Writes and syncs the write-ahead log. |
-//! | `apply` | Decides and applies committed commands, and answers proposals. |
+//! | `apply` | Decides and applies committed commands, and answers proposals. Several share out the shards. |
 //! | `flush` | Makes checkpoints durable, and moves snapshots. |
 //! | `bulk` | Reads and writes the bulk links. |
 //!
@@ -50,6 +50,11 @@ use crate::credentials::Credentials;
 
 /// Each shard's route. One that is missing has the default.
 pub type Routes = HashMap<ShardId, Route>;
+
+/// How many threads to give to one kind of work: one for every two cores, up to eight.
+pub(crate) fn half_the_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8))
+}
 
 /// Hears of changes to this node's state. Its methods hold up the thread that calls them.
 #[expect(unused_variables, reason = "by default, nothing is done")]

@@ -5,15 +5,21 @@
 //! thread has much to do, each of them therefore rests between its rounds, and finds several
 //! messages waiting.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// The node is pressed once the apply thread has worked for this long within one [`SPELL`].
+/// The node is pressed once an apply thread has worked for this long within one [`SPELL`].
 const ONSET: Duration = Duration::from_millis(30);
 /// It then stays pressed for as long again.
 const SPELL: Duration = Duration::from_millis(100);
-/// A live edit meets about a dozen rests on its way, and waits out half of each.
-const REST: Duration = Duration::from_micros(1500);
+/// The least time between a pressed thread's rounds. A live edit meets about a dozen on its way.
+const BEAT: Duration = Duration::from_micros(1200);
+
+thread_local! {
+    /// When this thread's last rest ended.
+    static RESTED: Cell<Instant> = Cell::new(Instant::now());
+}
 
 /// Whether the node is short of processor time.
 pub(crate) struct Pressure {
@@ -32,15 +38,19 @@ impl Default for Pressure {
 }
 
 impl Pressure {
-    /// Blocks the calling thread for a moment if the node is pressed. Nothing wakes it sooner.
+    /// If the node is pressed, blocks the calling thread until a beat has passed since it last came
+    /// back from here. Nothing wakes it sooner.
     pub(crate) fn rest(&self) {
-        if (self.start.elapsed().as_micros() as u64) < self.until_us.load(Relaxed) {
-            std::thread::sleep(REST);
+        let now_us = self.start.elapsed().as_micros() as u64;
+        if now_us < self.until_us.load(Relaxed) {
+            let next = RESTED.get() + BEAT;
+            std::thread::sleep(next.saturating_duration_since(Instant::now()));
+            RESTED.set(Instant::now());
         }
     }
 }
 
-/// Measures the apply thread's work.
+/// Measures one apply thread's work.
 pub(super) struct Gauge<'a> {
     pressure: &'a Pressure,
     since: Instant,

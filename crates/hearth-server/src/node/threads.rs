@@ -131,16 +131,22 @@ impl Opened {
             apply::work_in_background(node, wakes)
         })?;
 
-        let (work, waiting_work) = mpsc::channel();
-        let applier = Applier {
-            node: node.clone(),
-            herald: herald.clone(),
-            strangers: strangers.clone(),
-            background,
-        };
-        threads.spawn("apply", Priority::Working, move |_| {
-            applier.run(waiting_work)
-        })?;
+        // Applying is at most half of a node's work.
+        let appliers = super::half_the_cores();
+        let mut work = Vec::new();
+        for _ in 0..appliers {
+            let (sender, waiting_work) = mpsc::channel();
+            work.push(sender);
+            let applier = Applier {
+                node: node.clone(),
+                herald: herald.clone(),
+                strangers: strangers.clone(),
+                background: background.clone(),
+            };
+            threads.spawn("apply", Priority::Working, move |_| {
+                applier.run(waiting_work)
+            })?;
+        }
 
         let driver = Driver {
             node: node.clone(),
