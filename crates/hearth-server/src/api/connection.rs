@@ -173,7 +173,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     fn receive(&mut self, message: ClientMessage) -> Result<(), End> {
         let mut parts = self.parts.iter_mut();
         match parts.try_fold(message, |message, part| part.receive(message)) {
-            // A relay has no log to check a header against.
+            // Only a node that reads for its own clients shows a header where nobody checks it.
             None | Some(ClientMessage::Seen(_)) => Ok(()),
             Some(ClientMessage::Error(_)) => Err(End::Gone),
             Some(ClientMessage::Ping(Beat { token })) => {

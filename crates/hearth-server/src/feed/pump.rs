@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hearth_core::wire::call::{GetGroup, Method};
 use hearth_core::wire::{Problem, ProblemCode, ServerMessage};
-use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
+use hearth_core::{Checkpoint, Frame, FrameHeader, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::buffer::{self, Buffer};
@@ -63,6 +63,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         feed: &feed,
         head: 0,
         epoch: None,
+        seen: None,
         counted_bytes: 0,
     };
     let unread = async {
@@ -89,6 +90,8 @@ struct Pump<'a> {
     head: Seq,
     /// The epoch of everything in the feed, once a supplier has told it.
     epoch: Option<u32>,
+    /// The header of the newest frame from upstream.
+    seen: Option<Signed<FrameHeader>>,
     /// This feed's part of the size of all feeds.
     counted_bytes: usize,
 }
@@ -205,6 +208,11 @@ impl Pump<'_> {
     async fn take_from(&mut self, upstream: &Upstream) -> Result<(), Halt> {
         let (feed, group) = (self.feed, self.feed.group);
         let link = upstream.link(Lane::Frames).await?;
+        // The readers who hold these entries stay connected here, and so do not show them.
+        self.seen
+            .clone()
+            .map(|header| link.show(header))
+            .transpose()?;
         let mut subscription = link.follow(group, self.head)?;
         feed.supplier
             .send_replace(Some(Supplier::Upstream(link.clone())));
@@ -231,7 +239,12 @@ impl Pump<'_> {
                     }
                 }
             }
+            let newest = frames.last().map(|frame| frame.header.clone());
+            let before = self.head;
             self.publish(frames, checkpoint)?;
+            if self.head > before {
+                self.seen = newest;
+            }
         }
     }
 

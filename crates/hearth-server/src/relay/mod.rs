@@ -7,6 +7,7 @@
 mod cli;
 mod credentials;
 mod forward;
+mod lookout;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::runtime::Runtime;
 pub use self::cli::RelayArgs;
 pub use self::credentials::RelayCredentials;
 use self::forward::Forwarder;
+use self::lookout::Lookout;
 use crate::Tls;
 use crate::api::{Listener, Part, Service};
 use crate::feed::SendThreads;
@@ -51,7 +53,7 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Starts listening. Upstreams are connected to when they are first needed.
+    /// Starts listening. It needs no upstream to be up yet.
     pub fn start(config: RelayConfig) -> Result<Self> {
         ensure!(
             config.listen.ip().is_loopback() || config.tls.is_some() || config.behind_proxy,
@@ -73,6 +75,7 @@ impl Relay {
         let runtime = builder.thread_name("relay").enable_all().build()?;
         let runtime = relay.runtime.insert(runtime).handle().clone();
         let _entered = runtime.enter();
+        let lookout = Lookout::start(passes.host(), upstreams.clone().into());
         let reads = Reads::new(
             passes,
             Source::Relay(upstreams.clone()),
@@ -84,7 +87,11 @@ impl Relay {
         let _entered = clients.enter();
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
         relay.address = listener.address()?;
-        clients.spawn(listener.serve(Arc::new(Front { reads, upstreams })));
+        clients.spawn(listener.serve(Arc::new(Front {
+            reads,
+            upstreams,
+            lookout,
+        })));
         Ok(relay)
     }
 
@@ -106,17 +113,25 @@ impl Drop for Relay {
 struct Front {
     reads: Arc<Reads>,
     upstreams: Arc<[Arc<Upstream>]>,
+    lookout: Arc<Lookout>,
 }
 
 impl Service for Front {
     fn hello(&self) -> Hello {
-        self.reads.hello(FIRST_CREDIT)
+        Hello {
+            epoch: self.lookout.epoch(),
+            ..self.reads.hello(FIRST_CREDIT)
+        }
     }
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
         let forwarder = Forwarder::new(caller.clone(), self.upstreams.clone());
-        vec![Box::new(forwarder), Box::new(Session::new(caller))]
+        vec![
+            Box::new(forwarder),
+            Box::new(Session::new(caller)),
+            Box::new(self.lookout.clone()),
+        ]
     }
 
     fn routes(&self) -> Router {

@@ -11,7 +11,7 @@ use hearth_core::wire::{
     Audience, Beat, Call, ClientMessage, Follow, Pass, Probe, Problem, ProblemCode, Reply, Request,
     ServerMessage, Unfollow,
 };
-use hearth_core::{GroupId, Seq};
+use hearth_core::{FrameHeader, GroupId, Seq, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -119,6 +119,11 @@ impl Link {
     pub(crate) fn report_audience(&self, group: GroupId, readers: usize) -> Result<(), Problem> {
         let readers = readers.try_into().unwrap_or(u32::MAX);
         self.send(ClientMessage::Audience(Audience { group, readers }))
+    }
+
+    /// Shows a frame's header, so that the host notices if it has lost those entries.
+    pub(crate) fn show(&self, header: Signed<FrameHeader>) -> Result<(), Problem> {
+        self.send(ClientMessage::Seen(header))
     }
 
     fn send(&self, message: ClientMessage) -> Result<(), Problem> {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures_util::StreamExt;
 use hearth_client::{Address, Network, WebSocket};
-use hearth_core::wire::{Call, Pass, Problem, ProblemCode, Reply, ServerMessage};
+use hearth_core::wire::{Call, Hello, Pass, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -75,6 +75,12 @@ impl Upstream {
 
     /// A connection of the caller's own, and the operator's pass for it.
     pub(crate) async fn connect(&self) -> Result<(WebSocket, Pass), Problem> {
+        let (socket, hello) = self.greet().await?;
+        Ok((socket, self.passes.answer(hello.challenge)))
+    }
+
+    /// A new connection, and the greeting that came on it.
+    pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
         let cause = match timeout(DIAL_WAIT, self.dial()).await {
             Ok(Ok(connection)) => return Ok(connection),
             Ok(Err(error)) => error.to_string(),
@@ -89,7 +95,7 @@ impl Upstream {
         )))
     }
 
-    async fn dial(&self) -> anyhow::Result<(WebSocket, Pass)> {
+    async fn dial(&self) -> anyhow::Result<(WebSocket, Hello)> {
         let mut socket = self.network.open(&self.address).await?;
         let first = socket.next().await.context("it hung up")??;
         let Some(ServerMessage::Hello(hello)) = ServerMessage::decode(first.as_payload())? else {
@@ -99,7 +105,7 @@ impl Upstream {
             hello.host == self.passes.host(),
             "it belongs to another host than these credentials do"
         );
-        Ok((socket, self.passes.answer(hello.challenge)))
+        Ok((socket, hello))
     }
 
     /// The shared connection for `lane`.

@@ -6,6 +6,7 @@ use std::path::Path;
 use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage};
 use hearth_core::{FrameHeader, SecretKey, Signed, Wait};
 
+use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually, http};
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -60,25 +61,85 @@ async fn start_epoch(cluster: &Cluster, node: usize) {
     cluster.ready().await;
 }
 
+fn back_up(cluster: &mut Cluster) {
+    while_stopped(cluster, |_, data| {
+        copy_folder(data, &data.with_file_name("backup"))
+    });
+}
+
+async fn restore(cluster: &mut Cluster) {
+    while_stopped(cluster, |_, data| {
+        fs::remove_dir_all(data).unwrap();
+        fs::rename(data.with_file_name("backup"), data).unwrap();
+    });
+    cluster.ready().await;
+}
+
+async fn until_halted(cluster: &Cluster, node: usize, groups: &[Group]) {
+    let is_halted = async || {
+        let halted = &cluster.admin(node, "/status").await["halted"];
+        let halted = halted.as_array().unwrap();
+        let has = |group: &Group| halted.contains(&serde_json::json!(group.id));
+        (halted.len() == groups.len() && groups.iter().all(has)).then_some(())
+    };
+    eventually("exactly these groups are halted", is_halted).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_relays_passes_on_what_readers_have_seen_and_the_new_epoch() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    let followed = cluster.connect(1).await.found(&owner).await;
+    let shown = cluster.connect(1).await.found(&owner).await;
+    back_up(&mut cluster);
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    for group in [followed, shown] {
+        cluster.connect(1).await.save(&owner.posts(group, 1)).await;
+    }
+    let mut reader = Reader::start(far.address(), after(followed, 0)).await;
+    let saved = cluster
+        .connect(1)
+        .await
+        .save(&owner.posts(followed, 1))
+        .await;
+    reader.reach(saved[0]).await;
+    let genuine = header_after(&cluster, shown, 2).await;
+    restore(&mut cluster).await;
+
+    // One reader never left its relay. Another comes with a header, after a forged one.
+    let claim = FrameHeader {
+        last: 99,
+        ..genuine.unverified().unwrap()
+    };
+    let mut other = connect(far.address()).await;
+    for header in [
+        Signed::new(&claim, &SecretKey::from_seed(&[1; 32])),
+        genuine,
+    ] {
+        other.send(ClientMessage::Seen(header)).await;
+    }
+    until_halted(&cluster, 1, &[followed, shown]).await;
+
+    start_epoch(&cluster, 1).await;
+    let epoch = cluster.connect(1).await.hello.epoch;
+    let is_told = async || (connect(far.address()).await.hello.epoch == epoch).then_some(());
+    eventually("the relay states the new epoch", is_told).await;
+    assert!(epoch > Some(1));
+}
+
 #[tokio::test]
 async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new_epoch() {
     let mut cluster = Cluster::start(3).await;
     let owner = Member::new();
     let group = cluster.connect(1).await.found(&owner).await;
     let other = cluster.connect(1).await.found(&owner).await;
-    while_stopped(&mut cluster, |_, data| {
-        copy_folder(data, &data.with_file_name("backup"))
-    });
+    back_up(&mut cluster);
     assert_eq!(
         cluster.connect(1).await.save(&owner.posts(group, 1)).await,
         [3]
     );
     let genuine = header_after(&cluster, group, 2).await;
-    while_stopped(&mut cluster, |_, data| {
-        fs::remove_dir_all(data).unwrap();
-        fs::rename(data.with_file_name("backup"), data).unwrap();
-    });
-    cluster.ready().await;
+    restore(&mut cluster).await;
 
     // Neither a forged header nor a true one that the group has reached stops anything.
     let claim = FrameHeader {
@@ -91,10 +152,7 @@ async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new
         reader.send(ClientMessage::Seen(header)).await;
     }
     for node in 1..=3 {
-        let only_group = serde_json::json!([group.id]);
-        let is_halted =
-            async || (cluster.admin(node, "/status").await["halted"] == only_group).then_some(());
-        eventually("the group is halted", is_halted).await;
+        until_halted(&cluster, node, &[group]).await;
         assert_refused(&cluster, node, &owner, group).await;
     }
     assert_eq!(

@@ -1,0 +1,118 @@
+//! A relay's part in noticing lost entries, and in going on after a loss.
+//!
+//! A relay has no log to hold a reader's `#seen` against, so it passes each group's furthest one
+//! upstream. And it has no epoch of its own, so it keeps greeting an upstream to learn that.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use hearth_core::wire::ClientMessage;
+use hearth_core::{FrameHeader, GroupId, PublicKey, Seq, Signed};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::api::{Outgoing, Part};
+use crate::upstream::{Lane, Upstream};
+
+/// How often the epoch is asked for.
+const GREETING_PERIOD: Duration = Duration::from_secs(1);
+/// The least time between two sendings of headers, in which those of one group are merged.
+const GATHER: Duration = Duration::from_millis(50);
+
+/// What a relay knows of the host's epoch, and has been shown by its readers.
+pub(super) struct Lookout {
+    host: PublicKey,
+    upstreams: Arc<[Arc<Upstream>]>,
+    /// Zero until it is known.
+    epoch: AtomicU32,
+    /// Genuine headers that wait to go upstream, each with its epoch and last number.
+    unsent: Mutex<HashMap<GroupId, ((u32, Seq), Signed<FrameHeader>)>>,
+    shown: Notify,
+}
+
+impl Lookout {
+    /// It must be called inside the runtime that is to serve.
+    pub(super) fn start(host: PublicKey, upstreams: Arc<[Arc<Upstream>]>) -> Arc<Self> {
+        let lookout = Arc::new(Self {
+            host,
+            upstreams,
+            epoch: AtomicU32::new(0),
+            unsent: Mutex::default(),
+            shown: Notify::new(),
+        });
+        tokio::spawn(lookout.clone().keep_greeting());
+        tokio::spawn(lookout.clone().keep_passing_on());
+        lookout
+    }
+
+    pub(super) fn epoch(&self) -> Option<u32> {
+        Some(self.epoch.load(Relaxed)).filter(|&epoch| epoch > 0)
+    }
+
+    fn best_upstream(&self) -> Arc<Upstream> {
+        let mut upstreams = self.upstreams.to_vec();
+        Upstream::rank(&mut upstreams);
+        upstreams.swap_remove(0)
+    }
+
+    async fn keep_greeting(self: Arc<Self>) {
+        loop {
+            if let Ok((_, hello)) = self.best_upstream().greet().await {
+                self.epoch.fetch_max(hello.epoch.unwrap_or(0), Relaxed);
+            }
+            sleep(GREETING_PERIOD).await;
+        }
+    }
+
+    async fn keep_passing_on(self: Arc<Self>) {
+        loop {
+            self.shown.notified().await;
+            match self.best_upstream().link(Lane::Calls).await {
+                Ok(link) => {
+                    for (_, (_, header)) in std::mem::take(&mut *self.unsent.lock()) {
+                        link.show(header).ok();
+                    }
+                }
+                Err(_) => self.shown.notify_one(),
+            }
+            sleep(GATHER).await;
+        }
+    }
+
+    fn take(&self, signed: Signed<FrameHeader>) -> Option<()> {
+        let header = signed.unverified().ok()?;
+        let reach = (header.epoch, header.last);
+        let is_news = |unsent: &HashMap<_, (_, _)>| {
+            (unsent.get(&header.group)).is_none_or(|(known, _)| *known < reach)
+        };
+        if !is_news(&self.unsent.lock()) {
+            return None;
+        }
+        // A forged header must not take the place of a genuine one.
+        signed.verify(self.host).ok()?;
+        let mut unsent = self.unsent.lock();
+        if is_news(&unsent) {
+            unsent.insert(header.group, (reach, signed));
+            self.shown.notify_one();
+        }
+        Some(())
+    }
+}
+
+impl Part for Arc<Lookout> {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        let ClientMessage::Seen(signed) = message else {
+            return Some(message);
+        };
+        self.take(signed);
+        None
+    }
+
+    fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
+        Poll::Pending
+    }
+}
