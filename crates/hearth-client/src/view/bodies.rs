@@ -1,6 +1,7 @@
 //! The bodies that a view holds: one version of each post, the oldest arrivals leaving first.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use hearth_core::{Blob, EditId};
@@ -18,7 +19,8 @@ struct Held {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bodies {
     by_post: HashMap<EditId, Held>,
-    by_arrival: BTreeMap<u64, EditId>,
+    /// Oldest first. A body that was removed or replaced stays here for a while.
+    by_arrival: VecDeque<(u64, EditId)>,
     arrivals: u64,
     bytes: usize,
 }
@@ -40,36 +42,50 @@ impl Bodies {
 
     /// Those that may be written to disk, oldest first.
     pub(crate) fn cacheable(&self) -> impl Iterator<Item = (EditId, Blob)> {
-        let all = (self.by_arrival.values()).map(|post| (*post, &self.by_post[post]));
+        let all = self.by_arrival.iter().filter_map(|(arrival, post)| {
+            let held = self.by_post.get(post)?;
+            (held.arrival == *arrival).then_some((*post, held))
+        });
         all.filter(|(_, held)| !held.uncached)
             .map(|(post, held)| (post, held.bytes.clone()))
     }
 
     pub(crate) fn insert(&mut self, post: EditId, bytes: Blob, uncached: bool) {
-        self.remove(&post);
+        if self.by_arrival.len() > 2 * self.by_post.len() {
+            let is_held = |arrival, post: &_| {
+                (self.by_post.get(post)).is_some_and(|it| it.arrival == arrival)
+            };
+            self.by_arrival
+                .retain(|(arrival, post)| is_held(*arrival, post));
+        }
         self.arrivals += 1;
         self.bytes += Self::cost(bytes.len());
-        self.by_arrival.insert(self.arrivals, post);
+        self.by_arrival.push_back((self.arrivals, post));
         let held = Held {
             bytes,
             uncached,
             arrival: self.arrivals,
         };
-        self.by_post.insert(post, held);
+        if let Some(old) = self.by_post.insert(post, held) {
+            self.bytes -= Self::cost(old.bytes.len());
+        }
     }
 
     pub(crate) fn remove(&mut self, post: &EditId) {
         if let Some(held) = self.by_post.remove(post) {
-            self.by_arrival.remove(&held.arrival);
             self.bytes -= Self::cost(held.bytes.len());
         }
     }
 
     pub(crate) fn trim(&mut self, max_bytes: usize) {
         while self.bytes > max_bytes
-            && let Some((_, &oldest)) = self.by_arrival.first_key_value()
+            && let Some((arrival, oldest)) = self.by_arrival.pop_front()
         {
-            self.remove(&oldest);
+            if let Entry::Occupied(held) = self.by_post.entry(oldest)
+                && held.get().arrival == arrival
+            {
+                self.bytes -= Self::cost(held.remove().bytes.len());
+            }
         }
     }
 }
