@@ -143,8 +143,12 @@ impl Network {
         let builder = ClientBuilder::new().uri(&format!("{address}{}", wire::CONNECT_PATH));
         let limits = Limits::default().max_payload_len(Some(limits::SERVER_MESSAGE_BYTES));
         let builder = builder.map_err(io::Error::other)?.limits(limits);
-        let heard = false;
-        let upgraded = builder.connect_on(Watched { stream, heard }).await;
+        let watched = Watched {
+            stream,
+            heard: false,
+            is_drained: false,
+        };
+        let upgraded = builder.connect_on(watched).await;
         Ok(upgraded.map_err(io::Error::other)?.0)
     }
 }
@@ -158,11 +162,16 @@ fn connector(roots: RootCertStore) -> TlsConnector {
     Arc::new(config).into()
 }
 
+/// A WebSocket makes room for a message once it has the length, and moves what it has read by then.
+const FIRST_READ_BYTES: usize = 2 << 10;
+
 /// A stream that notes when bytes arrive, so that a long message on a slow link is not taken for
 /// silence.
 pub struct Watched {
     stream: Box<dyn Stream>,
     pub(super) heard: bool,
+    /// Whether the last read found nothing, so that the next is likely to begin a message.
+    is_drained: bool,
 }
 
 impl AsyncRead for Watched {
@@ -171,8 +180,18 @@ impl AsyncRead for Watched {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        let read = match self.is_drained && buffer.remaining() > FIRST_READ_BYTES {
+            true => {
+                let mut first = ReadBuf::new(buffer.initialize_unfilled_to(FIRST_READ_BYTES));
+                let read = Pin::new(&mut self.stream).poll_read(cx, &mut first);
+                let count = first.filled().len();
+                buffer.advance(count);
+                read
+            }
+            false => Pin::new(&mut self.stream).poll_read(cx, buffer),
+        };
         self.heard |= read.is_ready();
+        self.is_drained = read.is_pending();
         read
     }
 }

@@ -14,8 +14,9 @@ use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Instant, Sleep};
 
-/// The bytes in flight, as far as the system allows.
-const WINDOW_BYTES: usize = 3 << 20;
+/// The bytes in flight, as far as the system allows. Thousands of readers share this machine's
+/// memory for sockets with the servers, as they would not in life, so it is no more than they need.
+const WINDOW_BYTES: usize = 512 << 10;
 
 /// The receiving half of a link with a delay and no limit on its speed.
 pub(super) struct Held {

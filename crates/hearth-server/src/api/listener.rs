@@ -35,6 +35,10 @@ const BACKLOG: u32 = 16_384;
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
 /// The largest head of a request.
 const HEAD_BYTES: usize = 64 << 10;
+/// What the system may hold for a client beyond the bytes in flight. At its own limit of megabytes,
+/// a crowd that fell behind would use up the memory that all connections share.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 128 << 10;
 /// Descriptors that clients may not take, so that the node can still open its files and links.
 const SPARE_DESCRIPTORS: u64 = 2048;
 
@@ -47,9 +51,12 @@ pub struct Listener {
 impl Listener {
     /// Binds `address`. It must be called inside the runtime that is to serve.
     pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self> {
+        let socket = bind(address)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         Ok(Self {
             tls: tls.map(acceptor).transpose()?,
-            socket: bind(address)?,
+            socket,
         })
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Feeds {
     open: RwLock<HashMap<GroupId, Arc<Feed>>>,
     /// The size of all their buffers.
     buffered_bytes: AtomicUsize,
+    /// The sum of their audiences.
+    audience: AtomicUsize,
 }
 
 /// A pump pulls from the replica for itself, so these only wake it.

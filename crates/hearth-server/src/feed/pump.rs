@@ -22,9 +22,9 @@ use crate::upstream::{Lane, Link, Upstream};
 
 /// Bytes of frames that one feed keeps.
 const FEED_BYTES: usize = 64 << 20;
-/// Past this many bytes in all feeds, each that grows keeps only [`CROWDED_FEED_BYTES`].
+/// Past this many bytes in all feeds, each keeps only its readers' share of them, or the least.
 const ALL_FEEDS_BYTES: usize = 128 << 20;
-const CROWDED_FEED_BYTES: usize = 64 << 10;
+const LEAST_FEED_BYTES: usize = 64 << 10;
 /// Entries in one frame.
 pub(super) const FRAME_ENTRIES: u32 = 1024;
 /// How often a pump lets go of old frames and looks whether its supplier is still the right one.
@@ -65,6 +65,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         epoch: None,
         seen: None,
         counted_bytes: 0,
+        counted_audience: 0,
     };
     let unread = async {
         sleep(buffer::KEEP).await;
@@ -81,6 +82,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
     }
     feed.supplier.send_replace(None);
     feeds.buffered_bytes.fetch_sub(pump.counted_bytes, Relaxed);
+    feeds.audience.fetch_sub(pump.counted_audience, Relaxed);
 }
 
 struct Pump<'a> {
@@ -94,6 +96,8 @@ struct Pump<'a> {
     seen: Option<Signed<FrameHeader>>,
     /// This feed's part of the size of all feeds.
     counted_bytes: usize,
+    /// The same for their audiences.
+    counted_audience: usize,
 }
 
 /// Why the pump stopped using a supplier.
@@ -260,6 +264,22 @@ impl Pump<'_> {
         Ok(())
     }
 
+    /// What the buffer may hold. A reader who falls out of it costs a read of the log, so when memory
+    /// is short it goes to the feeds with the most readers.
+    fn allowance_bytes(&mut self) -> usize {
+        let (feeds, audience) = (&self.reads.feeds, self.feed.audience());
+        let counted = std::mem::replace(&mut self.counted_audience, audience);
+        let change = audience.wrapping_sub(counted);
+        let all = feeds
+            .audience
+            .fetch_add(change, Relaxed)
+            .wrapping_add(change);
+        match feeds.buffered_bytes.load(Relaxed) > ALL_FEEDS_BYTES {
+            true => (ALL_FEEDS_BYTES / all.max(1) * audience).clamp(LEAST_FEED_BYTES, FEED_BYTES),
+            false => FEED_BYTES,
+        }
+    }
+
     /// Adds what is new and lets go of what is old, in one step, so that readers wake once.
     fn publish(
         &mut self,
@@ -280,10 +300,7 @@ impl Pump<'_> {
             }
             None => None,
         };
-        let most_bytes = match self.reads.feeds.buffered_bytes.load(Relaxed) > ALL_FEEDS_BYTES {
-            true => CROWDED_FEED_BYTES,
-            false => FEED_BYTES,
-        };
+        let most_bytes = self.allowance_bytes();
         let (now, mut state) = (std::time::Instant::now(), self.feed.state.write());
         let State::Open(contents) = &mut *state else {
             unreachable!("a feed is open while its pump has a supplier");
