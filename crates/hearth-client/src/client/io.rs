@@ -78,6 +78,7 @@ impl Client {
             .link
             .closed(session.now_ms, socket, &mut session.rng)
         {
+            session.outbox.dialling(None);
             session.events.push_back(Event::Disconnected { why });
             if self.is_connected() {
                 self.switch(None);

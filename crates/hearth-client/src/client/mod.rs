@@ -52,6 +52,7 @@ impl Client {
     /// Connects, and from now on stays connected.
     pub fn connect(&mut self) {
         self.session.link.start();
+        self.session.outbox.dialling(Some(self.session.now_ms));
     }
 
     /// Cuts short the pause before the next attempt to connect, because someone is waiting.

@@ -53,6 +53,11 @@ impl Outbox {
         }
     }
 
+    /// What is written during the first attempt to connect is live, and does not join the backlog.
+    pub(crate) fn dialling(&mut self, since_ms: Option<u64>) {
+        self.dialled_ms = since_ms;
+    }
+
     pub(crate) fn disconnected(&mut self, now_ms: u64) {
         self.offline_ms.get_or_insert(now_ms);
     }

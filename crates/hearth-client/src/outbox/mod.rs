@@ -56,6 +56,8 @@ pub(crate) struct Outbox {
     cut_off: bool,
     /// When the connection was lost; `None` while there is one.
     offline_ms: Option<u64>,
+    /// When the caller asked to connect, unless that has failed since.
+    dialled_ms: Option<u64>,
     /// The last lane number or token given.
     serial: u64,
     pending: usize,
@@ -89,7 +91,8 @@ impl Outbox {
         nonce: Nonce,
     ) -> Result<(Queued, Edit), Invalid> {
         let long_ago_ms = now_ms.saturating_sub(LIVE_MS);
-        let offline = self.offline_ms.is_some_and(|since| since <= long_ago_ms);
+        let offline = self.offline_ms.is_some_and(|since| since <= long_ago_ms)
+            && self.dialled_ms.is_none_or(|since| since <= long_ago_ms);
         let number = group.and_then(|group| self.numbers.get(&own_lane(device, group)));
         let (after, backlog) = match number.filter(|_| writing.chained) {
             Some(number) => {

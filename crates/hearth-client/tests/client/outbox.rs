@@ -97,6 +97,24 @@ fn large_bodies_are_spread_over_messages_that_a_server_takes() {
 }
 
 #[test]
+fn what_is_written_while_connecting_is_live_unless_connecting_has_failed() {
+    for reachable in [true, false] {
+        let mut world = World::offline();
+        let backlog = queue(&mut world, 100);
+        (world.credit, world.delay_ms) = (10, 20);
+        world.client.connect();
+        if !reachable {
+            world.health = [Health::Dead; 3];
+            world.run(100);
+        }
+        let post = world.post("ann", "just now");
+        world.health = [Health::Up; 3];
+        world.drain();
+        assert_eq!(world.seq_of(post) < world.seq_of(backlog[99]), reachable);
+    }
+}
+
+#[test]
 fn live_writes_moderation_and_retractions_overtake_the_backlog() {
     let mut world = World::offline();
     let old = world.host.post("owner", 0, "old");
