@@ -150,23 +150,24 @@ impl Frame {
         {
             return Err(Invalid::Mismatch("the hash of a frame's section"));
         }
-        let mut all = Vec::new();
+        // Entries are large, so they are put in order before they are decoded.
+        let mut encoded = Vec::new();
         for section in &self.sections {
             let mut bodies = section.bodies()?.into_iter().peekable();
             for bytes in section.encoded_entries()? {
-                let entry = Entry::decode(bytes)?;
-                let body = bodies
-                    .next_if(|(seq, _)| *seq == entry.seq)
-                    .map(|(_, body)| body);
-                let body = body.filter(|body| {
-                    entry
-                        .content()
-                        .is_some_and(|(_, pinned)| pinned.matches(body))
-                });
-                all.push(Incoming { entry, bytes, body });
+                let seq = number_of(bytes);
+                let body = bodies.next_if(|(of, _)| *of == seq).map(|(_, body)| body);
+                encoded.push((seq, bytes, body));
             }
         }
-        all.sort_by_cached_key(|incoming| incoming.entry.seq);
+        encoded.sort_unstable_by_key(|(seq, ..)| *seq);
+        let mut all = Vec::with_capacity(encoded.len());
+        for (_, bytes, body) in encoded {
+            let entry = Entry::decode(bytes)?;
+            let pinned = entry.content().map(|(_, pinned)| pinned);
+            let body = body.filter(|body| pinned.is_some_and(|pinned| pinned.matches(body)));
+            all.push(Incoming { entry, bytes, body });
+        }
         let numbers = || all.iter().map(|incoming| incoming.entry.seq);
         let range = header.first..=header.last;
         let sound = match channels {
@@ -179,6 +180,16 @@ impl Frame {
             return Err(Invalid::Shape("a frame's entries do not fill its range"));
         }
         Ok(all)
+    }
+}
+
+/// The number that an encoded entry begins with, or any number if it is malformed.
+fn number_of(entry: &[u8]) -> Seq {
+    let big_endian = |bytes: &[u8]| bytes.iter().fold(0, |sum, &it| sum << 8 | Seq::from(it));
+    match entry {
+        [_, width @ 24..28, rest @ ..] => rest.get(..1 << (width - 24)).map_or(0, big_endian),
+        [_, small, ..] => Seq::from(*small),
+        _ => 0,
     }
 }
 
