@@ -17,6 +17,8 @@ use crate::node::{Message, Node};
 
 /// The copies of backlog entries that one server or relay is asked to send each second.
 const COPIES_PER_SECOND: f64 = 15e6;
+/// The most backlog entries that one of a crowd is asked to take each second: about 20 Mbit.
+const ENTRIES_PER_SECOND: f64 = 10e3;
 /// A group with fewer readers than this on any one server or relay is not paced.
 const CROWD_READERS: usize = 50;
 /// How often nodes tell each other of their crowds.
@@ -81,7 +83,8 @@ impl Pacer {
     fn hear(&self, crowds: &[(GroupId, usize)], nodes: usize, now: Instant) {
         let mut paces = self.0.lock();
         for &(group, readers) in crowds {
-            let edit = Duration::from_secs_f64(readers as f64 * nodes as f64 / COPIES_PER_SECOND);
+            let per_second = (COPIES_PER_SECOND / readers as f64).min(ENTRIES_PER_SECOND);
+            let edit = Duration::from_secs_f64(nodes as f64 / per_second);
             let pace = paces.entry(group).or_insert(Pace {
                 edit,
                 heard: now,
@@ -153,6 +156,13 @@ mod tests {
         assert_eq!(passed(&pacer, GroupId([2; 20]), start, false), 100_000);
         pacer.forget(start + NEWS_LASTS);
         assert_eq!(passed(&pacer, HOT, start + NEWS_LASTS, false), 100_000);
+    }
+
+    #[test]
+    fn a_small_crowd_is_sent_no_more_than_one_reader_can_take() {
+        let (pacer, start) = (Pacer::default(), Instant::now());
+        pacer.hear(&[(HOT, CROWD_READERS)], 1, start);
+        assert_eq!(passed(&pacer, HOT, start, false), 10_200);
     }
 
     #[test]
