@@ -212,12 +212,10 @@ impl Pump<'_> {
     async fn take_from(&mut self, upstream: &Upstream) -> Result<(), Halt> {
         let (feed, group) = (self.feed, self.feed.group);
         let link = upstream.link(Lane::Frames).await?;
-        // The readers who hold these entries stay connected here, and so do not show them.
-        self.seen
-            .clone()
-            .map(|header| link.show(header))
-            .transpose()?;
-        let mut subscription = link.follow(group, self.head)?;
+        let mut unconfirmed = self.seen.clone();
+        // A new feed asks for its head again, so as to have a header to show.
+        let after = self.head.saturating_sub(self.seen.is_none().into());
+        let mut subscription = link.follow(group, after)?;
         feed.supplier
             .send_replace(Some(Supplier::Upstream(link.clone())));
         let mut ticks = interval(TICK);
@@ -225,29 +223,37 @@ impl Pump<'_> {
         loop {
             let (mut frames, mut checkpoint) = (Vec::new(), None);
             tokio::select! {
-                messages = subscription.next() => for message in messages? {
-                    match message {
-                        ServerMessage::Frame(frame) => frames.push(frame),
-                        ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
-                        ServerMessage::Head(head) => self.enter(head.epoch)?,
-                        ServerMessage::Ended(ended) => return Err(ended.problem.into()),
-                        _ => {}
-                    }
-                },
-                _ = ticks.tick() => {
-                    if self.reads.source.is_here(&group) {
-                        return Ok(());
-                    }
-                    if feed.interval() >= TIMER_STEP {
-                        link.report_audience(group, feed.audience())?;
-                    }
-                }
+                            messages = subscription.next() => for message in messages? {
+                                match message {
+                                    ServerMessage::Frame(frame) => frames.push(frame),
+                                    ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
+                                    ServerMessage::Head(head) => {
+            self.enter(head.epoch)?;
+            unconfirmed.take_if(|_| head.seq >= self.head);
             }
+                                    ServerMessage::Ended(ended) => return Err(ended.problem.into()),
+                                    _ => {}
+                                }
+                            },
+                            _ = ticks.tick() => {
+                                if self.reads.source.is_here(&group) {
+                                    return Ok(());
+                                }
+                                // The readers who hold these entries stay connected here, and so do not show
+                                // them. A node that is still starting takes no notice, so it is repeated.
+                                if let Some(header) = &unconfirmed {
+                                    link.show(header.clone())?;
+                                }
+                                if feed.interval() >= TIMER_STEP {
+                                    link.report_audience(group, feed.audience())?;
+                                }
+                            }
+                        }
             let newest = frames.last().map(|frame| frame.header.clone());
             let before = self.head;
             self.publish(frames, checkpoint)?;
-            if self.head > before {
-                self.seen = newest;
+            if self.head > before || self.seen.is_none() {
+                (self.seen, unconfirmed) = (newest, None);
             }
         }
     }
