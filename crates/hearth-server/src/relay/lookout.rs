@@ -23,14 +23,17 @@ const GREETING_PERIOD: Duration = Duration::from_secs(1);
 /// The least time between two sendings of headers, in which those of one group are merged.
 const GATHER: Duration = Duration::from_millis(50);
 
+/// A frame's epoch and last number.
+type Reach = (u32, Seq);
+
 /// What a relay knows of the host's epoch, and has been shown by its readers.
 pub(super) struct Lookout {
     host: PublicKey,
     upstreams: Arc<[Arc<Upstream>]>,
     /// Zero until it is known.
     epoch: AtomicU32,
-    /// Genuine headers that wait to go upstream, each with its epoch and last number.
-    unsent: Mutex<HashMap<GroupId, ((u32, Seq), Signed<FrameHeader>)>>,
+    /// Genuine headers that wait to go upstream.
+    unsent: Mutex<HashMap<GroupId, (Reach, Signed<FrameHeader>)>>,
     shown: Notify,
 }
 
