@@ -100,7 +100,13 @@ fn large_bodies_are_spread_over_messages_that_a_server_takes() {
 fn what_is_written_while_connecting_is_live_unless_connecting_has_failed() {
     for reachable in [true, false] {
         let mut world = World::offline();
-        let backlog = queue(&mut world, 100);
+        let stored = |number: usize| {
+            let writing = world.writing(&number.to_string());
+            let backlog = true;
+            world.send("ann", Writing { backlog, ..writing })
+        };
+        let backlog = Vec::from_iter((0..100).map(stored));
+        world.run(60_000);
         (world.credit, world.delay_ms) = (10, 20);
         world.client.connect();
         if !reachable {
