@@ -13,6 +13,7 @@ mod reader;
 mod records;
 mod shape;
 mod shared;
+mod slow_lane;
 
 use std::io::{BufReader, ErrorKind, Write};
 use std::net::TcpStream;

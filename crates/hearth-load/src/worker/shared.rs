@@ -15,6 +15,7 @@ use super::dial::Servers;
 use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
+use super::slow_lane::SlowLane;
 use crate::check::Record;
 use crate::clock::{Clock, Micros};
 use crate::control::{Briefing, Notice, socket};
@@ -29,6 +30,7 @@ pub(super) struct Shared {
     pub(super) clock: Clock,
     pub(super) groups: OnceCell<Vec<GroupId>>,
     pub(super) records: RefCell<Records>,
+    pub(super) slow_lane: SlowLane,
     nodes: Servers,
     relays: Option<Servers>,
     notices: RefCell<Vec<u8>>,
@@ -68,6 +70,7 @@ impl Shared {
             briefing,
             clock,
             groups: OnceCell::new(),
+            slow_lane: SlowLane::default(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
             copies,

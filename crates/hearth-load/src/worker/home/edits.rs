@@ -49,6 +49,7 @@ impl PersonalServer {
             ..Setting::default()
         };
         let (_, copy) = self.write(op, &setting)?;
+        self.entrance.hurry(self.shared.clock.now());
         self.tend_link();
         Ok(copy)
     }

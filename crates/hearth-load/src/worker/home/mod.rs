@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use foldhash::HashMap;
 use hearth_client::{Connection, Event};
@@ -23,6 +23,7 @@ use self::edits::Awaited;
 pub(super) use self::edits::SealedCopy;
 use self::storm::Storm;
 use super::shared::{Caller, Shared};
+use super::slow_lane::Entrance;
 use crate::clock::{self, Micros, SECOND};
 use crate::control::{Notice, Presence};
 use crate::population::{Home, Member, People};
@@ -46,6 +47,7 @@ pub(super) struct PersonalServer {
     held: HashMap<Did, bool>,
     awaited: HashMap<EditId, Awaited>,
     storm: Storm,
+    entrance: Entrance,
 }
 
 impl PersonalServer {
@@ -71,6 +73,7 @@ impl PersonalServer {
             held: HashMap::default(),
             awaited: HashMap::default(),
             storm: Storm::default(),
+            entrance: Entrance::to(&shared.slow_lane),
         };
         for &member in home.map_or(&[][..], |home| people.residents(home)) {
             if let Some(device) = shared.records.borrow().known_device(member) {
@@ -136,6 +139,8 @@ impl PersonalServer {
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let (is_slow, now) = (self.storm.is_catching_up(), self.shared.clock.now());
+        ready!(self.entrance.poll(cx, is_slow, now));
         while let Poll::Ready(event) = self.connection.poll_event(cx) {
             self.on_event(event);
         }
