@@ -25,7 +25,7 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
 /// own shards.
 const OVERDUE: Duration = Duration::from_millis(300);
-/// The most backlog that is sent at once to a shard with live edits, which cannot pass it there.
+/// The most backlog that a node sends at once to a shard with live edits, which cannot pass it there.
 const LIVE_SHARD_EDITS: usize = 512;
 /// How long a shard counts as having live edits after the last one.
 const LIVE_SPELL: Duration = Duration::from_millis(500);
@@ -100,7 +100,7 @@ impl<'a> Forwarder<'a> {
         let mut rooms: HashMap<_, _> = self
             .live_shards
             .keys()
-            .map(|shard| (*shard, LIVE_SHARD_EDITS))
+            .map(|shard| (*shard, LIVE_SHARD_EDITS / self.id_step as usize))
             .collect();
         for batch in self
             .batches
