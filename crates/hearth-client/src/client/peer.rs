@@ -13,7 +13,8 @@ impl Client {
         taken.unwrap_or(Ok(()))
     }
 
-    /// The same for pages that the host signed. A view jumps to them only if it is far behind.
+    /// The same for pages that the host signed. A view takes those that it lacks, and jumps to them
+    /// only if it is far behind.
     pub fn offer_view(&mut self, group: GroupId, view: &call::View) -> Result<(), Invalid> {
         let taken = self.with_follower(group, |it, session| it.offered_view(session, view));
         taken.unwrap_or(Ok(()))

@@ -48,7 +48,7 @@ pub(super) struct Loading {
     reload: Option<Reload>,
     wanted: Vec<PageKey>,
     /// Pages as of a number, which are not yet in the view.
-    arrived: Option<(Seq, Vec<(PageKey, Page)>)>,
+    pub(super) arrived: Option<(Seq, Vec<(PageKey, Page)>)>,
     call: Option<Asked>,
     /// No call is made before this.
     pub(super) again_ms: u64,

@@ -14,6 +14,7 @@ impl Follower {
     }
 
     /// Jumps to a view that the host signed, if that saves as many entries as any jump must.
+    /// Otherwise it takes the pages that it lacks, once it has reached their number.
     pub(crate) fn offered_view(
         &mut self,
         session: &mut Session,
@@ -25,15 +26,18 @@ impl Follower {
         };
         let proven = check_view(reply, group, host)?;
         let seq = proven.log.seq();
+        if proven.epoch != self.view.epoch {
+            return Ok(());
+        }
         let has_core = proven.pages.iter().any(|(_, page)| page.core().is_some());
-        if has_core
-            && proven.epoch == self.view.epoch
-            && seq > self.view.seq + self.options.jump_entries
-        {
+        if has_core && seq > self.view.seq + self.options.jump_entries {
             self.view.rebase(proven);
             (self.subscribed, self.live_after) = (false, None);
             (self.loading, self.missing) = Default::default();
             session.events.push_back(Event::Reset { group, seq, why });
+        } else if seq <= self.view.seq || session.hello.is_none() {
+            // Pages that wait for the view would keep a server's from being asked for.
+            self.loading.arrived = Some((seq, proven.pages));
         }
         Ok(())
     }

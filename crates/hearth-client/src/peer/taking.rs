@@ -5,7 +5,7 @@ use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
 use hearth_core::{ChannelNo, EditId, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits};
 
-use super::access::{Access, Clearance};
+use super::access::{Access, Clearance, first_members};
 use super::session::Question;
 use super::{Failure, Line, Session, Site, Stamp};
 use crate::{Client, View};
@@ -49,7 +49,8 @@ impl<L: Line> Session<L> {
 
     async fn take_frames(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
         let seq = |client: &Client| client.view(group).map_or(0, View::seq);
-        for round in 0..ROUNDS {
+        let mut asked_for_view = false;
+        for _ in 0..ROUNDS {
             let after = site.with(|client, _| seq(client));
             let frames: Vec<Frame> = self.ask(Question::Frames { group, after }).await?;
             let mut entries = 0;
@@ -65,18 +66,19 @@ impl<L: Line> Session<L> {
                 }
                 entries += gained;
             }
-            if round == 0
-                && entries >= FAR_ENTRIES
-                && let Some(view) = self.ask(Question::View { group }).await?
-            {
+            let lacks = |client: &Client| client.view(group).is_some_and(lacks_pages);
+            let wants_view =
+                !asked_for_view && (entries >= FAR_ENTRIES || site.with(|client, _| lacks(client)));
+            if wants_view && let Some(view) = self.ask(Question::View { group }).await? {
                 entries = site.with(|client, _| {
                     client
                         .offer_view(group, &view)
                         .map(|()| seq(client).saturating_sub(after))
                 })?;
             }
+            asked_for_view |= wants_view;
             self.tally.entries += entries;
-            if entries == 0 {
+            if entries == 0 && !wants_view {
                 break;
             }
         }
@@ -193,6 +195,19 @@ impl<L: Line> Session<L> {
         }
         Ok(())
     }
+}
+
+/// Whether a view cannot show the newest post of a channel, or the first members.
+fn lacks_pages(view: &View) -> bool {
+    let Some(core) = view.core() else {
+        return false;
+    };
+    let newest = (0..CHANNELS)
+        .take(core.channels.len())
+        .flat_map(|it| view.pages_for(it, None, 1));
+    newest
+        .chain(first_members(core))
+        .any(|key| view.page(key).is_none())
 }
 
 /// The newest posts of a channel that the view holds without their bodies, newest first.

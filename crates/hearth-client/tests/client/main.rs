@@ -4,6 +4,7 @@ mod bodies;
 mod freshness;
 mod host;
 mod link;
+mod offered;
 mod outbox;
 mod random;
 mod replay;

@@ -274,6 +274,16 @@ impl Home {
         device: &Device,
         input: M,
     ) -> Result<M::Output, Problem> {
+        self.call_within(CALL_PATIENCE, device, input).await
+    }
+
+    /// The same, for a call that may take longer.
+    pub(crate) async fn call_within<M: Method>(
+        &self,
+        patience: Duration,
+        device: &Device,
+        input: M,
+    ) -> Result<M::Output, Problem> {
         let (sender, reply) = oneshot::channel();
         let token = {
             let mut link = self.link.lock();
@@ -284,7 +294,7 @@ impl Home {
             link.calls.insert(token, sender);
             token
         };
-        let reply = timeout(CALL_PATIENCE, reply).await;
+        let reply = timeout(patience, reply).await;
         self.link.lock().calls.remove(&token);
         match reply {
             Ok(Ok(reply)) => M::output(reply),

@@ -117,6 +117,7 @@ impl Home {
         let memberships = self.link.lock().memberships(&did);
         for membership in memberships {
             let group = membership.group;
+            traces.reached = 0;
             if let Err(problem) = self.search(member, group, true, &mut traces).await
                 && problem.error == ProblemCode::Unavailable
             {

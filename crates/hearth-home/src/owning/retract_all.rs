@@ -1,18 +1,30 @@
 //! Retracting everything that a member posted.
 //!
 //! This server knows the posts that were made on it. Those from other devices, lost ones included,
-//! are found in the groups' logs.
+//! are found in the groups' logs. How far each log has been searched is stored once its posts'
+//! retractions are, so a search that is cut short goes on from there.
 
-use hearth_core::{Action, PostUri};
+use std::collections::HashSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use hearth_core::{Action, GroupId, PostUri};
+use tokio::time::timeout;
 
 use super::search::Traces;
 use crate::Error;
-use crate::api::{Outbox, RetractAll, Retracting};
+use crate::api::{EditState, Outbox, RetractAll, Retracting};
 use crate::home::Home;
 use crate::link::Note;
 use crate::members::Member;
 use crate::store::edits::{self, Fate};
+use crate::store::{groups, records, settings};
 use crate::writes::writing;
+
+/// How long the posts that are known here wait for the search, which may show them retracted.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// How long one request searches.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Home {
     pub(crate) async fn retract_all(
@@ -31,37 +43,84 @@ impl Home {
                 .map(|it| it.group)
                 .collect(),
         };
-        let (mut found, mut unsearched) = (Vec::new(), Vec::new());
-        for group in groups {
-            let mut traces = Traces::default();
-            if self
-                .search(member, group, false, &mut traces)
-                .await
-                .is_err()
-            {
-                unsearched.push(group);
+        self.save(false).await?;
+        let marks = self.db.read(move |db| {
+            let (epoch, mut marks) = (settings::host(db)?.epoch, groups::searched(db, &did)?);
+            if edits::has_disowned_retraction(db, &did)? {
+                marks.clear();
             }
-            found.push((group, traces));
+            Ok((epoch, marks))
+        });
+        let (epoch, marks) = marks.await?;
+        let untraced = || {
+            let begun = |group| Traces::after(marks.get(&group).copied().unwrap_or(0));
+            groups
+                .iter()
+                .map(|&group| (group, begun(group)))
+                .collect::<Vec<_>>()
+        };
+        let (mut found, mut edits) = (untraced(), Vec::new());
+        let mut unsearched = groups.clone();
+        {
+            let mut search = pin!(timeout(SEARCH_PATIENCE, async {
+                for (group, traces) in &mut found {
+                    if self.search(member, *group, false, traces).await.is_ok() {
+                        unsearched.retain(|other| other != group);
+                    }
+                }
+            }));
+            if timeout(HEAD_START, &mut search).await.is_err() {
+                let (known, _) = tokio::join!(self.retract_found(member, untraced()), search);
+                edits = known?;
+            }
         }
+        let marks: Vec<_> = found
+            .iter()
+            .map(|(group, it)| (*group, it.reached))
+            .collect();
+        let listed: HashSet<_> = edits.iter().map(|edit| edit.id).collect();
+        let rest = self.retract_found(member, found).await?;
+        edits.extend(rest.into_iter().filter(|edit| !listed.contains(&edit.id)));
+        // In a new epoch the same numbers may be other entries'.
+        let marked = self.db.write(move |db| {
+            let same = settings::host(db)?.epoch == epoch;
+            for (group, seq) in marks.into_iter().filter(|_| same) {
+                groups::put_searched(db, group, &did, seq)?;
+            }
+            Ok(same)
+        });
+        if !marked.await? {
+            unsearched = groups;
+        }
+        Ok(Retracting { edits, unsearched })
+    }
 
+    /// Retracts the posts that were `found` in these groups, and those that this server knows of.
+    /// Returns every retraction there that is under way.
+    async fn retract_found(
+        &self,
+        member: &Member,
+        found: Vec<(GroupId, Traces)>,
+    ) -> Result<Vec<EditState>, Error> {
+        let did = member.did;
         let _turn = member.turn.lock().await;
-        let own = self
-            .db
-            .read(move |db| edits::newest(db, &did, None, None))
-            .await?;
+        let own = self.db.read(move |db| {
+            Ok((
+                edits::newest(db, &did, None, None)?,
+                records::tombstones(db, &did)?,
+            ))
+        });
+        let (own, tombstones) = own.await?;
+        let tombstones: HashSet<_> = tombstones.into_iter().collect();
         let (mut prepared, mut under_way) = (Vec::new(), Vec::new());
         for (group, mut traces) in found {
             for stored in own.iter().filter(|stored| stored.group == group) {
                 match stored.edit.action {
+                    // An earlier search has seen to it.
+                    Action::Post { .. } if stored.seq().is_some_and(|seq| seq <= traces.began) => {}
                     Action::Post { .. } if stored.stands() => _ = traces.posts.insert(stored.id()),
                     // A rejected post is in no group, so only its record is to be erased.
-                    Action::Post { .. } => {
-                        let uri = PostUri {
-                            owner: did,
-                            post: stored.id(),
-                        };
-                        self.link.lock().note(Note::Retracted(group, uri));
-                    }
+                    Action::Post { .. } => _ = traces.retracted.insert(stored.id()),
                     Action::Retract { post } if !stored.is_disowned() => {
                         traces.retracted.insert(post);
                         under_way.extend((stored.fate == Fate::Pending).then(|| stored.clone()));
@@ -69,7 +128,11 @@ impl Home {
                     _ => {}
                 }
             }
-            for &post in &traces.retracted {
+            for &post in traces
+                .retracted
+                .iter()
+                .filter(|post| !tombstones.contains(&(group, **post)))
+            {
                 self.link
                     .lock()
                     .note(Note::Retracted(group, PostUri { owner: did, post }));
@@ -82,7 +145,7 @@ impl Home {
         self.save(false).await?;
         let mut edits = self.states(&under_way).edits;
         edits.extend(self.accept(prepared).await?);
-        Ok(Retracting { edits, unsearched })
+        Ok(edits)
     }
 
     /// The retractions that a revoked device signed, and that no other has signed since.

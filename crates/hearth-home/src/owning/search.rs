@@ -2,13 +2,22 @@
 //! bodies, and the host signs each range of it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
 
-use hearth_core::wire::call::GetLog;
+use futures_util::{StreamExt, stream};
+use hearth_core::wire::call::{GetGroup, GetLog};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Blob, Did, EditId, Effect, Entry, GroupId, Invalid, PublicKey, Run, cbor};
+use hearth_core::{Blob, Did, EditId, Effect, Entry, GroupId, Invalid, PublicKey, Run, Seq, cbor};
 
 use crate::home::Home;
 use crate::members::Member;
+
+/// The entries in one question, and the questions that are out at once.
+const STRETCH: Seq = 8192;
+const STRETCHES: usize = 4;
+/// How long one may take: megabytes, behind as many others.
+const LOG_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What a log shows of one member.
 #[derive(Default)]
@@ -18,11 +27,15 @@ pub(super) struct Traces {
     /// The device keys that signed for them.
     pub(super) devices: BTreeSet<PublicKey>,
     pub(super) revoked: BTreeSet<PublicKey>,
+    /// The entries that were looked at: those after `began`, up to `reached`.
+    pub(super) began: Seq,
+    pub(super) reached: Seq,
 }
 
 impl Home {
-    /// Adds what a group's log shows of a member. Devices are found only with `evidence`. It fails
-    /// unless it reaches a confirmed head, but what it found on the way is sound.
+    /// Adds what a group's log shows of a member after the entry that `traces` have reached. Devices
+    /// are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
+    /// found until then, or until it is dropped, is sound.
     pub(super) async fn search(
         &self,
         member: &Member,
@@ -30,40 +43,90 @@ impl Home {
         evidence: bool,
         traces: &mut Traces,
     ) -> Result<(), Problem> {
-        let mut after = 0;
-        loop {
+        let head = self.call(&member.device, GetGroup { group }).await?;
+        let stretches = (traces.reached..head.seq)
+            .step_by(STRETCH as usize)
+            .map(|after| {
+                self.search_stretch(
+                    member,
+                    group,
+                    evidence,
+                    after..head.seq.min(after + STRETCH),
+                )
+            });
+        let mut stretches = stream::iter(stretches).buffered(STRETCHES);
+        while let Some(found) = stretches.next().await {
+            traces.add(found?);
+        }
+        match head.stale {
+            true => Err(ProblemCode::Unavailable.because("the log may go on")),
+            false => Ok(()),
+        }
+    }
+
+    async fn search_stretch(
+        &self,
+        member: &Member,
+        group: GroupId,
+        evidence: bool,
+        Range { start, end }: Range<Seq>,
+    ) -> Result<Traces, Problem> {
+        let (did, mut traces) = (member.did, Traces::after(start));
+        while traces.reached < end {
+            let (after, limit) = (traces.reached, Some((end - traces.reached) as u32));
             let request = GetLog {
                 group,
                 after,
-                limit: None,
+                limit,
                 evidence,
             };
-            let log = self.call(&member.device, request).await?;
-            if let Some(frame) = &log.frame {
-                let host = self.link.lock().host_key().expect("the host has answered");
+            let log = self
+                .call_within(LOG_PATIENCE, &member.device, request)
+                .await?;
+            let host = self.link.lock().host_key().expect("the host has answered");
+            let read = tokio::task::spawn_blocking(move || {
+                let frame = log
+                    .frame
+                    .ok_or_else(|| ProblemCode::Unavailable.because("the server is behind"))?;
                 let header = frame.header.verify(host)?;
                 if header.group != group || !(header.first..=header.last).contains(&(after + 1)) {
                     return Err(Invalid::Mismatch("the range of a frame").into());
                 }
                 let entries = frame.entries(&header, None)?;
-                let own = entries
-                    .iter()
-                    .filter(|found| found.entry.author == member.did);
+                let own = entries.iter().filter(|found| found.entry.author == did);
                 own.for_each(|found| traces.add_entry(&found.entry));
                 log.evidence
                     .iter()
-                    .try_for_each(|run| traces.add_run(&member.did, run))?;
-                after = header.last;
-            }
-            if log.frame.is_none() || after >= log.seq {
-                let stale = || ProblemCode::Unavailable.because("the log may go on");
-                return if log.stale { Err(stale()) } else { Ok(()) };
-            }
+                    .try_for_each(|run| traces.add_run(&did, run))?;
+                traces.reached = header.last;
+                Ok::<_, Problem>(traces)
+            });
+            traces = read
+                .await
+                .map_err(|error| ProblemCode::Unavailable.because(error.to_string()))??;
         }
+        Ok(traces)
     }
 }
 
 impl Traces {
+    /// Nothing yet, of the entries after `seq`.
+    pub(super) fn after(seq: Seq) -> Self {
+        Self {
+            began: seq,
+            reached: seq,
+            ..Self::default()
+        }
+    }
+
+    fn add(&mut self, later: Self) {
+        self.posts.extend(later.posts);
+        self.retracted.extend(later.retracted);
+        self.devices.extend(later.devices);
+        self.revoked.extend(later.revoked);
+        self.reached = later.reached;
+    }
+
     fn add_entry(&mut self, entry: &Entry) {
         match entry.effect {
             Effect::Post(_) => self.posts.insert(entry.id),

@@ -114,6 +114,7 @@ impl Home {
     /// Dials peers as they come due, for ever.
     pub(crate) async fn keep_syncing(self: Arc<Self>) {
         let (room, mut lookout) = (Arc::new(Semaphore::new(MEETINGS)), Lookout::default());
+        self.read_indexes().await;
         let mut ticks = tokio::time::interval(PAUSE);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

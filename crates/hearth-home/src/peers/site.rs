@@ -15,7 +15,7 @@ use crate::home::Home;
 use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Stored};
-use crate::store::{records, settings, stamps};
+use crate::store::{members, records, settings, stamps};
 use crate::writes::Prepared;
 
 /// A member, at home.
@@ -154,6 +154,30 @@ impl Archive for Resident {
         self.home.settled.notify_waiters();
         self.home.changed.notify_waiters();
         Ok(())
+    }
+}
+
+impl Home {
+    /// Reads the edits of the members who have several devices, so that their first sync is as quick
+    /// as any other. If that fails, that sync tries again.
+    pub(super) async fn read_indexes(self: &Arc<Self>) {
+        for did in self
+            .db
+            .read(members::with_several_devices)
+            .await
+            .unwrap_or_default()
+        {
+            if let Ok(member) = self.member(Some(did.as_str())).await {
+                drop(
+                    Resident {
+                        home: self.clone(),
+                        member,
+                    }
+                    .index()
+                    .await,
+                );
+            }
+        }
     }
 }
 

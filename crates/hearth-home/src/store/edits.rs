@@ -299,6 +299,14 @@ pub(crate) fn disowned_retractions(db: &Connection, author: &Did) -> Result<Vec<
     Ok(open)
 }
 
+/// Whether a retraction of a member's has failed for who signed it, so that its post may stand.
+pub(crate) fn has_disowned_retraction(db: &Connection, author: &Did) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM edits WHERE author = ? AND withdraws AND reason = ?";
+    Ok(db
+        .prepare_cached(sql)?
+        .exists((author.as_str(), Reason::KeyRevoked as u8))?)
+}
+
 /// Stops offering a member's [`disowned_retractions`].
 pub(crate) fn dismiss_retractions(db: &Connection, author: &Did) -> Result<(), Error> {
     let sql = "UPDATE edits SET dismissed = 1 WHERE author = ?

@@ -1,5 +1,7 @@
 //! The groups that the members here have to do with, and the saved views of them.
 
+use std::collections::HashMap;
+
 use hearth_core::page::Channel;
 use hearth_core::{Did, GroupId, Seq, Standing, cbor};
 use rusqlite::{Connection, Row};
@@ -33,9 +35,29 @@ pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result
     execute(db, sql, (group, member, standing, membership.since)).map(drop)
 }
 
-/// Lets any entry replace any standing, whatever their numbers.
+/// Lets any entry replace any standing, whatever their numbers, and has logs searched anew.
 pub(crate) fn unnumber_memberships(db: &Connection) -> Result<(), Error> {
-    execute(db, "UPDATE memberships SET since = 0", []).map(drop)
+    execute(db, "UPDATE memberships SET since = 0, searched = 0", []).map(drop)
+}
+
+/// How far each of a member's groups has been searched for posts to retract.
+pub(crate) fn searched(db: &Connection, member: &Did) -> Result<HashMap<GroupId, Seq>, Error> {
+    let sql = "SELECT grp, searched FROM memberships WHERE member = ?";
+    let marks = rows(db, sql, [member.as_str()], |row| {
+        Ok((GroupId(row.get(0)?), row.get(1)?))
+    })?;
+    Ok(marks.into_iter().collect())
+}
+
+/// Sets one of those.
+pub(crate) fn put_searched(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+    seq: Seq,
+) -> Result<(), Error> {
+    let sql = "UPDATE memberships SET searched = ? WHERE grp = ? AND member = ?";
+    execute(db, sql, (seq, group.0, member.as_str())).map(drop)
 }
 
 /// Forgets that a member has to do with a group.

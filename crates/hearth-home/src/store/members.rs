@@ -82,6 +82,12 @@ pub(crate) fn note_device(
     execute(db, sql, params).map(drop)
 }
 
+/// The members who have more than one device that is not revoked.
+pub(crate) fn with_several_devices(db: &Connection) -> Result<Vec<Did>, Error> {
+    let sql = "SELECT member FROM devices WHERE NOT revoked GROUP BY member HAVING count(*) > 1";
+    rows(db, sql, [], |row| did(row, "member"))
+}
+
 /// A member's known devices, oldest first.
 pub(crate) fn devices(db: &Connection, member: &Did) -> Result<Vec<KnownDevice>, Error> {
     let sql = "SELECT * FROM devices WHERE member = ? ORDER BY rowid";

@@ -83,6 +83,8 @@ CREATE TABLE memberships (
     since INTEGER NOT NULL DEFAULT 0,
     -- The channels as the member last saw them, once they may see the group no more.
     last_channels BLOB,
+    -- Up to this entry, each of the member's posts has a retraction, here or in the log.
+    searched INTEGER NOT NULL DEFAULT 0,
     PRIMARY KEY (grp, member)
 ) WITHOUT ROWID;
 

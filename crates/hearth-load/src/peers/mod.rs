@@ -68,6 +68,8 @@ pub struct Outcome {
     pub carried: usize,
     /// Those that were rejected.
     pub rejected: usize,
+    /// The edits that the host was sent, joins and repeats included.
+    pub sent: u64,
     /// The views that were compared with the host's log.
     pub views: usize,
     /// The meetings between two servers.
@@ -93,6 +95,7 @@ impl fmt::Display for Outcome {
             edits,
             carried,
             rejected,
+            sent,
             views,
             meetings,
             bytes,
@@ -101,7 +104,7 @@ impl fmt::Display for Outcome {
         } = self;
         writeln!(
             f,
-            "{edits} edits: {carried} by members who never reached the host, {rejected} rejected"
+            "{edits} edits: {carried} by members who never reached the host, {rejected} rejected; the host was sent {sent}"
         )?;
         writeln!(
             f,

@@ -147,6 +147,7 @@ impl World {
         }
         self.outcome.faults.append(&mut faults);
         for server in &self.servers {
+            self.outcome.sent += server.with(|client, _| client.sent());
             self.outcome.faults.append(&mut server.state.lock().faults);
         }
         Ok(())

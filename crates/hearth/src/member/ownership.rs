@@ -75,9 +75,8 @@ impl Command {
                 let retracting = session.home.call(&RetractAll { group })?;
                 for group in &retracting.unsearched {
                     output::note(format!(
-                        "warning: {group} cannot be read now, so only the posts that this server \
-                         knows of are retracted there; if you posted from other devices, run this \
-                         again later"
+                        "warning: the log of {group} could not be searched to its end, so posts \
+                         from your other devices may remain; run this again to go on"
                     ));
                 }
                 session.report_all(retracting.edits)

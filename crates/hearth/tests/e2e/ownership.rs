@@ -88,7 +88,7 @@ fn an_import_revives_nothing_and_takes_nothing_forged() {
 
 #[test]
 fn everything_is_retracted_in_one_group_and_then_everywhere() {
-    let dev = Dev::start();
+    let mut dev = Dev::start();
     let (a, b) = dev.members();
     let open = &a.found_with(&[&b]);
     let closed = &a
@@ -112,6 +112,16 @@ fn everything_is_retracted_in_one_group_and_then_everywhere() {
     texts.dedup();
     assert_eq!(texts, ["(retracted)", "not theirs"]);
     assert_eq!(b.ok(&["records"]).column("records", "text").len(), 3);
+
+    // A second run finds what another device has posted since the first.
+    let laptop = dev.add_home("laptop");
+    add_device(&b, &laptop);
+    laptop.post(open, "from elsewhere");
+    assert_eq!(
+        b.ok(&["retract-all", open]).column("edits", "status"),
+        ["saved"]
+    );
+    assert_eq!(a.texts(open).last().unwrap(), "(retracted)");
 
     assert_eq!(b.run(&["retract-all"]).code, 2);
     assert_eq!(

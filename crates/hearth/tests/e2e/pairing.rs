@@ -295,6 +295,27 @@ fn a_clock_that_is_a_year_off_changes_only_the_time_in_an_edit() {
 }
 
 #[test]
+fn a_server_that_missed_a_revocation_gives_the_revoked_device_nothing() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let laptop = dev.add_paired(&a, "laptop");
+    dev.go_offline("laptop");
+    a.ok(&["device", "revoke", &laptop.ok(&["whoami"]).text("device")]);
+    let desk = dev.add_home("desk");
+    desk.typing(&a.ok(&["key", "phrase"]).text("phrase"))
+        .ok(&["account", "recover"]);
+    desk.post(
+        &a.ok(&["group", "list"])["groups"][0].text("group"),
+        "not for the laptop",
+    );
+    desk.texts("Fireside");
+
+    let met = laptop.ok(&["peer", "add", &desk.peer_address()]);
+    assert!(met["last"].text("error").contains("revoked"), "{met}");
+    assert!(dev.files_holding("laptop", "not for the laptop").is_empty());
+}
+
+#[test]
 fn a_revoked_devices_retractions_are_offered_to_be_signed_again() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

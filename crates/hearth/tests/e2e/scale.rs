@@ -157,6 +157,9 @@ fn retract_a_history(posts: u64) {
         });
         assert_eq!(ran.code, 0, "{}", ran.err);
     };
+    let behind = dev.add_home("behind");
+    behind.ok(&["join", group]);
+    dev.go_offline("behind");
     timed("import", || history.import(&a, 0..posts, false));
     long(&a, &["flush"]);
     let laptop = timed("pair", || dev.add_paired(&a, "laptop"));
@@ -172,13 +175,19 @@ fn retract_a_history(posts: u64) {
         long(&a, args);
     }
     long(&laptop, &["peer", "sync"]);
+    timed("a cut-off member catches up", || behind.add_peer(&b));
+    let [theirs, ours] = [&behind, &b].map(|it| it.ok(&["read", group]));
+    assert_eq!(
+        [&theirs["seq"], &theirs["posts"]],
+        [&ours["seq"], &ours["posts"]]
+    );
     assert!(laptop.records(group).is_empty());
     assert!(b.texts(group).iter().all(|text| text == "(retracted)"));
 }
 
 #[test]
 fn a_whole_history_is_retracted_on_both_of_a_members_servers() {
-    retract_a_history(1200);
+    retract_a_history(4200);
 }
 
 #[test]
