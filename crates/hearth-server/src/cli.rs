@@ -3,6 +3,7 @@
 use std::path::{PathBuf, absolute};
 
 use anyhow::Result;
+use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use hearth_core::Did;
 use hearth_replica::catalog::DEFAULT_SHARDS;
@@ -11,6 +12,41 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Addresses, Layout};
 use crate::{Config, Server, Tls};
+
+/// How clients' connections are secured.
+#[derive(Debug, Args)]
+pub(crate) struct TlsArgs {
+    /// The PEM certificate chain to show to clients.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    #[arg(env = "HEARTH_TLS_CERTIFICATE")]
+    tls_certificate: Option<PathBuf>,
+    /// Its PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    #[arg(env = "HEARTH_TLS_KEY")]
+    tls_key: Option<PathBuf>,
+    /// Says that a proxy ends clients' TLS.
+    #[arg(long, env = "HEARTH_BEHIND_PROXY", value_name = "true|false")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    pub(crate) behind_proxy: Option<bool>,
+}
+
+impl TlsArgs {
+    pub(crate) fn files(&self) -> Result<Option<Tls>> {
+        let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) else {
+            return Ok(None);
+        };
+        let (certificate, key) = (absolute(certificate)?, absolute(key)?);
+        Ok(Some(Tls { certificate, key }))
+    }
+
+    /// Puts what was given into `config`.
+    pub(crate) fn apply(&self, config: &mut Config) -> Result<()> {
+        config.tls = self.files()?.or(config.tls.take());
+        config.behind_proxy = self.behind_proxy.unwrap_or(config.behind_proxy);
+        Ok(())
+    }
+}
 
 /// Runs one node of a group server, until SIGTERM or Ctrl-C.
 #[derive(Debug, Args)]
@@ -84,15 +120,8 @@ struct InitArgs {
     /// Lets everyone who can connect found groups.
     #[arg(long, conflicts_with = "founders")]
     anyone_may_found: bool,
-    /// The PEM certificate chain to show to clients.
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_certificate: Option<PathBuf>,
-    /// Its PEM private key.
-    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
-    tls_key: Option<PathBuf>,
-    /// Says that a proxy ends clients' TLS.
-    #[arg(long)]
-    behind_proxy: bool,
+    #[command(flatten)]
+    tls: TlsArgs,
 }
 
 impl ClusterArgs {
@@ -111,11 +140,7 @@ impl InitArgs {
         layout.shards = self.shards;
         layout.config.founders = self.founders;
         layout.config.anyone_may_found = self.anyone_may_found;
-        layout.config.behind_proxy = self.behind_proxy;
-        if let (Some(certificate), Some(key)) = (self.tls_certificate, self.tls_key) {
-            let (certificate, key) = (absolute(certificate)?, absolute(key)?);
-            layout.config.tls = Some(Tls { certificate, key });
-        }
+        self.tls.apply(&mut layout.config)?;
         let paths = layout.write(&self.dir)?;
         println!("The cluster is founded once all its nodes have started. Start each with:");
         for path in paths {

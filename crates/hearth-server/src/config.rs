@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use hearth_core::Did;
 use serde::{Deserialize, Serialize};
 
+use crate::files::folder_of;
+
 /// A node's settings. In the file, paths are relative to the file's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -21,7 +23,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where other nodes connect. Links to them leave from this IP address too.
     pub peer_listen: SocketAddr,
-    /// Where the operator asks for status. It must be a loopback address.
+    /// Where the operator connects. Any address but loopback is served with `tls`.
     pub admin_listen: SocketAddr,
     /// The members who may found groups.
     pub founders: Vec<Did>,
@@ -106,8 +108,9 @@ impl Config {
             self.listen
         );
         ensure!(
-            self.admin_listen.ip().is_loopback(),
-            "`admin_listen` is {}, but it has no authentication; use a loopback address",
+            self.admin_listen.ip().is_loopback() || self.tls.is_some(),
+            "`admin_listen` is {}, which other machines can reach, so it needs TLS; add [tls] \
+             with `certificate` and `key`, or use a loopback address",
             self.admin_listen
         );
         ensure!(
@@ -140,12 +143,6 @@ impl Config {
             .into_iter()
             .chain(tls)
     }
-}
-
-fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
-    let mut folder = std::path::absolute(file)?;
-    folder.pop();
-    Ok(folder)
 }
 
 #[cfg(test)]

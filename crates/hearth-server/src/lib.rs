@@ -3,7 +3,7 @@
 //! An edit comes in through [`api`], is checked and queued by [`admission`], and is replicated and
 //! applied by [`node`]. [`Server`] joins the parts.
 
-mod admin;
+pub mod admin;
 pub mod admission;
 pub mod api;
 mod bodies;
@@ -12,6 +12,7 @@ pub mod cluster;
 mod config;
 mod credentials;
 mod feed;
+mod files;
 mod loss;
 pub mod node;
 mod priority;

@@ -11,8 +11,10 @@ use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::Config;
+use crate::admin::{Admin, AdminListener};
 use crate::admission::Admission;
-use crate::api::{self, Listener, Part, Service};
+use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
@@ -21,7 +23,6 @@ use crate::priority::Priority;
 use crate::read::{
     self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns,
 };
-use crate::{Config, admin};
 
 /// How long a stopping node waits for others to take its shards.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
@@ -96,7 +97,7 @@ impl Running {
         let opened = Opened::open(config, pressure)?;
         let node = opened.node.clone();
         let listener = Listener::bind(config.listen, config.tls.as_ref())?;
-        let admin_listener = api::bind(config.admin_listen)?;
+        let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start()?;
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
@@ -123,11 +124,10 @@ impl Running {
             reads,
             lookout,
         });
-        runtime.spawn(admin::serve(
-            admin_listener,
-            host.node.clone(),
-            host.admission.clone(),
-        ));
+        runtime.spawn(admin_listener.serve(Admin {
+            node: host.node.clone(),
+            admission: host.admission.clone(),
+        }));
         runtime.spawn(listener.serve(host.clone()));
         tracing::info!(node = %host.node.id(), address = %config.listen, "listening");
         drop(entered);

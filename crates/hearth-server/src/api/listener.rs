@@ -67,7 +67,11 @@ impl Listener {
 
     /// Serves clients until it is dropped. Open connections last as long as the runtime.
     pub async fn serve(self, service: Arc<dyn Service>) {
-        let router = router(service);
+        self.serve_routes(router(service)).await;
+    }
+
+    /// Serves plain HTTP requests in the same way.
+    pub(crate) async fn serve_routes(self, router: Router) {
         let places = Arc::new(tokio::sync::Semaphore::new(connection_limit()));
         loop {
             let (stream, _) = accept(&self.socket).await;

@@ -1,6 +1,6 @@
 //! The command `hearth relay`.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +9,8 @@ use hearth_client::{Address, Network};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Relay, RelayConfig, RelayCredentials};
-use crate::{Config, Tls, cli};
+use crate::cli::{self, TlsArgs};
+use crate::{Config, admin};
 
 /// Takes the load of many readers off the group servers.
 #[derive(Debug, Args)]
@@ -50,15 +51,8 @@ struct RunArgs {
     /// Allows ws:// upstreams on other machines. Anyone on the way can then read every group.
     #[arg(long)]
     plain_upstream: bool,
-    /// The PEM certificate chain to show to clients.
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_certificate: Option<PathBuf>,
-    /// Its PEM private key.
-    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
-    tls_key: Option<PathBuf>,
-    /// Says that a proxy ends clients' TLS.
-    #[arg(long)]
-    behind_proxy: bool,
+    #[command(flatten)]
+    tls: TlsArgs,
 }
 
 impl RelayArgs {
@@ -76,10 +70,8 @@ impl RelayArgs {
 impl RunArgs {
     fn config(self) -> Result<RelayConfig> {
         for upstream in &self.upstreams {
-            let ip = upstream.host.parse::<IpAddr>();
-            let is_local = upstream.host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback());
             ensure!(
-                upstream.tls || is_local || self.plain_upstream,
+                upstream.tls || admin::is_loopback(&upstream.host) || self.plain_upstream,
                 "{upstream} is on another machine, so it needs TLS; use wss://, or give \
                  --plain-upstream if the network between is private"
             );
@@ -90,13 +82,12 @@ impl RunArgs {
                 .and_then(|pem| upstreams.with_roots(&pem))
                 .with_context(|| format!("cannot use the certificates in {}", path.display()))?;
         }
-        let tls = self.tls_certificate.zip(self.tls_key);
         Ok(RelayConfig {
             credentials: RelayCredentials::load(&self.credentials)?,
             upstreams,
             listen: self.listen,
-            tls: tls.map(|(certificate, key)| Tls { certificate, key }),
-            behind_proxy: self.behind_proxy,
+            tls: self.tls.files()?,
+            behind_proxy: self.tls.behind_proxy == Some(true),
         })
     }
 }

@@ -7,7 +7,7 @@ use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage};
 use hearth_core::{FrameHeader, SecretKey, Signed, Wait};
 
 use crate::reader::{Reader, after, connect};
-use crate::support::{Cluster, Group, Member, eventually, http};
+use crate::support::{Cluster, Group, Member, eventually};
 
 fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
@@ -53,11 +53,9 @@ async fn assert_refused(cluster: &Cluster, node: usize, owner: &Member, group: G
 }
 
 async fn start_epoch(cluster: &Cluster, node: usize) {
-    let (status, answer) = http(cluster.configs[&node].admin_listen, "POST", "/epoch", "").await;
-    assert!(
-        status == 200 && answer["epoch"].as_u64() > Some(1),
-        "{answer}"
-    );
+    let admin = cluster.admin_client(node);
+    let answer: serde_json::Value = admin.post("/epoch", &()).unwrap();
+    assert!(answer["epoch"].as_u64() > Some(1), "{answer}");
     cluster.ready().await;
 }
 

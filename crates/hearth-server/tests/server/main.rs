@@ -1,6 +1,7 @@
 //! Whole nodes on real sockets and folders, driven as a client would drive them.
 
 mod access;
+mod admin;
 mod bad_input;
 mod bodies;
 mod calls;

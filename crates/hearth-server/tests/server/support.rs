@@ -11,6 +11,7 @@ use hearth_core::wire::{CONNECT_PATH, ClientMessage, Hello, Outcome};
 use hearth_core::wire::{ServerMessage, Submission, Submit};
 use hearth_core::{Action, Answer, Content, Device, Edit, EditId, GroupId, Nonce, Profile};
 use hearth_core::{PublicKey, SecretKey, Seq, Verdict};
+use hearth_server::admin::{AdminArgs, AdminClient};
 use hearth_server::cluster::{Addresses, Layout};
 use hearth_server::{Config, Server};
 use serde_json::Value;
@@ -122,6 +123,16 @@ impl Cluster {
         http(self.configs[&node].admin_listen, "GET", path, "")
             .await
             .1
+    }
+
+    /// A client of the node's admin port, with the token.
+    pub(crate) fn admin_client(&self, node: usize) -> AdminClient {
+        let config = Some(self.folder.path().join(format!("node-{node}/config.toml")));
+        let args = AdminArgs {
+            config,
+            ..AdminArgs::default()
+        };
+        args.client().unwrap()
     }
 
     /// The node that leads `group`, once all running nodes agree on it.

@@ -161,8 +161,11 @@ fn after_a_backup_is_restored_members_send_their_saved_edits_again() {
         "http://{}/epoch",
         dev.process("node-1").admin.as_ref().unwrap()
     );
+    let token = fs::read_to_string(folders[0].join("credentials/admin.token")).unwrap();
     eventually("a new epoch begins", || {
-        agent.post(&url).send_empty().is_ok()
+        let bearer = format!("Bearer {}", token.trim());
+        let request = agent.post(&url).header("authorization", bearer);
+        request.send_empty().is_ok()
     });
 
     dev.restart("home-a");

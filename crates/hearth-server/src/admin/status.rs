@@ -1,49 +1,18 @@
-//! What the operator can ask a node, over plain HTTP on a loopback port.
+//! How the node and its shards stand.
 
-use std::sync::Arc;
-
+use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use hearth_core::GroupId;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::ShardId;
 use hearth_replica::consensus::ReplicaStatus;
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
 
-use crate::admission::Admission;
+use super::Admin;
 use crate::api::xrpc::Failure;
 use crate::node::Node;
 
-#[derive(Clone)]
-struct Admin {
-    node: Arc<Node>,
-    admission: Arc<Admission>,
-}
-
-pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>, admission: Arc<Admission>) {
-    let router = Router::new()
-        .route("/ready", get(ready))
-        .route("/status", get(status))
-        .route("/epoch", post(epoch))
-        .route("/groups/{group}", get(group))
-        .with_state(Admin { node, admission });
-    if let Err(error) = axum::serve(listener, router).await {
-        tracing::error!(%error, "the admin listener failed");
-    }
-}
-
-async fn ready(State(Admin { node, .. }): State<Admin>) -> (StatusCode, &'static str) {
-    if node.status().await.ready {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready; see /status\n")
-    }
-}
-
-async fn status(State(Admin { node, admission }): State<Admin>) -> Json<Value> {
+pub(super) async fn status(State(Admin { node, admission }): State<Admin>) -> Json<Value> {
     let (status, catalog) = (node.status().await, node.catalog());
     let shards = catalog.placements().keys().map(|shard| {
         let mut view = whereabouts(&node, *shard);
@@ -64,16 +33,7 @@ async fn status(State(Admin { node, admission }): State<Admin>) -> Json<Value> {
     }))
 }
 
-async fn epoch(
-    State(Admin { node, .. }): State<Admin>,
-    headers: HeaderMap,
-) -> Result<Json<Value>, Failure> {
-    // A web page that is open on this machine can reach a loopback port too.
-    if headers.contains_key(header::ORIGIN) {
-        return Err(ProblemCode::Forbidden
-            .because("a browser cannot start an epoch; use curl")
-            .into());
-    }
+pub(super) async fn epoch(State(Admin { node, .. }): State<Admin>) -> Result<Json<Value>, Failure> {
     let absent =
         "no epoch has begun; start every node, on an empty data folder if need be, and try again";
     let epoch = crate::loss::start_epoch(&node).await;
@@ -81,7 +41,7 @@ async fn epoch(
     Ok(Json(json!({ "epoch": epoch })))
 }
 
-async fn group(
+pub(super) async fn group(
     State(Admin { node, .. }): State<Admin>,
     Path(group): Path<String>,
 ) -> Result<Json<Value>, Failure> {

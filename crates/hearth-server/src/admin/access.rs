@@ -1,0 +1,93 @@
+//! Who may use the admin port.
+//!
+//! Whatever changes something, or gives out a group's data, takes the admin token. Status and
+//! metrics take it too, unless the port is on loopback.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::IpAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::http::uri::Authority;
+use data_encoding::HEXLOWER;
+use hearth_core::Hash;
+use hearth_core::wire::ProblemCode;
+
+use crate::Config;
+use crate::api::xrpc::Failure;
+use crate::credentials::Credentials;
+use crate::files;
+
+const FILE: &str = "admin.token";
+const SHORTEST: usize = 32;
+
+/// The admin token of the node that `config` sets up. If its credentials have none yet, they get
+/// the one that all the cluster's nodes start with.
+pub fn token(config: &Config) -> Result<String> {
+    let path = config.credentials.join(FILE);
+    if fs::metadata(&path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+        let token = HEXLOWER.encode(&Credentials::load(&config.credentials)?.secret("admin"));
+        // The folder may be read-only, and the token is the same next time.
+        files::write_private(&path, format!("{token}\n").as_bytes()).ok();
+        return Ok(token);
+    }
+    read_token(&path)
+}
+
+pub(super) fn read_token(path: &Path) -> Result<String> {
+    let read = || {
+        let token = fs::read_to_string(path)?.trim().to_owned();
+        ensure!(
+            token.len() >= SHORTEST && token.bytes().all(|byte| byte.is_ascii_graphic()),
+            "it must be one word of at least {SHORTEST} ASCII characters"
+        );
+        Ok(token)
+    };
+    read().with_context(|| format!("cannot use the admin token in {}", path.display()))
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Access {
+    /// Hashes are compared, so the time that this takes says nothing of the token.
+    token: Hash,
+    is_local: bool,
+}
+
+impl Access {
+    pub(super) fn new(token: &str, is_local: bool) -> Self {
+        let token = Hash::of(&[b"Bearer ", token.as_bytes()]);
+        Self { token, is_local }
+    }
+}
+
+pub(super) async fn to_act(
+    State(access): State<Access>,
+    request: Request,
+) -> Result<Request, Failure> {
+    let shown = request.headers().get(header::AUTHORIZATION);
+    let why = match shown.map(|shown| Hash::of(&[shown.as_bytes()])) {
+        Some(shown) if shown == access.token => return Ok(request),
+        Some(_) => "that is not this node's admin token; it is in credentials/admin.token",
+        None => "send credentials/admin.token in the header `Authorization: Bearer TOKEN`",
+    };
+    Err(ProblemCode::AuthRequired.because(why).into())
+}
+
+pub(super) async fn to_look(access: State<Access>, request: Request) -> Result<Request, Failure> {
+    // A web page can reach a loopback port under a name of its own, and then read the answer.
+    let host = request.headers().get(header::HOST);
+    let host = host.and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    if access.is_local && host.is_some_and(|host| is_loopback(host.host())) {
+        return Ok(request);
+    }
+    to_act(access, request).await
+}
+
+/// Whether a URL's host is this machine.
+pub(crate) fn is_loopback(host: &str) -> bool {
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback())
+}

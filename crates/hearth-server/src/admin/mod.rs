@@ -1,0 +1,79 @@
+//! What the operator can ask of a node, over HTTP, and the client that `hearth cluster` asks with.
+
+mod access;
+mod client;
+mod status;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::middleware::map_request_with_state;
+use axum::routing::{get, post};
+use hearth_core::wire::ProblemCode;
+
+use self::access::Access;
+pub(crate) use self::access::is_loopback;
+pub use self::access::token;
+pub use self::client::{AdminArgs, AdminClient};
+use crate::Config;
+use crate::admission::Admission;
+use crate::api::Listener;
+use crate::api::xrpc::Failure;
+use crate::node::Node;
+
+/// What the handlers work on.
+#[derive(Clone)]
+pub(crate) struct Admin {
+    pub(crate) node: Arc<Node>,
+    pub(crate) admission: Arc<Admission>,
+}
+
+/// The bound admin port.
+pub(crate) struct AdminListener {
+    listener: Listener,
+    access: Access,
+}
+
+impl AdminListener {
+    pub(crate) fn bind(config: &Config) -> Result<Self> {
+        let is_local = config.admin_listen.ip().is_loopback();
+        let tls = config.tls.as_ref().filter(|_| !is_local);
+        Ok(Self {
+            listener: Listener::bind(config.admin_listen, tls)?,
+            access: Access::new(&token(config)?, is_local),
+        })
+    }
+
+    pub(crate) async fn serve(self, admin: Admin) {
+        let actions = Router::new()
+            .route("/epoch", post(status::epoch))
+            .route_layer(map_request_with_state(self.access, access::to_act));
+        let views = Router::new()
+            .route("/status", get(status::status))
+            .route("/groups/{group}", get(status::group))
+            .route_layer(map_request_with_state(self.access, access::to_look));
+        let unknown = async || Failure(ProblemCode::NotFound.because("there is no such request"));
+        let router = (actions.merge(views))
+            .route("/health", get(health))
+            .route("/ready", get(ready))
+            .fallback(unknown);
+        self.listener.serve_routes(router.with_state(admin)).await;
+    }
+}
+
+/// It answers only once the consensus thread has, so a probe's timeout catches a hung node.
+async fn health(State(Admin { node, .. }): State<Admin>) -> &'static str {
+    node.status().await;
+    "alive\n"
+}
+
+async fn ready(State(Admin { node, .. }): State<Admin>) -> (StatusCode, &'static str) {
+    if node.status().await.ready {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready; see /status\n")
+    }
+}
