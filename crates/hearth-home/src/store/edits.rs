@@ -154,7 +154,7 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
     Ok(added)
 }
 
-/// Records what the host said of an edit. That replaces hearsay, and never a verdict.
+/// Records what the host said of an edit. Its verdict replaces hearsay, and nothing else.
 pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
     set_fate(db, id, fate, false)
 }
@@ -169,7 +169,7 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
     let reason = rejection.map(|rejection| rejection.reason as u8);
     let cause = rejection.and_then(|rejection| rejection.cause);
     let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5
-               WHERE id = ? AND (seq IS NULL AND reason IS NULL OR hearsay AND NOT ?5)";
+               WHERE id = ? AND (seq IS NULL AND reason IS NULL OR hearsay AND NOT ?5 AND ?4 IS NULL)";
     execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0)).map(drop)
 }
 

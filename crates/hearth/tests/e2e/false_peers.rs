@@ -11,10 +11,24 @@ use hearth_core::{
     Record, Rejection, Run, Salt, SecretKey, Signed, Verdict, cbor,
 };
 
-use crate::harness::{Cli, Dev, Fields, MockPeer, Question};
+use crate::harness::{Cli, Dev, Fields, MockPeer, Question, eventually};
 
 fn stranger() -> SecretKey {
     SecretKey::from_seed(&rand::random())
+}
+
+/// An edit from the dawn of time, in a run of its own.
+fn seal(device: &Device, group: GroupId, action: Action) -> Blob {
+    let edit = Edit {
+        created_us: 1,
+        nonce: Nonce(rand::random()),
+        after: None,
+        action,
+    };
+    device.seal(
+        Some(group),
+        [&device.draft(Some(group), &edit).unwrap()].into_iter(),
+    )
 }
 
 /// Whether `server` gives `device` anything at all of a group, by any question.
@@ -229,18 +243,7 @@ fn a_lying_peer_forges_no_verdict_entry_edit_or_text() {
     );
 
     // An edit in another's name, or with another text than it pins.
-    let seal = |device: &Device, action| {
-        let edit = Edit {
-            created_us: 1,
-            nonce: Nonce([0; 8]),
-            after: None,
-            action,
-        };
-        device.seal(
-            Some(group),
-            [&device.draft(Some(group), &edit).unwrap()].into_iter(),
-        )
-    };
+    let seal = |device, action| seal(device, group, action);
     let impostor = Device {
         key: stranger(),
         ..Device::granted(&a.root().key, stranger())
@@ -282,6 +285,41 @@ fn a_lying_peer_forges_no_verdict_entry_edit_or_text() {
     assert_eq!(a.carrying(), 1);
     assert!(a.records(name).contains(&"queued".into()));
     assert!(dev.files_holding("home-a", "a lie").is_empty());
+}
+
+#[test]
+fn edits_that_wait_for_ever_hold_up_nobody_elses() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let c = dev.add_home("home-c");
+    let name = &a.found_with(&[&b, &c]);
+    let (group, liar) = (name.parse().unwrap(), c.root());
+    b.fresh(&["members", name]);
+    a.fresh(&["members", name]);
+    dev.go_offline("home-a");
+    dev.go_offline("home-b");
+    for _ in 0..3 {
+        let action = Action::Hide {
+            post: EditId([0; 28]),
+            on: true,
+        };
+        let junk = (0..1000).map(|_| Item {
+            run: seal(&liar, group, action.clone()),
+            ..Item::default()
+        });
+        assert!(
+            Lies {
+                items: junk.collect(),
+                ..Lies::default()
+            }
+            .tell(&b, &liar, group)
+        );
+    }
+    a.queue(&["post", name, "general", "behind all that"]);
+    a.meet_once(&b);
+    assert_eq!(b.carrying(), 3001);
+    dev.go_online("home-b");
+    eventually("it is saved", || c.texts(name) == ["behind all that"]);
 }
 
 #[test]

@@ -87,6 +87,32 @@ fn an_import_revives_nothing_and_takes_nothing_forged() {
 }
 
 #[test]
+fn a_verdict_from_another_of_a_members_servers_does_not_stop_an_edit_from_being_sent() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    let uri = &a.post(group, "regretted");
+    dev.go_offline("home-a");
+    let retraction = a.queue(&["retract", uri]);
+    let file = dev.dir().join("export.jsonl");
+    a.ok(&["export-records", file.to_str().unwrap()]);
+    let export = fs::read_to_string(&file).unwrap();
+    fs::write(
+        &file,
+        export.replace(r#""verdict":null"#, r#""verdict":{"saved":99}"#),
+    )
+    .unwrap();
+    a.ok(&["import-records", file.to_str().unwrap()]);
+    assert_eq!(a.edit(&retraction)["seq"], 99);
+
+    dev.go_online("home-a");
+    eventually("the host's word replaces it", || {
+        a.edit(&retraction)["seq"] == 4
+    });
+    assert_eq!(b.texts(group), ["(retracted)"]);
+}
+
+#[test]
 fn everything_is_retracted_in_one_group_and_then_everywhere() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

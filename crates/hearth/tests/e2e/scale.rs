@@ -10,7 +10,7 @@ use hearth_core::{
 };
 use hearth_home::api::{Import, Item};
 
-use crate::harness::{Cli, Dev, Fields, NODES, counted_link};
+use crate::harness::{Cli, Dev, Fields, NODES, PENDING, counted_link};
 
 /// A member who has many posts of 150 bytes.
 struct History {
@@ -183,6 +183,15 @@ fn retract_a_history(posts: u64) {
     );
     assert!(laptop.records(group).is_empty());
     assert!(b.texts(group).iter().all(|text| text == "(retracted)"));
+
+    dev.kill("laptop");
+    dev.go_offline("home-a");
+    history.import(&a, posts..2 * posts, false);
+    let ran = timed("retract-all, of queued posts", || {
+        a.run(&["retract-all", group, "--wait", "0"])
+    });
+    assert_eq!(ran.code, PENDING, "{}", ran.err);
+    assert!(a.records(group).is_empty());
 }
 
 #[test]

@@ -13,7 +13,7 @@ use hearth_core::{Answer, EditId, GroupId, Wait};
 use super::{Cargo, Held, Hold};
 use crate::{Client, Event};
 
-/// The parcels of one group in one question, and in the outbox before the next is asked.
+/// The parcels of one group in one question, in the outbox before the next is asked, and waiting.
 const WINDOW: usize = 512;
 /// How long a parcel may wait in the outbox for an edit that has not come.
 const WAIT_MS: u64 = 30_000;
@@ -31,7 +31,10 @@ pub(super) struct Trips {
     /// The question that is out.
     asking: Option<(u64, Vec<EditId>)>,
     /// Those in the outbox, and since when.
-    pub(super) sent: BTreeMap<EditId, u64>,
+    sent: BTreeMap<EditId, u64>,
+    /// Those of them that wait for another edit. They hold up no others, since a peer can make
+    /// any number that wait for ever.
+    waiting: BTreeSet<EditId>,
     /// Whether the server in use has been told of the saved bodies here, but for `unannounced`.
     pub(super) announced: bool,
     pub(super) unannounced: Vec<BodyRef>,
@@ -40,6 +43,12 @@ pub(super) struct Trips {
 impl Trips {
     pub(super) fn plan(&mut self, id: EditId, held: &Held, at_ms: u64) {
         self.due.insert((at_ms, !held.withdraws, id));
+    }
+
+    /// A parcel is no longer in the outbox, or no longer matters there.
+    pub(super) fn end(&mut self, id: EditId) {
+        self.sent.remove(&id);
+        self.waiting.remove(&id);
     }
 }
 
@@ -116,7 +125,7 @@ impl Hold {
             && ids.len() < WINDOW
             && let Some(&(at_ms, ordinary, id)) = trips.due.first()
             && at_ms <= client.now_ms()
-            && (trips.sent.len() < WINDOW || !ordinary && trips.sent.len() < 2 * WINDOW)
+            && trips.sent.len() - trips.waiting.len() < if ordinary { WINDOW } else { 2 * WINDOW }
         {
             trips.due.pop_first();
             let unproven = self
@@ -184,14 +193,14 @@ impl Hold {
         let Answer::Retry(retry) = answer else {
             return self.decide(id, answer.verdict().expect("not a retry"));
         };
-        let overdue = self
-            .trips
-            .sent
-            .get(&id)
-            .is_some_and(|sent_ms| sent_ms + WAIT_MS <= client.now_ms());
-        if overdue && matches!(retry.why, Wait::Waiting | Wait::UnknownGroup) {
+        let waits = matches!(retry.why, Wait::Waiting | Wait::UnknownGroup);
+        let Some(&sent_ms) = self.trips.sent.get(&id).filter(|_| waits) else {
+            return;
+        };
+        self.trips.waiting.insert(id);
+        if self.trips.waiting.len() > WINDOW || sent_ms + WAIT_MS <= client.now_ms() {
             client.cancel(group, &self.parcels[&id].author, id);
-            self.trips.sent.remove(&id);
+            self.trips.end(id);
             self.rest(client, id);
         }
     }

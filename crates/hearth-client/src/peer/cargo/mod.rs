@@ -324,7 +324,7 @@ impl Hold {
     fn remove(&mut self, id: EditId) {
         if let Some(held) = self.parcels.remove(&id) {
             held.post.map(|(uri, _)| self.by_post.remove(&(uri, id)));
-            self.trips.sent.remove(&id);
+            self.trips.end(id);
             self.changed.insert(id);
         }
     }
@@ -366,7 +366,7 @@ impl Hold {
         let watched = matches!(verdict, Verdict::Saved(seq) if seq > parcel.since);
         parcel.body.take_if(|_| !watched);
         (parcel.verdict, held.rests) = (Some(verdict), 0);
-        self.trips.sent.remove(&id);
+        self.trips.end(id);
         self.trips.plan(id, held, 0);
         self.trips.unannounced.extend(held.kept());
         self.changed.insert(id);
