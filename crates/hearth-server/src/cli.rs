@@ -86,7 +86,7 @@ pub(crate) fn raise_descriptor_limit() {
     }
 }
 
-/// Forms a cluster of group servers.
+/// Forms and changes a cluster of group servers.
 #[derive(Debug, Args)]
 pub struct ClusterArgs {
     #[command(subcommand)]
@@ -97,6 +97,8 @@ pub struct ClusterArgs {
 enum ClusterCommand {
     /// Writes the configuration, credentials and data folder of each node of a new cluster.
     Init(InitArgs),
+    #[command(flatten)]
+    Change(crate::cluster::cli::Command),
 }
 
 #[derive(Debug, Args)]
@@ -105,7 +107,8 @@ struct InitArgs {
     #[arg(long, value_name = "FOLDER")]
     dir: PathBuf,
     /// One node's three addresses, each IP:PORT. Repeat it for each node. Add a fourth, HOST:PORT,
-    /// if other nodes must dial another address than PEER.
+    /// if other nodes must dial another address than PEER. Add zone=NAME to say which nodes may
+    /// fail together, and url=URL to have clients told where this one is.
     #[arg(long = "node", value_name = "CLIENT,PEER,ADMIN", required = true)]
     nodes: Vec<Addresses>,
     /// How many nodes hold each group: 1, 3 or 5 [default: 3, or 1 with fewer nodes]
@@ -129,6 +132,7 @@ impl ClusterArgs {
     pub fn run(self) -> Result<()> {
         match self.command {
             ClusterCommand::Init(args) => args.run(),
+            ClusterCommand::Change(command) => command.run(),
         }
     }
 }

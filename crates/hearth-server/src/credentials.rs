@@ -8,9 +8,8 @@
 //! | `node.pem`, `node.key` | The node's certificate, which names its number, and its key. |
 //! | `host.key` | The seed of the key that signs frames and checkpoints, the same on all nodes. |
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,14 +17,24 @@ use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
 use hearth_core::{Hash, SecretKey};
 use hearth_replica::NodeId;
-use hearth_store::disk::{Disk, RealDisk};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair};
+use rustls::client::WantsClientCert;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::files;
+
+/// The file with the authority's certificate.
+pub(crate) const AUTHORITY: &str = "ca.pem";
+/// What a node passes on to one that joins.
+const SHARED: [&str; 3] = [AUTHORITY, "host.key", "admin.token"];
+
+/// Files of credentials, by name.
+type Files = BTreeMap<String, String>;
 
 /// One node's credentials.
 pub(crate) struct Credentials {
@@ -35,6 +44,10 @@ pub(crate) struct Credentials {
     /// Takes links only from holders of a certificate from the cluster's authority.
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) connector: TlsConnector,
+    /// Asks for no certificate, as a node that is joining has none yet.
+    pub(crate) newcomers_acceptor: TlsAcceptor,
+    /// The authority's certificate, in PEM.
+    pub(crate) authority: String,
 }
 
 impl Credentials {
@@ -54,31 +67,30 @@ impl Credentials {
         let host_seed = seed.and_then(|seed| seed.try_into().ok());
         let host_seed = host_seed.context("host.key is not 64 hexadecimal digits")?;
 
-        let certificate =
-            |name| CertificateDer::from_pem_slice(read(name)?.as_bytes()).context(name);
-        let own = certificate("node.pem")?;
+        let own =
+            CertificateDer::from_pem_slice(read("node.pem")?.as_bytes()).context("node.pem")?;
         anyhow::ensure!(names(&own, id), "node.pem is not for node {id}");
         let key =
             PrivateKeyDer::from_pem_slice(read("node.key")?.as_bytes()).context("node.key")?;
-        let mut roots = RootCertStore::empty();
-        roots.add(certificate("ca.pem")?)?;
-        let roots = Arc::new(roots);
+        let authority = read(AUTHORITY)?;
+        let roots = roots_of(&authority).context(AUTHORITY)?;
 
         let peers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
         let server = ServerConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(peers.build()?)
+            .with_protocol_versions(&[&rustls::version::TLS13])?;
+        let door = (server.clone().with_no_client_auth())
             .with_single_cert(vec![own.clone()], key.clone_key())?;
-        let client = ClientConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(vec![own], key)?;
+        let server = (server.with_client_cert_verifier(peers.build()?))
+            .with_single_cert(vec![own.clone()], key.clone_key())?;
+        let client = client_trusting(roots)?.with_client_auth_cert(vec![own], key)?;
         Ok(Self {
             id,
             host_key: SecretKey::from_seed(&host_seed),
             host_seed,
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),
+            newcomers_acceptor: Arc::new(door).into(),
+            authority,
         })
     }
 
@@ -95,6 +107,26 @@ impl Credentials {
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
+}
+
+fn roots_of(authority: &str) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
+    Ok(Arc::new(roots))
+}
+
+fn client_trusting(
+    roots: Arc<RootCertStore>,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    Ok(ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots))
+}
+
+/// Trusts only `authority`, and shows no certificate.
+pub(crate) fn newcomers_connector(authority: &str) -> Result<TlsConnector> {
+    let client = client_trusting(roots_of(authority)?)?.with_no_client_auth();
+    Ok(Arc::new(client).into())
 }
 
 /// The name in a node's certificate. It is never looked up.
@@ -117,48 +149,79 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn generate() -> Result<Self> {
-        let mut params = CertificateParams::default();
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        let name = &mut params.distinguished_name;
-        name.push(DnType::CommonName, "Hearth cluster");
         Ok(Self {
-            issuer: CertifiedIssuer::self_signed(params, KeyPair::generate()?)?,
+            issuer: CertifiedIssuer::self_signed(authority_params(), KeyPair::generate()?)?,
             host_seed: rand::random(),
         })
     }
 
     /// Writes what it takes to issue more credentials.
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {
-        self.write(folder, [("ca.key", self.issuer.key().serialize_pem())])
+        self.write(
+            folder,
+            [("ca.key".into(), self.issuer.key().serialize_pem())].into(),
+        )
     }
 
     /// Writes the credentials of `node`.
     pub(crate) fn issue(&self, node: NodeId, folder: &Path) -> Result<()> {
-        let (name, key) = (name_of(node).to_str().into_owned(), KeyPair::generate()?);
-        let mut params = CertificateParams::new([name.clone()])?;
-        params.distinguished_name.push(DnType::CommonName, name);
-        let files = [
-            ("node.id", format!("{node}\n")),
-            ("node.pem", params.signed_by(&key, &self.issuer)?.pem()),
-            ("node.key", key.serialize_pem()),
-        ];
-        self.write(folder, files)
+        self.write(folder, own_files(node, &self.issuer)?)
     }
 
-    /// Writes `files` and those that all share, durably, and for their owner's eyes only.
-    fn write<const N: usize>(&self, folder: &Path, files: [(&str, String); N]) -> Result<()> {
-        let disk = RealDisk::new(folder)?;
-        let shared = [
-            ("ca.pem", self.issuer.pem()),
-            ("host.key", HEXLOWER.encode(&self.host_seed) + "\n"),
-        ];
-        for (name, text) in shared.into_iter().chain(files) {
-            let mut options = OpenOptions::new();
-            let options = options.write(true).create_new(true).mode(0o600);
-            let mut file = options.open(folder.join(name))?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()?;
-        }
-        Ok(disk.sync()?)
+    /// Writes `files`, and those that all share.
+    fn write(&self, folder: &Path, mut files: Files) -> Result<()> {
+        files.insert(AUTHORITY.into(), self.issuer.pem());
+        files.insert("host.key".into(), HEXLOWER.encode(&self.host_seed) + "\n");
+        write_all(folder, files)
     }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    let name = &mut params.distinguished_name;
+    name.push(DnType::CommonName, "Hearth cluster");
+    params
+}
+
+/// The files that only `node` has.
+fn own_files(node: NodeId, issuer: &Issuer<KeyPair>) -> Result<Files> {
+    let (name, key) = (name_of(node).to_str().into_owned(), KeyPair::generate()?);
+    let mut params = CertificateParams::new([name.clone()])?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    Ok(Files::from([
+        ("node.id".into(), format!("{node}\n")),
+        ("node.pem".into(), params.signed_by(&key, issuer)?.pem()),
+        ("node.key".into(), key.serialize_pem()),
+    ]))
+}
+
+/// A new node's own files, from the authority that was saved in `folder`, with its certificate.
+pub(crate) fn certify(folder: &Path, node: NodeId) -> Result<Files> {
+    let read = |name: &'static str| fs::read_to_string(folder.join(name)).context(name);
+    let certify = || {
+        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&read("ca.key")?)?);
+        let mut files = own_files(node, &issuer)?;
+        files.insert(AUTHORITY.into(), read(AUTHORITY)?);
+        anyhow::Ok(files)
+    };
+    certify().with_context(|| format!("cannot use the authority in {}", folder.display()))
+}
+
+/// The files in a node's `folder` that all nodes share.
+pub(crate) fn read_shared(folder: &Path) -> Result<Files> {
+    let mut files = Files::new();
+    for name in SHARED.into_iter().filter(|name| folder.join(name).exists()) {
+        files.insert(name.into(), fs::read_to_string(folder.join(name))?);
+    }
+    Ok(files)
+}
+
+pub(crate) fn write_all(folder: &Path, files: Files) -> Result<()> {
+    fs::create_dir_all(folder)?;
+    for (name, text) in files {
+        let name = Path::new(&name).file_name().context("a file has no name")?;
+        files::write_private(&folder.join(name), text.as_bytes())?;
+    }
+    Ok(())
 }

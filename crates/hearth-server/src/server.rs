@@ -16,6 +16,7 @@ use crate::admin::{Admin, AdminListener};
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
+use crate::cluster::Steward;
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
@@ -110,10 +111,17 @@ impl Running {
             &send_threads,
         );
         let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
+        let (steward, newcomers) = Steward::start(&node, config);
         // Bodies come first, so that a feed which is woken finds them.
-        let observers: Vec<Arc<dyn Observer>> = vec![bodies.clone(), reads.feeds.clone()];
+        let observers: Vec<Arc<dyn Observer>> =
+            vec![bodies.clone(), reads.feeds.clone(), steward.observer()];
 
-        let mut threads = opened.start(config, observers, Arc::new(ForNodes(reads.clone())))?;
+        let mut threads = opened.start(
+            config,
+            observers,
+            Arc::new(ForNodes(reads.clone())),
+            newcomers,
+        )?;
         admission
             .start(&mut threads)
             .inspect_err(|_| admission.stop())?;
@@ -127,6 +135,7 @@ impl Running {
         runtime.spawn(admin_listener.serve(Admin {
             node: host.node.clone(),
             admission: host.admission.clone(),
+            steward,
         }));
         runtime.spawn(listener.serve(host.clone()));
         tracing::info!(node = %host.node.id(), address = %config.listen, "listening");

@@ -30,8 +30,8 @@ pub(super) fn placement(admin: SocketAddr, group: GroupId) -> Result<Placement> 
     )?)?)
 }
 
-pub(super) fn status(admin: SocketAddr) -> Result<serde_json::Value> {
-    Ok(serde_json::from_str(&get(admin, "/status")?)?)
+pub(super) fn json(admin: SocketAddr, path: &str) -> Result<serde_json::Value> {
+    Ok(serde_json::from_str(&get(admin, path)?)?)
 }
 
 fn get(admin: SocketAddr, path: &str) -> Result<String> {

@@ -18,7 +18,7 @@ pub(super) const KEY: &str = "key.pem";
 /// Below the ports that systems hand out, so that none is taken while its node is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layout {
     pub(super) nodes: Vec<Addresses>,
     pub(super) relays: Vec<SocketAddr>,
@@ -52,34 +52,10 @@ impl Layout {
     }
 
     fn init(spec: &Spec) -> Result<Self> {
-        let (subnet, mut ports) = (rand::random_range(1..=u8::MAX), Ports::default());
-        let mut node = |number: usize| {
-            // Only Linux gives every address of 127.0.0.0/8 to the loopback device.
-            let own = Ipv4Addr::new(
-                127,
-                0,
-                subnet,
-                u8::try_from(number).context("too many nodes for one machine")?,
-            );
-            let ip = IpAddr::V4(if cfg!(target_os = "linux") {
-                own
-            } else {
-                Ipv4Addr::LOCALHOST
-            });
-            let proxy = spec.proxies.map(|_| ports.free(ip)).transpose()?;
-            anyhow::Ok(Addresses {
-                client: ports.free(ip)?,
-                peer: ports.free(ip)?,
-                admin: ports.free(ip)?,
-                proxy,
-            })
-        };
-        let layout = Self {
-            nodes: (1..=spec.node_cores.len())
-                .map(&mut node)
-                .collect::<Result<_>>()?,
-            relays: Vec::new(),
-        };
+        let mut layout = Self::default();
+        for _ in &spec.node_cores {
+            layout.add_node(spec)?;
+        }
 
         fs::create_dir_all(&spec.folder)?;
         let mut command = Command::new(&spec.hearth);
@@ -88,8 +64,7 @@ impl Layout {
             .arg(&spec.folder);
         command.arg(format!("--replicas={}", spec.replicas));
         for node in &layout.nodes {
-            let addresses: Vec<_> = node.all().map(|address| address.to_string()).collect();
-            command.arg("--node").arg(addresses.join(","));
+            command.arg("--node").arg(node.to_string());
         }
         if spec.tls {
             layout.certify(&spec.folder)?;
@@ -98,6 +73,30 @@ impl Layout {
         run_to_end(&mut command)?;
         fs::write(spec.folder.join(FILE), serde_json::to_vec(&layout)?)?;
         Ok(layout)
+    }
+
+    /// Chooses the addresses of one more node.
+    pub(super) fn add_node(&mut self, spec: &Spec) -> Result<Addresses> {
+        let subnet = match self.nodes.first().map(|node| node.client.ip()) {
+            Some(IpAddr::V4(ip)) => ip.octets()[2],
+            _ => rand::random_range(1..=u8::MAX),
+        };
+        let number =
+            u8::try_from(self.nodes.len() + 1).context("too many nodes for one machine")?;
+        // Only Linux gives every address of 127.0.0.0/8 to the loopback device.
+        let ip = IpAddr::V4(match cfg!(target_os = "linux") {
+            true => Ipv4Addr::new(127, 0, subnet, number),
+            false => Ipv4Addr::LOCALHOST,
+        });
+        let mut ports = Ports(self.nodes.iter().flat_map(Addresses::all).collect());
+        let addresses = Addresses {
+            client: ports.free(ip)?,
+            peer: ports.free(ip)?,
+            admin: ports.free(ip)?,
+            proxy: spec.proxies.map(|_| ports.free(ip)).transpose()?,
+        };
+        self.nodes.push(addresses);
+        Ok(addresses)
     }
 
     fn certify(&self, folder: &Path) -> Result<()> {
@@ -130,6 +129,14 @@ impl Addresses {
         [self.client, self.peer, self.admin]
             .into_iter()
             .chain(self.proxy)
+    }
+}
+
+/// As `--node` takes them.
+impl std::fmt::Display for Addresses {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let all: Vec<_> = self.all().map(|address| address.to_string()).collect();
+        f.write_str(&all.join(","))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Real nodes and relays on one machine, and faults that reach them from outside their code.
 
 mod admin;
+mod change;
 pub(crate) mod cores;
 mod layout;
 mod node;
@@ -14,6 +15,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -88,6 +90,8 @@ pub struct Cluster {
     /// The certificate that clients must trust, in PEM, if they must use TLS.
     pub roots: Option<String>,
     layout: Layout,
+    spec: Spec,
+    network: Option<Arc<Network>>,
 }
 
 impl Cluster {
@@ -112,6 +116,8 @@ impl Cluster {
                 .then(|| fs::read_to_string(spec.folder.join(layout::CERTIFICATE)))
                 .transpose()?,
             layout,
+            spec: spec.clone(),
+            network: network.clone(),
         };
         cluster
             .nodes
@@ -199,10 +205,9 @@ impl Cluster {
 
     /// Where clients reach the nodes.
     pub fn node_urls(&self) -> Vec<String> {
-        self.layout
-            .nodes
+        self.nodes
             .iter()
-            .map(|node| self.url(node.client))
+            .map(|node| self.url(node.addresses.client))
             .collect()
     }
 

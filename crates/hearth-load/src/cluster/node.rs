@@ -108,7 +108,12 @@ impl Node {
 
     /// What it tells an operator about itself.
     pub fn status(&self) -> Result<serde_json::Value> {
-        admin::status(self.addresses.admin)
+        admin::json(self.addresses.admin, "/status")
+    }
+
+    /// What it tells an operator about the whole cluster.
+    pub fn overview(&self) -> Result<serde_json::Value> {
+        admin::json(self.addresses.admin, "/cluster")
     }
 
     /// Makes all its syncs fail, or work again.

@@ -188,7 +188,7 @@ pub fn launch(cores: &[usize], program: &Path, arguments: &[OsString]) -> Result
 }
 
 /// Runs a helper program to its end, and fails with what it printed.
-pub(crate) fn run_to_end(command: &mut Command) -> Result<()> {
+pub(crate) fn run_to_end(command: &mut Command) -> Result<String> {
     let program = command.get_program().to_string_lossy().into_owned();
     let output = command
         .output()
@@ -199,5 +199,5 @@ pub(crate) fn run_to_end(command: &mut Command) -> Result<()> {
         "{program} failed: {}",
         complaint.trim()
     );
-    Ok(())
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }

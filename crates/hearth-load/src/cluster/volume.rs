@@ -58,7 +58,8 @@ impl Volume {
                 .args(options)
                 .arg(&self.image)
                 .arg(&self.mount_point),
-        )
+        )?;
+        Ok(())
     }
 }
 

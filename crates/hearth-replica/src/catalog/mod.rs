@@ -4,35 +4,27 @@
 //! group never changes shard, so what a copy says about a group stays true, and writes to existing
 //! groups go on while the catalog has no majority.
 
+mod balance;
 mod plan;
+mod roster;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
+pub use balance::{Health, Outlook, Progress, balance};
 use hearth_core::GroupId;
 use hearth_store::ShardId;
 pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, Plan, PlanError};
+pub use roster::{Amendment, Duty, MAX_NODES, NodeId, NodeInfo, Objection, Policy};
 use serde::{Deserialize, Serialize};
 
-/// A node's number. It comes from the node's credentials, and so outlives its disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u16);
+/// How long a node may be away before others take its shards, unless the operator says otherwise.
+const REPLACE_AFTER_S: u32 = 600;
 
-impl fmt::Display for NodeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-/// Where a node is.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeInfo {
-    /// The address that other nodes dial.
-    pub address: String,
-    /// Nodes that may fail together share a zone.
-    pub zone: String,
+/// Whether a shard can have this many replicas.
+fn is_replicas(count: usize) -> bool {
+    [1, 3, 5].contains(&count)
 }
 
 /// The nodes that should hold a shard.
@@ -51,9 +43,10 @@ pub enum Change {
     Found(Plan),
     /// Gives a group the shard that has fewest, unless it has one.
     AddGroup(GroupId),
-    /// Adds a node, which holds no shard yet, or changes where one is.
-    SetNode(NodeId, NodeInfo),
-    /// Moves a shard to as many known nodes as hold it now. The version must be the next.
+    /// Changes the nodes or the policy, if the catalog is still at this revision.
+    Amend(u64, Amendment),
+    /// Moves a shard to 1, 3 or 5 nodes. Those that are new to it must be serving, and the version
+    /// must be the next.
     Place(ShardId, Placement),
     /// Stops the writes of a group that has lost entries, if the epoch is still this one.
     HaltGroup(GroupId, u64),
@@ -65,7 +58,11 @@ pub enum Change {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     epoch: u64,
+    revision: u64,
+    policy: Policy,
     nodes: BTreeMap<NodeId, NodeInfo>,
+    /// Removed nodes too.
+    duties: BTreeMap<NodeId, Duty>,
     placements: BTreeMap<ShardId, Placement>,
     groups: BTreeMap<GroupId, ShardId>,
     halted: BTreeSet<GroupId>,
@@ -84,7 +81,17 @@ impl Catalog {
         self.epoch
     }
 
-    /// Every node.
+    /// How many amendments have been made.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// How shards are kept.
+    pub fn policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// Every node that has not been removed.
     pub fn nodes(&self) -> &BTreeMap<NodeId, NodeInfo> {
         &self.nodes
     }
@@ -115,12 +122,17 @@ impl Catalog {
             Change::Found(plan) => !self.is_founded() && plan.check().is_ok(),
             _ if !self.is_founded() => false,
             Change::AddGroup(group) => !self.groups.contains_key(group),
-            Change::SetNode(node, info) => self.nodes.get(node) != Some(info),
+            Change::Amend(revision, amendment) => {
+                *revision == self.revision && self.check(amendment).is_ok()
+            }
             Change::Place(shard, new) => self.placements.get(shard).is_some_and(|old| {
-                let is_named = |node: &&NodeId| new.nodes.contains(node);
+                let may_hold = |node: &&NodeId| {
+                    old.nodes.contains(node) || self.duty(**node) == Some(Duty::Serving)
+                };
+                let holders: BTreeSet<_> = new.nodes.iter().filter(may_hold).collect();
                 new.version == old.version + 1
-                    && new.nodes.len() == old.nodes.len()
-                    && new.nodes.len() == self.nodes.keys().filter(is_named).count()
+                    && holders.len() == new.nodes.len()
+                    && is_replicas(holders.len())
             }),
             Change::HaltGroup(group, epoch) => *epoch == self.epoch && !self.halted.contains(group),
             Change::StartEpoch(epoch) => *epoch > self.epoch,
@@ -137,6 +149,16 @@ impl Catalog {
                 self.epoch = 1;
                 self.placements = plan.placements();
                 self.group_counts = vec![0; plan.shards.into()];
+                self.policy = Policy {
+                    // Too few nodes for three replicas is no wish for fewer.
+                    replicas: if plan.nodes.len() < 3 {
+                        3
+                    } else {
+                        plan.replicas
+                    },
+                    replace_after_s: REPLACE_AFTER_S,
+                };
+                self.duties = plan.nodes.keys().map(|it| (*it, Duty::Serving)).collect();
                 self.nodes = plan.nodes;
             }
             Change::AddGroup(group) => {
@@ -146,7 +168,7 @@ impl Catalog {
                     self.groups.insert(group, ShardId(shard));
                 }
             }
-            Change::SetNode(node, info) => drop(self.nodes.insert(node, info)),
+            Change::Amend(_, amendment) => self.amend(amendment),
             Change::Place(shard, placement) => drop(self.placements.insert(shard, placement)),
             Change::HaltGroup(group, _) => drop(self.halted.insert(group)),
             Change::StartEpoch(epoch) => (self.epoch, self.halted) = (epoch, BTreeSet::new()),

@@ -40,7 +40,7 @@ pub enum PlanError {
 impl Plan {
     /// Checks the plan's numbers.
     pub fn check(&self) -> Result<(), PlanError> {
-        if ![1, 3, 5].contains(&self.replicas) {
+        if !super::is_replicas(self.replicas) {
             Err(PlanError::Replicas(self.replicas))
         } else if self.nodes.len() < self.replicas {
             Err(PlanError::Nodes(self.nodes.len()))

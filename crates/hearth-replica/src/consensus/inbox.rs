@@ -9,7 +9,7 @@ use super::witness::Finding;
 use super::writer::encode;
 use super::{Consensus, Hint, Leftover, Task};
 use crate::NodeId;
-use crate::catalog::{Change, MAX_SHARDS};
+use crate::catalog::{Change, Duty, MAX_SHARDS};
 
 /// These wait for the next poll, which says what time it is.
 pub(super) enum Input {
@@ -49,6 +49,9 @@ impl Consensus {
     /// Reads a packet's header, and says whether its messages may be read.
     fn believe(&mut self, from: NodeId, packet: &Packet) -> bool {
         let (host, record) = (&mut self.host, &mut self.record);
+        if host.catalog.duty(from) == Some(Duty::Removed) {
+            return false;
+        }
         let peer = host.peers.all.entry(from).or_default();
         if let (Some(mine), Some(theirs)) = (record.cluster, packet.cluster)
             && mine != theirs

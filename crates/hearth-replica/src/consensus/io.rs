@@ -190,4 +190,6 @@ pub struct ReplicaStatus {
     pub votes: bool,
     /// Whether the voters are as the placement says, with none being added or swapped.
     pub settled: bool,
+    /// The version of that placement.
+    pub placement_version: u64,
 }

@@ -38,6 +38,8 @@ pub(super) struct Members {
     /// The replica that all the others chose to found or resume the shard. On that one alone, this
     /// membership takes effect before it is committed.
     pub(super) imposed_by: Option<ReplicaId>,
+    /// Whether the shard has ever had all its voters. Until then it takes no commands.
+    pub(super) is_formed: bool,
 }
 
 impl Members {
@@ -78,14 +80,10 @@ impl Members {
         holds(&self.voters) && (self.outgoing.is_empty() || holds(&self.outgoing))
     }
 
-    /// Whether the shard has no other replica to rebuild from.
-    pub(super) fn is_alone(&self) -> bool {
-        self.placement.nodes.len() == 1
-    }
-
-    /// Whether the founder is still gathering the shard's first voters.
-    pub(super) fn is_forming(&self) -> bool {
-        self.voters.len() < self.placement.nodes.len()
+    /// Whether `node` has the only voter, and so nobody to rebuild from.
+    pub(super) fn rests_on(&self, node: NodeId) -> bool {
+        let is_only = |half: &[ReplicaId]| matches!(half, [id] if id.node() == node);
+        self.is_formed && (is_only(&self.voters) || is_only(&self.outgoing))
     }
 }
 

@@ -22,6 +22,7 @@ use crate::Config;
 use crate::admission::Admission;
 use crate::api::Listener;
 use crate::api::xrpc::Failure;
+use crate::cluster::{self, Steward};
 use crate::node::Node;
 
 /// What the handlers work on.
@@ -29,6 +30,7 @@ use crate::node::Node;
 pub(crate) struct Admin {
     pub(crate) node: Arc<Node>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) steward: Arc<Steward>,
 }
 
 /// The bound admin port.
@@ -50,10 +52,12 @@ impl AdminListener {
     pub(crate) async fn serve(self, admin: Admin) {
         let actions = Router::new()
             .route("/epoch", post(status::epoch))
+            .merge(cluster::admin::actions())
             .route_layer(map_request_with_state(self.access, access::to_act));
         let views = Router::new()
             .route("/status", get(status::status))
             .route("/groups/{group}", get(status::group))
+            .route("/cluster", get(cluster::admin::overview))
             .route_layer(map_request_with_state(self.access, access::to_look));
         let unknown = async || Failure(ProblemCode::NotFound.because("there is no such request"));
         let router = (actions.merge(views))

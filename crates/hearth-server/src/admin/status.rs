@@ -12,7 +12,11 @@ use super::Admin;
 use crate::api::xrpc::Failure;
 use crate::node::Node;
 
-pub(super) async fn status(State(Admin { node, admission }): State<Admin>) -> Json<Value> {
+pub(super) async fn status(
+    State(Admin {
+        node, admission, ..
+    }): State<Admin>,
+) -> Json<Value> {
     let (status, catalog) = (node.status().await, node.catalog());
     let shards = catalog.placements().keys().map(|shard| {
         let mut view = whereabouts(&node, *shard);

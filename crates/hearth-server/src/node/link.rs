@@ -65,7 +65,7 @@ impl Outlet {
         tokio::select! {
             Err(error) = self.write(writer) => error,
             Err(error) = read(reader, deliver) => error,
-            () = self.closed.notified() => io::Error::other("a newer link took its place"),
+            () = self.closed.notified() => io::Error::other("this node closed it"),
         }
     }
 

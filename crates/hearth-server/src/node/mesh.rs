@@ -3,9 +3,10 @@
 //! Of two nodes, the one with the higher number dials, so a new node needs no change to the
 //! others' settings. It opens with its number and the lane in the clear, which lets the listener
 //! pass the socket to the right thread. Then comes mutual TLS, and each side checks that the
-//! other's certificate is from the cluster's authority and names the number that it expects.
+//! other's certificate is from the cluster's authority and names the number that it expects. A
+//! node that has been removed is turned away, and the links that it has are closed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -29,6 +30,11 @@ use crate::{Config, credentials};
 const GREETING: [u8; 7] = *b"hearth\x01";
 /// In place of a lane: any node may open such a connection to any other, when it needs one.
 const READS: u8 = 2;
+/// In place of a lane: a node that has only a token.
+const JOIN: u8 = 3;
+/// The listener's last word in a handshake.
+const WELCOME: u8 = 1;
+const REMOVED: u8 = 2;
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
 /// Callers past this many, not yet known to be nodes, are hung up on.
 const HANDSHAKES: usize = 256;
@@ -36,12 +42,22 @@ const REDIAL_WAIT: Duration = Duration::from_millis(100);
 
 type Stream = TlsStream<BufReader<TcpStream>>;
 
+/// Takes a caller that wants to join under this number. It must not block.
+pub(crate) type Newcomers = Box<dyn Fn(NodeId, TcpStream) + Send + Sync>;
+
+fn opening(lane: u8, caller: NodeId) -> Vec<u8> {
+    [&GREETING[..], &[lane], &caller.0.to_le_bytes()].concat()
+}
+
+/// What a node that wants to join says first.
+pub(crate) fn join_opening(caller: NodeId) -> Vec<u8> {
+    opening(JOIN, caller)
+}
+
 /// Opens connections to other nodes.
 #[derive(Clone)]
 pub(crate) struct Dialer {
     node: Arc<Node>,
-    /// The addresses in the settings, which go before the catalog's.
-    addresses: BTreeMap<u16, String>,
     /// Where dialled links leave from.
     source: IpAddr,
 }
@@ -50,7 +66,6 @@ impl Dialer {
     pub(crate) fn new(node: Arc<Node>, config: &Config) -> Self {
         Self {
             node,
-            addresses: config.peers.clone(),
             source: config.peer_listen.ip(),
         }
     }
@@ -61,8 +76,7 @@ impl Dialer {
     }
 
     async fn dial(&self, peer: NodeId, lane: u8) -> io::Result<Stream> {
-        let in_catalog = || Some(self.node.catalog().nodes().get(&peer)?.address.clone());
-        let name = self.addresses.get(&peer.0).cloned().or_else(in_catalog);
+        let name = self.node.directory.borrow().addresses.get(&peer).cloned();
         let found = lookup_host(name.unwrap_or_default()).await?;
         let address = found.min_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
         let address = address.ok_or(io::ErrorKind::NotFound)?;
@@ -73,14 +87,15 @@ impl Dialer {
         }
         let mut stream = TcpSocket::connect(socket, address).await?;
         stream.set_nodelay(true)?;
-        let me = self.node.id().0.to_le_bytes();
-        let opening = [&GREETING[..], &[lane], &me].concat();
-        stream.write_all(&opening).await?;
+        stream.write_all(&opening(lane, self.node.id())).await?;
         let connector = &self.node.credentials.connector;
         let connecting = connector.connect(credentials::name_of(peer), buffered(stream));
         let mut stream = connecting.await?;
-        // The other side checks our certificate last, and sends one byte if it is content.
-        stream.read_u8().await?;
+        // The other side checks our certificate last, and then sends one byte.
+        if stream.read_u8().await? == REMOVED {
+            self.node.stop_as_removed();
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         Ok(stream.into())
     }
 }
@@ -90,6 +105,7 @@ pub(super) struct Mesh {
     pub(super) dialer: Dialer,
     /// Serves the nodes that connect to read.
     pub(super) reads: Arc<dyn Service>,
+    pub(super) newcomers: Newcomers,
     /// The consensus thread, for [`Lane::Quick`].
     pub(super) quick: Handle,
     /// A thread of its own for [`Lane::Bulk`], so that bodies do not wait behind clients.
@@ -112,12 +128,10 @@ impl Mesh {
     }
 
     async fn dial_all(self: Arc<Self>) {
-        let mut catalogs = self.node.watch_catalog();
+        let mut directory = self.node.directory.subscribe();
         let mut dialled = BTreeSet::new();
         loop {
-            let catalog = catalogs.borrow_and_update().clone();
-            let configured = self.dialer.addresses.keys().copied().map(NodeId);
-            for peer in configured.chain(catalog.nodes().keys().copied()) {
+            for peer in directory.borrow_and_update().addresses.keys().copied() {
                 if peer < self.node.id() && dialled.insert(peer) {
                     for lane in [Lane::Quick, Lane::Bulk] {
                         let dialling = self.clone().keep_dialling(peer, lane);
@@ -125,7 +139,7 @@ impl Mesh {
                     }
                 }
             }
-            if catalogs.changed().await.is_err() {
+            if directory.changed().await.is_err() {
                 return;
             }
         }
@@ -133,7 +147,7 @@ impl Mesh {
 
     async fn keep_dialling(self: Arc<Self>, peer: NodeId, lane: Lane) {
         let mut last_failure = None;
-        loop {
+        while !self.node.is_removed(peer) {
             let dialled = timeout(HANDSHAKE_WAIT, self.dialer.dial(peer, lane as u8)).await;
             match dialled.unwrap_or_else(|late| Err(late.into())) {
                 Ok(stream) => self.serve(peer, lane, stream).await,
@@ -173,7 +187,17 @@ impl Mesh {
         let lane = match lane {
             READS if greeting == GREETING => {
                 let stream = self.authenticate(peer, stream.into_std()?).await?;
-                tokio::spawn(api::serve_stream(stream, self.reads.clone()));
+                let serving = api::serve_stream(stream, self.reads.clone());
+                tokio::spawn(async move {
+                    tokio::select! {
+                        _ = serving => {}
+                        () = self.node.removal_of(peer) => {}
+                    }
+                });
+                return Ok(());
+            }
+            JOIN if greeting == GREETING => {
+                (self.newcomers)(peer, stream);
                 return Ok(());
             }
             _ if peer <= self.node.id() => return Err(io::Error::other("a lower number dialled")),
@@ -200,8 +224,12 @@ impl Mesh {
         if !is_named {
             return Err(io::Error::other("the certificate is for another node"));
         }
-        stream.write_u8(1).await?;
+        let is_removed = self.node.is_removed(peer);
+        (stream.write_u8(if is_removed { REMOVED } else { WELCOME })).await?;
         stream.flush().await?;
+        if is_removed {
+            return Err(io::Error::other("the node has been removed"));
+        }
         Ok(stream.into())
     }
 
@@ -217,7 +245,14 @@ impl Mesh {
                 tracing::warn!(%peer, "ignored a message that this version cannot read");
             }
         };
+        // A task of its own waits for the removal, so that the link does not look at each wake.
+        let (node, closing) = (self.node.clone(), outlet.clone());
+        let watch = tokio::spawn(async move {
+            node.removal_of(peer).await;
+            closing.close();
+        });
         let error = outlet.serve(stream, deliver).await;
+        watch.abort();
         if peers.detach(peer, lane, &outlet) && lane == Lane::Quick {
             tracing::warn!(%peer, %error, "lost the link to a node");
             self.node.tell(Input::LinkDown(peer));

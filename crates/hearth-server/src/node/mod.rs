@@ -16,6 +16,7 @@
 mod agenda;
 mod apply;
 mod audit;
+mod directory;
 mod driver;
 mod folder;
 mod herald;
@@ -40,7 +41,7 @@ use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::Disk;
 pub use link::Lane;
-pub(crate) use mesh::Dialer;
+pub(crate) use mesh::{Dialer, Newcomers, join_opening};
 pub use peers::{Message, Peers, Request, Unreachable};
 pub(crate) use pressure::Pressure;
 pub(crate) use threads::{Opened, Threads};
@@ -86,13 +87,14 @@ pub struct Status {
 
 /// What the rest of the server can ask of the node.
 pub struct Node {
-    credentials: Credentials,
+    pub(crate) credentials: Credentials,
     peers: Arc<Peers>,
     machine: Machine,
     pub(crate) pressure: Arc<Pressure>,
     inputs: mpsc::UnboundedSender<Input>,
     catalog: watch::Sender<Arc<Catalog>>,
     routes: watch::Sender<Routes>,
+    directory: watch::Sender<directory::Directory>,
     /// The first error that the node cannot go on after.
     failure: watch::Sender<Option<String>>,
     /// Last, so that it is unlocked only after the machine's files are closed.

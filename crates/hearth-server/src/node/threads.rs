@@ -17,9 +17,9 @@ use tokio::sync::{oneshot, watch};
 use super::apply::{self, Applier};
 use super::driver::{self, Driver, Input};
 use super::herald::Herald;
-use super::mesh::{Dialer, Mesh};
+use super::mesh::{Dialer, Mesh, Newcomers};
 use super::strangers::Strangers;
-use super::{Folder, Node, Observer, Peers, Pressure, audit};
+use super::{Folder, Node, Observer, Peers, Pressure, audit, directory};
 use crate::credentials::Credentials;
 use crate::priority::Priority;
 use crate::{Config, api};
@@ -80,11 +80,13 @@ impl Opened {
             inputs: sender,
             catalog: watch::Sender::new(consensus.catalog().clone()),
             routes: Default::default(),
+            directory: Default::default(),
             failure: Default::default(),
             folder,
         });
         driver::listen(&node);
         audit::start(&node);
+        directory::start(&node, config);
         Ok(Self {
             node,
             consensus,
@@ -102,6 +104,7 @@ impl Opened {
         config: &Config,
         observers: Vec<Arc<dyn Observer>>,
         reads: Arc<dyn crate::api::Service>,
+        newcomers: Newcomers,
     ) -> Result<Threads> {
         let Self {
             node,
@@ -166,6 +169,7 @@ impl Opened {
             dialer: Dialer::new(node.clone(), config),
             node,
             reads,
+            newcomers,
             quick: quick.handle().clone(),
             bulk: bulk.handle().clone(),
         };

@@ -10,6 +10,7 @@ mod cluster;
 mod damage;
 mod feeds;
 mod founding;
+mod joining;
 mod loss;
 mod overload;
 mod reader;

@@ -71,12 +71,8 @@ impl Cluster {
 
     /// A cluster's files, with no node started.
     pub(crate) fn write(nodes: usize, adjust: impl FnOnce(&mut Layout)) -> Self {
-        let addresses = (0..nodes).map(|_| Addresses {
-            client: free_address(),
-            peer: free_address(),
-            admin: free_address(),
-            dial: None,
-        });
+        let addresses =
+            (0..nodes).map(|_| Addresses::new(free_address(), free_address(), free_address()));
         let mut layout = Layout::new(addresses.collect());
         layout.shards = 4;
         layout.config.anyone_may_found = true;

@@ -1,7 +1,7 @@
 //! The catalog, and clusters with more nodes than replicas.
 
 use hearth_core::GroupId;
-use hearth_replica::catalog::{Change, NodeInfo, Placement};
+use hearth_replica::catalog::{Amendment, Change, Duty, NodeInfo, Placement};
 
 use super::*;
 
@@ -16,14 +16,30 @@ fn change(cluster: &mut Cluster, through: NodeId, change: Change) {
     });
 }
 
-fn place(cluster: &mut Cluster, shard: ShardId, nodes: [u16; 3]) {
+fn amend(cluster: &mut Cluster, amendment: Amendment) {
+    let revision = cluster.view(A).unwrap().catalog().revision();
+    change(cluster, A, Change::Amend(revision, amendment.clone()));
+    assert!(cluster.view(A).unwrap().catalog().shows(&amendment));
+}
+
+fn join(cluster: &mut Cluster) {
+    let id = cluster.add_node();
+    let info = NodeInfo {
+        address: id.to_string(),
+        ..NodeInfo::default()
+    };
+    amend(cluster, Amendment::Admit(id, info));
+}
+
+fn start_move(cluster: &mut Cluster, shard: ShardId, nodes: &[u16]) {
     let version = cluster.view(A).unwrap().catalog().placements()[&shard].version + 1;
-    let nodes = nodes.map(NodeId).to_vec();
-    change(
-        cluster,
-        A,
-        Change::Place(shard, Placement { version, nodes }),
-    );
+    let nodes = nodes.iter().copied().map(NodeId).collect();
+    let placement = Placement { version, nodes };
+    change(cluster, A, Change::Place(shard, placement));
+}
+
+fn place<const N: usize>(cluster: &mut Cluster, shard: ShardId, nodes: [u16; N]) {
+    start_move(cluster, shard, &nodes);
     converge(cluster);
 }
 
@@ -81,8 +97,7 @@ fn a_shard_moves_to_new_nodes_and_the_old_ones_let_go_of_it() {
     let mut cluster = cluster(3);
     let index = write_many(&mut cluster, A, 300);
     for _ in 0..3 {
-        let id = cluster.add_node();
-        change(&mut cluster, A, Change::SetNode(id, NodeInfo::default()));
+        join(&mut cluster);
     }
     place(&mut cluster, SHARD, [4, 5, 6]);
     assert!(cluster.applied(NodeId(6), SHARD) >= index && cluster.applied(A, SHARD) == 0);
@@ -91,4 +106,60 @@ fn a_shard_moves_to_new_nodes_and_the_old_ones_let_go_of_it() {
         Outcome::Refused(Refusal::Elsewhere(_))
     ));
     assert!(write(&mut cluster, A) > index);
+}
+
+#[test]
+fn one_replica_takes_writes_while_it_waits_to_become_three() {
+    let mut cluster = cluster(1);
+    write_many(&mut cluster, A, 300);
+    join(&mut cluster);
+    join(&mut cluster);
+    cluster.kill(C);
+    start_move(&mut cluster, SHARD, &[1, 2, 3]);
+    cluster.wait(2_000);
+    let index = write(&mut cluster, A);
+    assert_eq!(status(&cluster, A).voters, [A]);
+    cluster.start(C);
+    converge(&mut cluster);
+    cluster.kill(A);
+    assert!(write(&mut cluster, B) > index);
+}
+
+#[test]
+fn the_number_of_replicas_changes_while_power_fails_at_any_moment() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(Settings::small(1), seed);
+        (0..4).for_each(|_| join(&mut cluster));
+        let steps: [&[u16]; 4] = [&[1, 2, 3], &[1, 2, 3, 4, 5], &[5, 4, 2], &[3]];
+        for (step, nodes) in (0..).zip(steps) {
+            write_many(&mut cluster, A, 40);
+            start_move(&mut cluster, SHARD, nodes);
+            write_many(&mut cluster, A, (seed * 7 % 40 + 1) as usize);
+            let victim = NodeId(nodes[(seed + step) as usize % nodes.len()]);
+            cluster.cut_power(victim);
+            cluster.wait(seed * 100);
+            cluster.start(victim);
+            converge(&mut cluster);
+            assert_eq!(status(&cluster, victim).voters.len(), nodes.len());
+        }
+    }
+}
+
+#[test]
+fn a_removed_node_that_still_has_its_replicas_is_not_heard() {
+    let mut cluster = cluster(3);
+    join(&mut cluster);
+    cluster.wait(1_000);
+    cluster.kill(C);
+    amend(&mut cluster, Amendment::Assign(C, Duty::Leaving));
+    for shard in [SHARD, ShardId(1), ShardId::CATALOG] {
+        start_move(&mut cluster, shard, &[1, 2, 4]);
+    }
+    cluster.wait(3_000);
+    amend(&mut cluster, Amendment::Assign(C, Duty::Removed));
+    cluster.kill(B);
+    cluster.kill(NodeId(4));
+    cluster.wait(2_000);
+    cluster.start(C);
+    assert_stopped(&mut cluster, &[A, C]);
 }

@@ -148,12 +148,7 @@ fn configure_nodes(folder: &Path, ports: &mut Ports) -> Result<Vec<(PathBuf, Con
     if !paths.iter().any(|path| path.exists()) {
         let mut addresses = || {
             let (client, peer, admin) = (ports.take(None)?, ports.take(None)?, ports.take(None)?);
-            anyhow::Ok(Addresses {
-                client,
-                peer,
-                admin,
-                dial: None,
-            })
+            anyhow::Ok(Addresses::new(client, peer, admin))
         };
         let mut layout = Layout::new((0..NODES).map(|_| addresses()).collect::<Result<_>>()?);
         layout.config.anyone_may_found = true;

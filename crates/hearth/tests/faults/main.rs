@@ -21,6 +21,7 @@ macro_rules! stories {
 
 mod disks;
 mod forgetting;
+mod growth;
 mod nodes;
 mod readers;
 mod scene;

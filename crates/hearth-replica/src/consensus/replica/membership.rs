@@ -80,6 +80,7 @@ impl Replica {
             learners,
             placement: self.placement(host).clone(),
             imposed_by: None,
+            is_formed: now.is_formed || voters.len() >= self.placement(host).nodes.len(),
         };
         if !now.outgoing.is_empty() {
             // A leader that is on its way out hands over, and its successor ends the swap.

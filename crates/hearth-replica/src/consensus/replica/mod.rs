@@ -221,7 +221,7 @@ impl Replica {
                 last,
             } => self.on_exported(host, export, index, chunk, last),
             Report::Imported { next } => self.on_imported(host, next),
-            Report::Damaged if self.members.is_alone() => host
+            Report::Damaged if self.members.rests_on(host.node) => host
                 .output
                 .events
                 .push(Event::Failed(Failure::OnlyCopy(self.shard))),
@@ -378,6 +378,7 @@ impl Replica {
                     .iter()
                     .any(|id| placed.contains(&id.node())),
             voters,
+            placement_version: members.placement.version,
         }
     }
 }

@@ -258,6 +258,7 @@ impl Replica {
     fn impose(&mut self, host: &mut Host, mut voters: Vec<ReplicaId>, placement: Placement) {
         voters.sort();
         let members = Members {
+            is_formed: self.members.is_formed || voters.len() >= placement.nodes.len(),
             voters,
             placement,
             imposed_by: Some(self.id()),

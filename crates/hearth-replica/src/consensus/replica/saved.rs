@@ -93,13 +93,6 @@ impl Replica {
         }
         let (base_index, last_index) = (saved.base.index, saved.base.index + stubs.len() as u64);
         saved.commit = saved.commit.max(flushed).max(base_index);
-        if flushed < saved.base.task_index || saved.commit > last_index {
-            return match saved.base.members.is_alone() {
-                true => Err(Failure::OnlyCopy(shard)),
-                false => Ok(None),
-            };
-        }
-
         let load = |first_index, max_bytes| {
             let load = Load {
                 shard,
@@ -108,6 +101,16 @@ impl Replica {
             };
             wal.load(load).map(|loaded| loaded.items)
         };
+        if flushed < saved.base.task_index || saved.commit > last_index {
+            let mut members = Some(saved.base.members);
+            if let Some(at) = stubs.iter().rposition(|stub| stub.kind == kind::MEMBERS) {
+                members = Members::decode(&load(base_index + 1 + at as u64, 0)?[0].data);
+            }
+            return match members.is_some_and(|members| members.rests_on(host.node)) {
+                true => Err(Failure::OnlyCopy(shard)),
+                false => Ok(None),
+            };
+        }
         let committed = (saved.commit - base_index) as usize;
         let mut tail = Vec::new();
         if committed < stubs.len() {

@@ -115,10 +115,6 @@ impl Scene {
             .enable_all()
             .build()
             .unwrap();
-        let urls = cluster.node_urls();
-        let each = urls
-            .iter()
-            .map(|url| Network::new(vec![url.parse().unwrap()]));
         let mut scene = Self {
             traffic: Traffic::default(),
             groups: Vec::new(),
@@ -126,7 +122,7 @@ impl Scene {
             writers: Vec::new(),
             readers: Vec::new(),
             outages: Vec::new(),
-            logs: NodeLogs::new(runtime.handle().clone(), each.collect(), Box::new(|_| None)),
+            logs: logs_of(&cluster, &runtime),
             runtime,
             cluster,
             _folder: folder,
@@ -253,6 +249,20 @@ impl Scene {
         reader
     }
 
+    /// Has a node join, and gives its place.
+    pub(crate) fn grow(&mut self, zone: &str) -> usize {
+        let place = self.cluster.grow(0, zone).unwrap();
+        self.logs = logs_of(&self.cluster, &self.runtime);
+        place
+    }
+
+    /// Stops counting a node as one of the cluster. Those after it move up a place.
+    pub(crate) fn dismiss(&mut self, place: usize) -> Node {
+        let node = self.cluster.nodes.remove(place);
+        self.logs = logs_of(&self.cluster, &self.runtime);
+        node
+    }
+
     pub(crate) fn inject(&mut self, nodes: &[usize], fault: Fault) {
         self.cluster.inject(nodes, fault, Duration::ZERO).unwrap();
     }
@@ -312,6 +322,12 @@ impl Scene {
         });
         self.progress();
     }
+}
+
+fn logs_of(cluster: &Cluster, runtime: &Runtime) -> NodeLogs {
+    let urls = cluster.node_urls().into_iter();
+    let each = urls.map(|url| Network::new(vec![url.parse().unwrap()]));
+    NodeLogs::new(runtime.handle().clone(), each.collect(), Box::new(|_| None))
 }
 
 /// What a node says of each of its shards that is not back to normal.

@@ -1,13 +1,29 @@
 //! How the catalog deals out shards and groups.
 
+mod moves;
+
+use std::ops::RangeInclusive;
+
 use super::*;
 
+fn info(node: NodeId, zone: &str) -> NodeInfo {
+    NodeInfo {
+        address: format!("node-{node}:7701"),
+        zone: zone.into(),
+        url: None,
+    }
+}
+
+fn amend(catalog: &mut Catalog, amendment: Amendment) -> Result<(), Objection> {
+    catalog.check(&amendment)?;
+    catalog.apply(Change::Amend(catalog.revision(), amendment.clone()));
+    assert!(catalog.shows(&amendment));
+    Ok(())
+}
+
 fn founded(zones: &[&str], replicas: usize) -> Catalog {
-    let info = |zone: &&str| NodeInfo {
-        zone: zone.to_string(),
-        ..NodeInfo::default()
-    };
-    let nodes = (1..).map(NodeId).zip(zones.iter().map(info)).collect();
+    let nodes = (1..).map(NodeId).zip(zones);
+    let nodes = nodes.map(|(node, zone)| (node, info(node, zone))).collect();
     let mut catalog = Catalog::default();
     catalog.apply(Change::Found(Plan {
         nodes,
@@ -69,7 +85,7 @@ fn groups_fill_shards_in_turn_and_keep_their_shard() {
 }
 
 #[test]
-fn a_placement_needs_the_next_version_and_as_many_known_nodes() {
+fn a_placement_needs_the_next_version_and_an_odd_number_of_known_nodes() {
     let catalog = founded(&[""; 4], 3);
     let is_taken = |version, nodes: &[u16]| {
         let nodes = nodes.iter().copied().map(NodeId).collect();
@@ -83,4 +99,54 @@ fn a_placement_needs_the_next_version_and_as_many_known_nodes() {
 #[test]
 fn a_plan_that_cannot_work_founds_nothing() {
     assert!(!founded(&[""; 3], 2).is_founded() && !founded(&[""; 3], 5).is_founded());
+}
+
+#[test]
+fn a_node_is_removed_only_once_others_hold_its_shards_and_never_comes_back() {
+    let (mut catalog, old, new) = (founded(&[""; 3], 3), NodeId(3), NodeId(4));
+    let catalog = &mut catalog;
+    let assign = |duty| Amendment::Assign(old, duty);
+    let admit = |node, at| Amendment::Admit(node, info(at, ""));
+    assert_eq!(
+        amend(catalog, assign(Duty::Leaving)),
+        Err(Objection::TooFew(3))
+    );
+    assert_eq!(
+        amend(catalog, admit(new, old)),
+        Err(Objection::AddressTaken(old))
+    );
+    amend(catalog, admit(new, new)).unwrap();
+    amend(catalog, assign(Duty::Leaving)).unwrap();
+    assert_eq!(
+        amend(catalog, assign(Duty::Removed)),
+        Err(Objection::InUse(old))
+    );
+
+    let place = |shard, version, last| {
+        let nodes = vec![NodeId(1), NodeId(2), last];
+        Change::Place(shard, Placement { version, nodes })
+    };
+    for shard in catalog.placements().clone().into_keys() {
+        catalog.apply(place(shard, 1, new));
+        assert!(!catalog.lacks(&place(shard, 2, old)));
+    }
+    amend(catalog, assign(Duty::Removed)).unwrap();
+    assert_eq!(
+        amend(catalog, assign(Duty::Serving)),
+        Err(Objection::Unknown(old))
+    );
+    assert_eq!(
+        amend(catalog, admit(old, old)),
+        Err(Objection::NumberTaken(old))
+    );
+}
+
+#[test]
+fn an_amendment_that_comes_again_does_not_undo_a_later_one() {
+    let mut catalog = founded(&[""; 4], 3);
+    let assign = |revision, duty| Change::Amend(revision, Amendment::Assign(NodeId(1), duty));
+    for (revision, duty) in [(0, Duty::Draining), (1, Duty::Serving), (0, Duty::Draining)] {
+        catalog.apply(assign(revision, duty));
+    }
+    assert_eq!(catalog.duty(NodeId(1)), Some(Duty::Serving));
 }

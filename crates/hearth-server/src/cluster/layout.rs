@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
+use hearth_client::Address;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{DEFAULT_SHARDS, NodeInfo, Plan};
 
@@ -12,7 +13,10 @@ use crate::Config;
 use crate::credentials::Authority;
 use crate::node::Folder;
 
-/// Where one node listens.
+/// The name of a node's configuration, in its folder.
+pub(super) const CONFIG: &str = "config.toml";
+
+/// Where one node is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Addresses {
     /// For clients.
@@ -23,6 +27,66 @@ pub struct Addresses {
     pub admin: SocketAddr,
     /// The `host:port` that other nodes dial, if that is not `peer`.
     pub dial: Option<String>,
+    /// Nodes that may fail together share a zone.
+    pub zone: String,
+    /// The address that clients are told, if they are told one.
+    pub url: Option<String>,
+}
+
+impl Addresses {
+    /// A node that is dialled where it listens, in no zone.
+    pub fn new(client: SocketAddr, peer: SocketAddr, admin: SocketAddr) -> Self {
+        let (dial, zone, url) = Default::default();
+        Self {
+            client,
+            peer,
+            admin,
+            dial,
+            zone,
+            url,
+        }
+    }
+
+    /// What the catalog is to say of the node.
+    pub(super) fn info(&self) -> Result<NodeInfo> {
+        ensure!(
+            self.dial.is_some() || !self.peer.ip().is_unspecified(),
+            "other nodes cannot dial {}; add the address that they should dial as a fourth",
+            self.peer
+        );
+        Ok(NodeInfo {
+            address: self.dial.clone().unwrap_or_else(|| self.peer.to_string()),
+            zone: self.zone.clone(),
+            url: self.url.clone(),
+        })
+    }
+
+    /// `settings`, with these addresses.
+    pub(super) fn config(&self, settings: &Config) -> Result<Config> {
+        let config = Config {
+            listen: self.client,
+            peer_listen: self.peer,
+            admin_listen: self.admin,
+            ..settings.clone()
+        };
+        config.check()?;
+        Ok(config)
+    }
+}
+
+/// The usual spelling of an address for clients, or nothing for an empty one.
+pub(super) fn url_of(text: &str) -> Result<Option<String>> {
+    let address = (!text.is_empty()).then(|| text.parse::<Address>());
+    Ok(address.transpose()?.map(|address| address.to_string()))
+}
+
+pub(super) fn ensure_empty(folder: &Path) -> Result<()> {
+    ensure!(
+        (folder.read_dir()).map_or(true, |mut items| items.next().is_none()),
+        "{} is not empty, so a cluster may be there already; choose another folder",
+        folder.display()
+    );
+    Ok(())
 }
 
 impl FromStr for Addresses {
@@ -30,19 +94,27 @@ impl FromStr for Addresses {
 
     fn from_str(text: &str) -> Result<Self> {
         let parts: Vec<_> = text.split(',').collect();
-        if !(3..=4).contains(&parts.len()) {
+        if parts.len() < 3 {
             bail!("give CLIENT,PEER,ADMIN, such as 127.0.0.1:7700,127.0.0.1:7701,127.0.0.1:7702");
         }
         let address = |at: usize| {
             let address = parts[at].parse();
             address.with_context(|| format!("`{}` is not IP:PORT", parts[at]))
         };
-        Ok(Self {
-            client: address(0)?,
-            peer: address(1)?,
-            admin: address(2)?,
-            dial: parts.get(3).map(ToString::to_string),
-        })
+        let mut node = Self::new(address(0)?, address(1)?, address(2)?);
+        let has_port = |text: &str| {
+            text.rsplit_once(':')
+                .is_some_and(|it| it.1.parse::<u16>().is_ok())
+        };
+        for part in &parts[3..] {
+            match part.split_once('=') {
+                Some(("zone", zone)) => node.zone = zone.into(),
+                Some(("url", url)) => node.url = url_of(url)?,
+                None if node.dial.is_none() && has_port(part) => node.dial = Some((*part).into()),
+                _ => bail!("`{part}` is none of HOST:PORT, zone=NAME and url=URL"),
+            }
+        }
+        Ok(node)
     }
 }
 
@@ -84,12 +156,7 @@ impl Layout {
             .map(home_of)
             .chain([authority_folder.clone()])
         {
-            ensure!(
-                path.read_dir()
-                    .map_or(true, |mut items| items.next().is_none()),
-                "{} is not empty, so a cluster may be there already; choose another folder",
-                path.display()
-            );
+            ensure_empty(&path)?;
         }
 
         let write = || {
@@ -100,7 +167,7 @@ impl Layout {
                 let home = home_of(node);
                 authority.issue(*node, &home.join(&config.credentials))?;
                 Folder::lock(&home.join(&config.data))?.leave_plan(&plan)?;
-                let path = home.join("config.toml");
+                let path = home.join(CONFIG);
                 config.save(&path)?;
                 paths.push(path);
             }
@@ -116,19 +183,13 @@ impl Layout {
             shards: self.shards,
         };
         for (number, node) in (1..=u16::MAX).zip(&self.nodes) {
+            let info = node.info()?;
+            let address = &info.address;
             ensure!(
-                node.dial.is_some() || !node.peer.ip().is_unspecified(),
-                "other nodes cannot dial {}; add the address that they should dial as a fourth",
-                node.peer
-            );
-            let address = node.dial.clone().unwrap_or_else(|| node.peer.to_string());
-            ensure!(
-                plan.nodes.values().all(|other| other.address != address),
+                plan.nodes.values().all(|other| other.address != *address),
                 "two nodes have the peer address {address}; give each its own"
             );
-            let zone = String::new();
-            plan.nodes
-                .insert(NodeId(number), NodeInfo { address, zone });
+            plan.nodes.insert(NodeId(number), info);
         }
         plan.check()?;
         Ok(plan)
@@ -136,16 +197,9 @@ impl Layout {
 
     fn config_of(&self, node: &Addresses, plan: &Plan) -> Result<Config> {
         let peers = plan.nodes.iter();
-        let config = Config {
-            listen: node.client,
-            peer_listen: node.peer,
-            admin_listen: node.admin,
-            peers: peers
-                .map(|(id, info)| (id.0, info.address.clone()))
-                .collect(),
-            ..self.config.clone()
-        };
-        config.check()?;
-        Ok(config)
+        Ok(Config {
+            peers: peers.map(|(id, it)| (id.0, it.address.clone())).collect(),
+            ..node.config(&self.config)?
+        })
     }
 }

@@ -1,0 +1,316 @@
+//! Which shards should move next, as a pure function of the catalog and of how things stand.
+//!
+//! *Repairs* come first: leaving nodes that are drained or dead, reaching the wanted number of
+//! replicas, and spreading them over zones. Then, only while all is calm, replicas and last leaders
+//! are *evened out*. Each such move narrows a gap between two nodes, so the moves come to an end.
+//! They begin only once a gap passes a margin, so small changes of load cause none.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use hearth_store::ShardId;
+
+use super::{Catalog, Duty, NodeId, Placement};
+
+/// The most shards that a node is copying at once.
+const ARRIVALS: usize = 4;
+/// The most leaders that change in one round.
+const LEADS: usize = 8;
+/// A move is called off once its target has been away for this long.
+const CALL_OFF_S: u32 = 10;
+/// What an idle shard weighs. All the load together weighs at most as much as all the shards.
+const IDLE_WEIGHT: u64 = 1_000;
+/// Fewer edits a second than this, in the whole cluster, weigh less than that.
+const FULL_LOAD: u64 = 2_000;
+/// The margin is the mean share divided by this.
+const MARGIN_DIVISOR: u64 = 10;
+
+/// How a node stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// It can take more shards.
+    Up,
+    /// It is up, but short of disk space.
+    Full,
+    /// It has not been heard from for this many seconds.
+    Away(u32),
+}
+
+/// How a shard stands, in the words of its leader.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The nodes that vote.
+    pub voters: Vec<NodeId>,
+    /// Whether they are just those of the catalog's placement, with none being added or swapped.
+    pub settled: bool,
+}
+
+/// How a cluster stands.
+#[derive(Clone, Debug, Default)]
+pub struct Outlook {
+    /// A node that is missing has only just gone away.
+    pub nodes: BTreeMap<NodeId, Health>,
+    /// A shard that is missing has no leader.
+    pub shards: BTreeMap<ShardId, Progress>,
+    /// The edits a second that each shard has kept up for minutes.
+    pub loads: BTreeMap<ShardId, u64>,
+    /// Whether some node has far more to do than usual.
+    pub surge: bool,
+    /// Whether shards have moved since the cluster was last at rest. The margin is then dropped.
+    pub is_moving: bool,
+}
+
+/// The placements to change now. Call it again once they are in the catalog.
+pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<(ShardId, Placement)> {
+    let mut board = Board::new(catalog, outlook);
+    for (shard, progress) in &outlook.shards {
+        board.repair(*shard, progress);
+    }
+    if board.is_calm() {
+        while board.even_replicas().is_some() {}
+        if board.moves.is_empty() && outlook.shards.values().all(|it| it.settled) {
+            while board.moves.len() < LEADS && board.even_leaders().is_some() {}
+        }
+    }
+    let next = |(shard, nodes)| {
+        let version = catalog.placements[&shard].version + 1;
+        (shard, Placement { version, nodes })
+    };
+    board.moves.into_iter().map(next).collect()
+}
+
+/// What one node has, with the moves so far.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    held: u64,
+    led: u64,
+    arrivals: usize,
+}
+
+struct Board<'a> {
+    catalog: &'a Catalog,
+    outlook: &'a Outlook,
+    /// The nodes that can take more shards.
+    takers: Vec<NodeId>,
+    weights: BTreeMap<ShardId, u64>,
+    shares: BTreeMap<NodeId, Share>,
+    moves: BTreeMap<ShardId, Vec<NodeId>>,
+}
+
+impl<'a> Board<'a> {
+    fn new(catalog: &'a Catalog, outlook: &'a Outlook) -> Self {
+        // Every replica applies every edit, so where all nodes hold all shards, load has no say.
+        let has_choice = catalog.with_duty(Duty::Serving).count() > catalog.policy.replicas;
+        let total_load = outlook.loads.values().sum::<u64>().max(FULL_LOAD);
+        let weigh = |shard: &ShardId| {
+            let load = outlook.loads.get(shard).filter(|_| has_choice);
+            let all = IDLE_WEIGHT * catalog.placements.len() as u64;
+            (*shard, IDLE_WEIGHT + all * load.unwrap_or(&0) / total_load)
+        };
+        let is_up = |node: &NodeId| outlook.nodes.get(node) == Some(&Health::Up);
+        let mut board = Self {
+            catalog,
+            outlook,
+            takers: catalog.with_duty(Duty::Serving).filter(is_up).collect(),
+            weights: catalog.placements.keys().map(weigh).collect(),
+            shares: BTreeMap::new(),
+            moves: BTreeMap::new(),
+        };
+        for (shard, placement) in &catalog.placements {
+            board.count(*shard, &placement.nodes, true);
+        }
+        board
+    }
+
+    /// Adds a placement to the nodes' shares, or takes it off.
+    fn count(&mut self, shard: ShardId, nodes: &[NodeId], adds: bool) {
+        let sign = if adds { 1 } else { -1 };
+        let weight = sign * self.weights[&shard] as i64;
+        let progress = self.outlook.shards.get(&shard);
+        for node in nodes {
+            let share = self.shares.entry(*node).or_default();
+            share.held = share.held.saturating_add_signed(weight);
+            if *node == nodes[0] {
+                share.led = share.led.saturating_add_signed(weight);
+            }
+            if progress.is_some_and(|it| !it.voters.contains(node)) {
+                share.arrivals = share.arrivals.saturating_add_signed(sign as isize);
+            }
+        }
+    }
+
+    fn place(&mut self, shard: ShardId, mut nodes: Vec<NodeId>) {
+        // The order is mixed, so that the shards of a dead leader do not all pass to one successor.
+        let turn = usize::from(shard.0.wrapping_mul(40_503) >> 8) % (nodes.len() - 1).max(1);
+        nodes[1..].rotate_left(turn);
+        self.count(shard, self.placed(shard), false);
+        self.count(shard, &nodes, true);
+        self.moves.insert(shard, nodes);
+    }
+
+    fn placed(&self, shard: ShardId) -> &'a [NodeId] {
+        &self.catalog.placements[&shard].nodes
+    }
+
+    fn share(&self, node: NodeId) -> Share {
+        self.shares.get(&node).copied().unwrap_or_default()
+    }
+
+    fn health(&self, node: NodeId) -> Health {
+        *self.outlook.nodes.get(&node).unwrap_or(&Health::Away(0))
+    }
+
+    fn is_away_for(&self, node: NodeId, seconds: u32) -> bool {
+        matches!(self.health(node), Health::Away(away_s) if away_s >= seconds)
+    }
+
+    fn is_dead(&self, node: NodeId) -> bool {
+        self.is_away_for(node, self.catalog.policy.replace_after_s.max(1))
+    }
+
+    fn must_leave(&self, node: NodeId) -> bool {
+        self.catalog.duty(node) != Some(Duty::Serving) || self.is_dead(node)
+    }
+
+    /// How many of `nodes`, apart from `node` itself, are in its zone.
+    fn neighbours(&self, node: NodeId, nodes: &[NodeId]) -> usize {
+        let zone = |node| self.catalog.nodes.get(node).map(|info| &info.zone);
+        let others = nodes.iter().filter(|other| **other != node);
+        others.filter(|other| zone(*other) == zone(&node)).count()
+    }
+
+    /// The best node to add to `nodes`. One that votes already has nothing to copy.
+    fn recruit(&self, nodes: &[NodeId], voters: &[NodeId]) -> Option<NodeId> {
+        let free = self.takers.iter().filter(|node| !nodes.contains(node));
+        free.copied().min_by_key(|node| {
+            let held = self.share(*node).held;
+            (self.neighbours(*node, nodes), !voters.contains(node), held)
+        })
+    }
+
+    fn repair(&mut self, shard: ShardId, progress: &Progress) {
+        let Some(nodes) = self.repaired(shard, progress) else {
+            return;
+        };
+        let has_time = |node: &NodeId| {
+            progress.voters.contains(node)
+                || self.placed(shard).contains(node)
+                || self.share(*node).arrivals < ARRIVALS
+        };
+        if nodes != self.placed(shard) && nodes.iter().all(has_time) {
+            self.place(shard, nodes);
+        }
+    }
+
+    fn repaired(&self, shard: ShardId, progress: &Progress) -> Option<Vec<NodeId>> {
+        let mut nodes = self.catalog.placements.get(&shard)?.nodes.clone();
+        let (wanted, voters) = (self.catalog.policy.replicas, &progress.voters);
+        while nodes.len() > wanted {
+            let worst = nodes.iter().copied().max_by_key(|node| {
+                let troubles = (self.must_leave(*node), self.is_away_for(*node, 0));
+                let crowding = (self.neighbours(*node, &nodes), self.share(*node).held);
+                (troubles, !voters.contains(node), crowding)
+            })?;
+            nodes.retain(|node| *node != worst);
+        }
+        for node in nodes.clone() {
+            let cannot_arrive = !voters.contains(&node)
+                && (self.is_away_for(node, CALL_OFF_S) || self.health(node) == Health::Full);
+            let others = without(&nodes, node);
+            if (self.must_leave(node) || cannot_arrive)
+                && let Some(recruit) = self.recruit(&others, voters)
+            {
+                nodes = [others, vec![recruit]].concat();
+            }
+        }
+        // Two at a time, as an even number of replicas survives no more faults than one fewer.
+        while nodes.len() < wanted
+            && let Some(first) = self.recruit(&nodes, voters)
+            && let Some(second) = self.recruit(&[&nodes[..], &[first]].concat(), voters)
+        {
+            nodes.extend([first, second]);
+        }
+        let is_whole = nodes.iter().all(|node| !self.is_away_for(*node, 0));
+        if nodes == self.placed(shard) && progress.settled && is_whole {
+            let crowding = |node: &NodeId| (self.neighbours(*node, &nodes), self.share(*node).held);
+            let crowded = nodes.iter().copied().max_by_key(crowding)?;
+            let others = without(&nodes, crowded);
+            let recruit = self.recruit(&others, voters)?;
+            if self.neighbours(recruit, &others) < self.neighbours(crowded, &others) {
+                nodes = [others, vec![recruit]].concat();
+            }
+        }
+        Some(nodes)
+    }
+
+    /// Whether nothing is failing over, surging, or waiting for a repair.
+    fn is_calm(&self) -> bool {
+        let is_in_doubt = |node| self.is_away_for(node, 0) && !self.is_dead(node);
+        let is_sound = |(shard, placement): (&ShardId, &Placement)| {
+            self.outlook.shards.contains_key(shard)
+                && placement.nodes.len() == self.catalog.policy.replicas
+                && !(placement.nodes.iter()).any(|it| self.must_leave(*it) || is_in_doubt(*it))
+        };
+        !self.outlook.surge && self.catalog.placements.iter().all(is_sound)
+    }
+
+    /// The shards that have no change under way, with their weights and nodes.
+    fn movable(&self) -> impl Iterator<Item = (ShardId, u64, &'a [NodeId])> {
+        let is_still =
+            |shard: &ShardId| !self.moves.contains_key(shard) && self.outlook.shards[shard].settled;
+        let still = self.catalog.placements.keys().copied().filter(is_still);
+        still.map(|shard| (shard, self.weights[&shard], self.placed(shard)))
+    }
+
+    fn margin(&self, part: impl Fn(&Share) -> u64) -> u64 {
+        if self.outlook.is_moving {
+            return 0;
+        }
+        let total: u64 = self.shares.values().map(part).sum();
+        total / self.takers.len().max(1) as u64 / MARGIN_DIVISOR
+    }
+
+    /// Makes the best move to the lightest node that has one.
+    fn even_replicas(&mut self) -> Option<()> {
+        let margin = self.margin(|share| share.held);
+        let mut takers = self.takers.clone();
+        takers.sort_by_key(|node| self.share(*node).held);
+        let best_for = |to: NodeId| {
+            let movable = self.movable().filter(|(.., nodes)| !nodes.contains(&to));
+            let all = movable.flat_map(|it| it.2.iter().map(move |from| (it, *from)));
+            let worthwhile = all.filter_map(|((shard, weight, nodes), from)| {
+                let gain = gain(self.share(from).held, self.share(to).held, weight, margin)?;
+                let others = without(nodes, from);
+                let keeps_zones = self.neighbours(to, &others) <= self.neighbours(from, &others);
+                keeps_zones.then_some((gain, from != nodes[0], Reverse(shard), others))
+            });
+            let (.., Reverse(shard), others) = worthwhile.max()?;
+            Some((to, shard, [others, vec![to]].concat()))
+        };
+        let (to, shard, nodes) = takers.into_iter().find_map(best_for)?;
+        // Giving to the next lightest meanwhile would mean moving that shard twice.
+        (self.share(to).arrivals < ARRIVALS).then(|| self.place(shard, nodes))
+    }
+
+    fn even_leaders(&mut self) -> Option<()> {
+        let margin = self.margin(|share| share.led);
+        let all = self.movable();
+        let all = all.flat_map(|it| it.2.iter().map(move |to| (it, *to)));
+        let worthwhile = all.filter_map(|((shard, weight, nodes), to)| {
+            let gain = gain(self.share(nodes[0]).led, self.share(to).led, weight, margin)?;
+            (self.health(to) == Health::Up).then_some((gain, Reverse(shard), to))
+        });
+        let (_, Reverse(shard), to) = worthwhile.max()?;
+        self.place(shard, [vec![to], without(self.placed(shard), to)].concat());
+        Some(())
+    }
+}
+
+/// How much passing `weight` between two shares lowers the sum of their squares, if it is worth it.
+fn gain(from: u64, to: u64, weight: u64, margin: u64) -> Option<u64> {
+    (from > to + weight + margin).then(|| weight * (from - to - weight))
+}
+
+fn without(nodes: &[NodeId], node: NodeId) -> Vec<NodeId> {
+    nodes.iter().copied().filter(|it| *it != node).collect()
+}

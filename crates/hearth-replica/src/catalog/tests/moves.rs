@@ -1,0 +1,248 @@
+//! Where the balancer takes a cluster, if each move that it asks for takes one round.
+
+use super::*;
+
+struct World {
+    catalog: Catalog,
+    outlook: Outlook,
+}
+
+impl World {
+    fn new(zones: &[&str], replicas: usize) -> Self {
+        let (catalog, mut outlook) = (founded(zones, replicas), Outlook::default());
+        let nodes = catalog.nodes().keys();
+        outlook.nodes = nodes.map(|node| (*node, Health::Up)).collect();
+        let mut world = Self { catalog, outlook };
+        world.finish_moves();
+        world
+    }
+
+    fn join(&mut self, zone: &str) -> NodeId {
+        let node = NodeId(self.catalog.last_node().0 + 1);
+        amend(&mut self.catalog, Amendment::Admit(node, info(node, zone))).unwrap();
+        self.outlook.nodes.insert(node, Health::Up);
+        node
+    }
+
+    fn finish_moves(&mut self) {
+        for (shard, placement) in self.catalog.placements() {
+            let (voters, settled) = (placement.nodes.clone(), true);
+            let progress = Progress { voters, settled };
+            self.outlook.shards.insert(*shard, progress);
+        }
+    }
+
+    /// Starts a round's moves, and says how many replicas they copy.
+    fn start_moves(&mut self) -> Option<usize> {
+        let moves = balance(&self.catalog, &self.outlook);
+        let mut copies = (!moves.is_empty()).then_some(0)?;
+        for (shard, placement) in moves {
+            let progress = self.outlook.shards.get_mut(&shard).unwrap();
+            let nodes = placement.nodes.iter();
+            copies += nodes.filter(|it| !progress.voters.contains(it)).count();
+            progress.settled = false;
+            let change = Change::Place(shard, placement);
+            assert!(self.catalog.lacks(&change), "{change:?}");
+            self.catalog.apply(change);
+        }
+        Some(copies)
+    }
+
+    /// Goes on until nothing moves, and says how many replicas were copied.
+    fn settle(&mut self) -> usize {
+        let mut copies = 0;
+        for _ in 0..500 {
+            self.finish_moves();
+            let started = self.start_moves();
+            self.outlook.is_moving = started.is_some();
+            match started {
+                Some(more) => copies += more,
+                None => return copies,
+            }
+        }
+        panic!("the moves never end");
+    }
+
+    fn is_still(&self) -> bool {
+        balance(&self.catalog, &self.outlook).is_empty()
+    }
+
+    fn held(&self, node: NodeId) -> usize {
+        let placements = self.catalog.placements().values();
+        placements.filter(|it| it.nodes.contains(&node)).count()
+    }
+
+    #[track_caller]
+    fn assert_shares(&self, held: RangeInclusive<usize>, led: RangeInclusive<usize>) {
+        for node in self.catalog.with_duty(Duty::Serving) {
+            let placements = self.catalog.placements().values();
+            let leads = placements.filter(|it| it.nodes[0] == node).count();
+            let holds = self.held(node);
+            assert!(held.contains(&holds), "{node} holds {holds}");
+            assert!(led.contains(&leads), "{node} leads {leads}");
+        }
+    }
+
+    fn is_in_three_zones(&self) -> bool {
+        self.catalog.placements().values().all(|placement| {
+            let nodes = placement.nodes.iter();
+            let zones = nodes.map(|node| &self.catalog.nodes()[node].zone);
+            zones.collect::<BTreeSet<_>>().len() == 3
+        })
+    }
+}
+
+#[test]
+fn a_newly_founded_cluster_is_left_alone() {
+    for (nodes, replicas) in [
+        (1, 1),
+        (2, 1),
+        (3, 1),
+        (3, 3),
+        (4, 3),
+        (5, 3),
+        (5, 5),
+        (7, 5),
+    ] {
+        let world = World::new(&vec![""; nodes], replicas);
+        assert!(world.is_still(), "{nodes} nodes, {replicas} replicas");
+    }
+}
+
+#[test]
+fn nothing_moves_among_three_nodes_whatever_the_load_or_fault() {
+    let mut world = World::new(&[""; 3], 3);
+    world.outlook.loads = [0, 3, 6].map(|it| (ShardId(it), 50_000)).into();
+    for health in [
+        Health::Up,
+        Health::Full,
+        Health::Away(2),
+        Health::Away(9999),
+    ] {
+        world.outlook.nodes.insert(NodeId(1), health);
+        assert!(world.is_still(), "{health:?}");
+    }
+}
+
+#[test]
+fn three_nodes_grow_to_six_and_back_copying_no_more_than_they_must() {
+    let mut world = World::new(&[""; 3], 3);
+    let new = [(); 3].map(|()| world.join(""));
+    let copies = world.settle();
+    world.assert_shares(32..=33, 10..=12);
+    assert_eq!(copies, new.iter().map(|node| world.held(*node)).sum());
+    for node in new {
+        amend(&mut world.catalog, Amendment::Assign(node, Duty::Draining)).unwrap();
+    }
+    assert_eq!(world.settle(), copies);
+    world.assert_shares(65..=65, 21..=22);
+}
+
+#[test]
+fn a_node_copies_only_a_few_shards_at_once() {
+    let mut world = World::new(&[""; 3], 3);
+    world.join("");
+    assert_eq!(world.start_moves(), Some(4));
+    assert_eq!(world.start_moves(), None);
+}
+
+#[test]
+fn evening_out_waits_for_a_failover_or_a_surge_to_end() {
+    let mut world = World::new(&[""; 3], 3);
+    world.join("");
+    world.outlook.surge = true;
+    assert!(world.is_still());
+    world.outlook.surge = false;
+    world.outlook.nodes.insert(NodeId(2), Health::Away(3));
+    assert!(world.is_still());
+    world.outlook.nodes.insert(NodeId(2), Health::Up);
+    assert!(!world.is_still());
+    world.outlook.shards.remove(&ShardId(7));
+    assert!(world.is_still());
+}
+
+#[test]
+fn one_node_grows_to_three_replicas_only_when_there_are_three_nodes() {
+    let mut world = World::new(&[""], 1);
+    world.join("");
+    assert!(world.is_still());
+    world.join("");
+    assert_eq!(world.settle(), 2 * 65);
+    world.assert_shares(65..=65, 21..=22);
+}
+
+#[test]
+fn a_dead_node_is_replaced_after_the_delay_and_filled_again_if_it_returns() {
+    let (mut world, dead) = (World::new(&[""; 4], 3), NodeId(2));
+    let (delay_s, held) = (world.catalog.policy().replace_after_s, world.held(dead));
+    world.outlook.nodes.insert(dead, Health::Away(delay_s - 1));
+    assert!(world.is_still());
+    world.outlook.nodes.insert(dead, Health::Away(delay_s));
+    assert_eq!((world.settle(), world.held(dead)), (held, 0));
+    world.outlook.nodes.insert(dead, Health::Up);
+    world.settle();
+    world.assert_shares(48..=49, 16..=17);
+}
+
+#[test]
+fn a_move_is_called_off_if_its_target_goes_away_or_fills_up() {
+    for health in [Health::Away(10), Health::Full] {
+        let mut world = World::new(&[""; 3], 3);
+        let new = world.join("");
+        world.start_moves().unwrap();
+        world.outlook.nodes.insert(new, health);
+        assert_eq!((world.start_moves(), world.held(new)), (Some(0), 0));
+    }
+}
+
+#[test]
+fn fifty_nodes_spread_over_zones_lose_one_and_get_it_back() {
+    let mut world = World::new(&["a"; 3], 3);
+    for zone in ["b", "c", "a"].iter().cycle().take(47) {
+        world.join(zone);
+    }
+    world.settle();
+    assert!(world.is_in_three_zones());
+    world.assert_shares(3..=5, 1..=2);
+    let nodes = world.catalog.nodes().iter();
+    let lost: Vec<_> = nodes
+        .filter(|it| it.1.zone == "b")
+        .map(|it| *it.0)
+        .collect();
+    let mut set = |health| {
+        (world.outlook.nodes).extend(lost.iter().map(|node| (*node, health)));
+        world.settle();
+        lost.iter().map(|node| world.held(*node)).sum::<usize>()
+    };
+    assert_eq!((set(Health::Away(9999)), set(Health::Up)), (0, 65));
+    assert!(world.is_in_three_zones());
+}
+
+#[test]
+fn busy_shards_part_ways_and_then_stay_while_their_load_wavers() {
+    let mut world = World::new(&[""; 6], 3);
+    let nodes = |world: &World, shard| world.catalog.placements()[&ShardId(shard)].nodes.clone();
+    let shared = |world: &World| {
+        let (first, second) = (nodes(world, 0), nodes(world, 6));
+        first.iter().filter(|it| second.contains(it)).count()
+    };
+    assert!(shared(&world) > 0);
+    world.outlook.loads = [(ShardId(0), 5_000), (ShardId(6), 5_000)].into();
+    world.settle();
+    assert_eq!(shared(&world), 0);
+    world.outlook.loads = [(ShardId(0), 5_300), (ShardId(6), 4_800)].into();
+    assert_eq!(world.settle(), 0);
+}
+
+#[test]
+fn fewer_replicas_keep_the_nodes_that_stay() {
+    let mut world = World::new(&[""; 3], 3);
+    let mut policy = world.catalog.policy();
+    policy.replicas = 1;
+    amend(&mut world.catalog, Amendment::Adopt(policy)).unwrap();
+    for node in [1, 3].map(NodeId) {
+        amend(&mut world.catalog, Amendment::Assign(node, Duty::Leaving)).unwrap();
+    }
+    assert_eq!(world.settle(), 0);
+    world.assert_shares(65..=65, 65..=65);
+}

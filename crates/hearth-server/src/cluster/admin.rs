@@ -1,0 +1,176 @@
+//! The admin port's requests about the whole cluster.
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use hearth_core::wire::ProblemCode;
+use hearth_replica::catalog::{Amendment, Catalog, Duty, Health, NodeInfo, Policy, balance};
+use hearth_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::census::Census;
+use super::door::Deposit;
+use super::layout::url_of;
+use crate::admin::Admin;
+use crate::api::xrpc::Failure;
+
+/// The answer to `GET /cluster`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Overview {
+    /// The node that was asked.
+    pub(super) node: NodeId,
+    pub(super) nodes: Vec<Member>,
+    pub(super) next_node: NodeId,
+    pub(super) policy: Policy,
+    pub(super) groups: usize,
+    /// The catalog's own shard counts too.
+    pub(super) shards: usize,
+    pub(super) leaderless: usize,
+    pub(super) moving: usize,
+    /// The shards that have fewer voters up than the policy asks for.
+    pub(super) short: usize,
+    /// Whether nothing moves, or is about to.
+    pub(super) at_rest: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Member {
+    pub(super) node: NodeId,
+    #[serde(flatten)]
+    pub(super) info: NodeInfo,
+    pub(super) duty: Duty,
+    pub(super) away_s: Option<u32>,
+    pub(super) full: bool,
+    /// The shards that it has or is getting.
+    pub(super) shards: usize,
+    pub(super) leads: usize,
+    /// Their edits a second, over the last minutes.
+    pub(super) load: u64,
+}
+
+/// The input of `POST /cluster/node`. What is left out stays as it is.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NodeChange {
+    pub(super) node: u16,
+    pub(super) duty: Option<Duty>,
+    pub(super) zone: Option<String>,
+    /// An empty one takes the URL away.
+    pub(super) url: Option<String>,
+}
+
+/// The input of `POST /cluster/policy`. What is left out stays as it is.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub(super) struct PolicyChange {
+    pub(super) replicas: Option<usize>,
+    pub(super) replace_after_s: Option<u32>,
+}
+
+/// The requests that change something.
+pub(crate) fn actions() -> Router<Admin> {
+    Router::new()
+        .route("/cluster/token", post(token))
+        .route("/cluster/node", post(change_node))
+        .route("/cluster/policy", post(change_policy))
+}
+
+pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -> Json<Overview> {
+    // Without a majority, this node's own copy is the best that there is.
+    node.confirm(ShardId::CATALOG).await.ok();
+    let census = steward.census().await;
+    let (catalog, outlook) = (&census.catalog, &census.outlook);
+    let (shards, policy) = (catalog.placements().len(), catalog.policy());
+    let is_up = |node: &&NodeId| matches!(outlook.nodes.get(node), Some(Health::Up | Health::Full));
+    let voters_up = (outlook.shards.values()).map(|it| it.voters.iter().filter(is_up).count());
+    let nodes = catalog.nodes().keys();
+    Json(Overview {
+        node: node.id(),
+        nodes: nodes.map(|node| member(&census, *node)).collect(),
+        next_node: NodeId(census.last_node.0.saturating_add(1)),
+        policy,
+        groups: catalog.groups().len(),
+        shards,
+        leaderless: shards - census.leaders.len(),
+        moving: census.leaders.len() - census.settled(),
+        short: voters_up.filter(|up| *up < policy.replicas).count(),
+        at_rest: shards > 0 && census.settled() == shards && balance(catalog, outlook).is_empty(),
+    })
+}
+
+fn member(census: &Census, node: NodeId) -> Member {
+    let (catalog, outlook) = (&census.catalog, &census.outlook);
+    let votes = |shard| (outlook.shards.get(shard)).is_some_and(|it| it.voters.contains(&node));
+    let held = catalog.placements().iter();
+    let held = held.filter(|(shard, placement)| placement.nodes.contains(&node) || votes(*shard));
+    let loads = held.clone().filter_map(|it| outlook.loads.get(it.0));
+    Member {
+        node,
+        info: catalog.nodes()[&node].clone(),
+        duty: catalog.duty(node).unwrap_or_default(),
+        away_s: match outlook.nodes[&node] {
+            Health::Away(away_s) => Some(away_s),
+            Health::Up | Health::Full => None,
+        },
+        full: outlook.nodes[&node] == Health::Full,
+        shards: held.count(),
+        leads: census.leaders.values().filter(|it| it.1 == node).count(),
+        load: loads.sum(),
+    }
+}
+
+fn invalid(why: impl std::fmt::Display) -> Failure {
+    Failure(ProblemCode::InvalidRequest.because(format!("{why:#}")))
+}
+
+async fn token(
+    State(Admin { steward, .. }): State<Admin>,
+    Json(deposit): Json<Deposit>,
+) -> Result<Json<String>, Failure> {
+    Ok(Json(steward.invite(deposit).map_err(invalid)?.to_string()))
+}
+
+async fn change_node(
+    State(Admin { steward, .. }): State<Admin>,
+    Json(change): Json<NodeChange>,
+) -> Result<Json<()>, Failure> {
+    let node = NodeId(change.node);
+    if change.duty == Some(Duty::Removed) {
+        return Err(invalid("ask for `leaving`; removal follows by itself"));
+    }
+    let url = change.url.as_deref().map(url_of).transpose();
+    let url = url.map_err(invalid)?;
+    let description = |catalog: &Catalog| {
+        let old = catalog.nodes().get(&node).cloned().unwrap_or_default();
+        let zone = change.zone.clone().unwrap_or(old.zone);
+        let url = url.clone().unwrap_or(old.url);
+        Amendment::Describe(node, NodeInfo { zone, url, ..old })
+    };
+    steward.amend(description).await?;
+    if let Some(duty) = change.duty {
+        let assignment = |catalog: &Catalog| match (duty, catalog.duty(node)) {
+            // An empty node can be gone before this request has seen it leave.
+            (Duty::Leaving, Some(Duty::Removed)) => Amendment::Assign(node, Duty::Removed),
+            _ => Amendment::Assign(node, duty),
+        };
+        steward.amend(assignment).await?;
+    }
+    Ok(Json(()))
+}
+
+async fn change_policy(
+    State(Admin { steward, .. }): State<Admin>,
+    Json(change): Json<PolicyChange>,
+) -> Result<Json<()>, Failure> {
+    let adoption = |catalog: &Catalog| {
+        let old = catalog.policy();
+        Amendment::Adopt(Policy {
+            replicas: change.replicas.unwrap_or(old.replicas),
+            replace_after_s: change.replace_after_s.unwrap_or(old.replace_after_s),
+        })
+    };
+    steward.amend(adoption).await?;
+    Ok(Json(()))
+}

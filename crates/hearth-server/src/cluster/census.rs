@@ -1,0 +1,129 @@
+//! Asking every node how it stands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hearth_replica::catalog::{Catalog, Health, Outlook, Progress};
+use hearth_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::Steward;
+use crate::node::Request;
+
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+/// A node with less free space is given no more shards.
+const ROOM_BYTES: u64 = 512 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Question;
+
+impl Request for Question {
+    const NAME: &str = "census";
+    type Reply = Answer;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Answer {
+    has_room: bool,
+    led: Vec<Led>,
+    loads: Vec<(ShardId, u64)>,
+    surge: bool,
+    last_invited: NodeId,
+}
+
+/// A shard that the node leads.
+#[derive(Serialize, Deserialize)]
+struct Led {
+    shard: ShardId,
+    term: u64,
+    voters: Vec<NodeId>,
+    /// The version of the placement, if the shard has reached it.
+    settled_at: Option<u64>,
+}
+
+/// What all the answers come to.
+pub(super) struct Census {
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) outlook: Outlook,
+    /// Each shard's term and leader.
+    pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
+    /// The highest number that a node has had, or that a token is good for.
+    pub(super) last_node: NodeId,
+}
+
+impl Steward {
+    pub(super) async fn answer(self: Arc<Self>) -> Answer {
+        let node = &self.node;
+        let replicas = node.status().await.replicas.into_iter();
+        let led = replicas.filter(|(shard, _)| node.route(*shard).leader == Some(node.id()));
+        let led = led.map(|(shard, status)| Led {
+            shard,
+            term: status.term,
+            voters: status.voters,
+            settled_at: status.settled.then_some(status.placement_version),
+        });
+        let (loads, surge) = self.meter.read();
+        Answer {
+            has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
+            led: led.collect(),
+            loads,
+            surge,
+            last_invited: self.door.last_invited(),
+        }
+    }
+
+    pub(super) async fn census(&self) -> Census {
+        let catalog = self.node.catalog();
+        let ask = async |node: &NodeId| {
+            let answer = timeout(ANSWER_WAIT, self.node.peers().ask(*node, &Question)).await;
+            (*node, answer.ok().and_then(Result::ok))
+        };
+        let answers = join_all(catalog.nodes().keys().map(ask)).await;
+        let mut census = Census {
+            outlook: Outlook::default(),
+            leaders: BTreeMap::new(),
+            last_node: catalog.last_node(),
+            catalog,
+        };
+        for (node, answer) in answers {
+            let health = match answer {
+                Some(answer) => census.add(node, answer),
+                None => Health::Away(self.away_s(node)),
+            };
+            census.outlook.nodes.insert(node, health);
+        }
+        census
+    }
+}
+
+impl Census {
+    fn add(&mut self, node: NodeId, answer: Answer) -> Health {
+        for led in answer.led {
+            let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);
+            if is_newest && let Some(placement) = self.catalog.placements().get(&led.shard) {
+                let (voters, settled) = (led.voters, led.settled_at == Some(placement.version));
+                (self.outlook.shards).insert(led.shard, Progress { voters, settled });
+                self.leaders.insert(led.shard, (led.term, node));
+            }
+        }
+        // A replica that is new or has restarted has seen only part of the load.
+        for (shard, load) in answer.loads {
+            let known = self.outlook.loads.entry(shard).or_default();
+            *known = load.max(*known);
+        }
+        self.outlook.surge |= answer.surge;
+        self.last_node = self.last_node.max(answer.last_invited);
+        match answer.has_room {
+            true => Health::Up,
+            false => Health::Full,
+        }
+    }
+
+    /// How many shards have a leader, and just the voters that the catalog names.
+    pub(super) fn settled(&self) -> usize {
+        self.outlook.shards.values().filter(|it| it.settled).count()
+    }
+}

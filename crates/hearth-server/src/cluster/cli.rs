@@ -1,0 +1,289 @@
+//! The commands that change a running cluster.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use hearth_replica::catalog::Duty;
+
+use super::admin::{Member, NodeChange, Overview, PolicyChange};
+use super::{Addresses, Token};
+use crate::Config;
+use crate::admin::AdminArgs;
+use crate::cli::TlsArgs;
+
+const POLL: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Shows the nodes, and how the shards stand.
+    Status {
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Prints a token with which one new node can join.
+    Token {
+        /// The authority/ folder that `hearth cluster init` wrote.
+        #[arg(long, value_name = "FOLDER")]
+        authority: PathBuf,
+        /// How long it is good for, up to a day.
+        #[arg(long, value_name = "TIME", default_value = "15m", value_parser = seconds)]
+        valid: u32,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Joins a cluster, and writes the new node's configuration and credentials.
+    Join {
+        /// What `hearth cluster token` printed.
+        #[arg(long, env = "HEARTH_JOIN_TOKEN", hide_env_values = true)]
+        token: Token,
+        /// The folder to write the node into.
+        #[arg(long, value_name = "FOLDER")]
+        dir: PathBuf,
+        /// Its addresses, as for `hearth cluster init`.
+        #[arg(long, value_name = "CLIENT,PEER,ADMIN")]
+        node: Addresses,
+        #[command(flatten)]
+        tls: TlsArgs,
+    },
+    /// Moves a node's shards to others, and keeps it empty.
+    Drain(Emptying),
+    /// Lets a node take shards again, after a drain or an unfinished removal.
+    Undrain {
+        /// The node's number.
+        node: u16,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Moves a node's shards to others, and shuts it out for good. It may be dead already.
+    Remove(Emptying),
+    /// Changes a node's zone, or the address that clients are told.
+    Label {
+        /// The node's number.
+        node: u16,
+        /// Nodes that may fail together share a zone.
+        #[arg(long, required_unless_present = "url")]
+        zone: Option<String>,
+        /// Such as wss://one.example.org:7700. An empty one takes it away.
+        #[arg(long)]
+        url: Option<String>,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Changes how shards are kept.
+    Policy {
+        /// How many nodes hold each group, once there are as many: 1, 3 or 5.
+        #[arg(long, required_unless_present = "replace_after")]
+        replicas: Option<usize>,
+        /// How long a node may be away before others take its shards, such as 10m.
+        #[arg(long, value_name = "TIME", value_parser = seconds)]
+        replace_after: Option<u32>,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Emptying {
+    /// The node's number.
+    node: u16,
+    /// Returns at once. The cluster goes on by itself either way.
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    admin: AdminArgs,
+}
+
+fn seconds(text: &str) -> Result<u32> {
+    let seconds = humantime::parse_duration(text)?.as_secs();
+    ensure!(seconds > 0, "it must be at least a second");
+    Ok(seconds.try_into()?)
+}
+
+fn span(seconds: u32) -> humantime::FormattedDuration {
+    humantime::format_duration(Duration::from_secs(seconds.into()))
+}
+
+impl Command {
+    pub(crate) fn run(self) -> Result<()> {
+        let out = &mut io::stdout();
+        match self {
+            Self::Status { admin } => show(&admin.client()?.get("/cluster")?, out)?,
+            Self::Token {
+                authority,
+                valid: valid_s,
+                admin,
+            } => {
+                let token = super::make_token(&admin.client()?, &authority, valid_s)?;
+                writeln!(out, "{token}")?;
+            }
+            Self::Join {
+                token,
+                dir,
+                node,
+                tls,
+            } => {
+                let mut settings = Config::default();
+                tls.apply(&mut settings)?;
+                let mut runtime = tokio::runtime::Builder::new_current_thread();
+                let joining = super::join(&token, &node, &settings, &dir);
+                let (node, path) = runtime.enable_all().build()?.block_on(joining)?;
+                writeln!(
+                    out,
+                    "Joined as node {node}. It takes its share once started with:"
+                )?;
+                writeln!(out, "  hearth server --config {}", path.display())?;
+            }
+            Self::Drain(emptying) => emptying.run(Duty::Draining, out)?,
+            Self::Remove(emptying) => emptying.run(Duty::Leaving, out)?,
+            Self::Undrain { node, admin } => assign(&admin, node, Duty::Serving)?,
+            Self::Label {
+                node,
+                zone,
+                url,
+                admin,
+            } => {
+                let change = NodeChange {
+                    node,
+                    duty: None,
+                    zone,
+                    url,
+                };
+                admin.client()?.post::<()>("/cluster/node", &change)?;
+            }
+            Self::Policy {
+                replicas,
+                replace_after,
+                admin,
+            } => {
+                let change = PolicyChange {
+                    replicas,
+                    replace_after_s: replace_after,
+                };
+                admin.client()?.post::<()>("/cluster/policy", &change)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn assign(admin: &AdminArgs, node: u16, duty: Duty) -> Result<()> {
+    let change = NodeChange {
+        node,
+        duty: Some(duty),
+        ..NodeChange::default()
+    };
+    admin.client()?.post("/cluster/node", &change)
+}
+
+impl Emptying {
+    fn run(self, duty: Duty, out: &mut impl Write) -> Result<()> {
+        let (node, admin) = (self.node, self.admin.client()?);
+        ensure!(
+            duty != Duty::Leaving || admin.get::<Overview>("/cluster")?.node.0 != node,
+            "node {node} cannot see its own removal through; ask another node"
+        );
+        assign(&self.admin, node, duty)?;
+        if self.no_wait {
+            return Ok(());
+        }
+        let mut said = String::new();
+        loop {
+            let overview: Overview = admin.get("/cluster")?;
+            let Some(member) = overview.nodes.iter().find(|it| it.node.0 == node) else {
+                return Ok(writeln!(out, "Node {node} is removed. Erase its folder.")?);
+            };
+            ensure!(member.duty == duty, "node {node} was given another duty");
+            if duty == Duty::Draining && member.shards + overview.moving + overview.leaderless == 0
+            {
+                return Ok(writeln!(
+                    out,
+                    "Node {node} is drained, and can be stopped."
+                )?);
+            }
+            let (shards, others) = (member.shards, troubles(&overview));
+            let news = format!("Node {node} has {shards} shard(s) left. {others}");
+            if news != said {
+                writeln!(out, "{news}")?;
+                said = news;
+            }
+            sleep(POLL);
+        }
+    }
+}
+
+fn troubles(overview: &Overview) -> String {
+    let counts = [
+        (overview.leaderless, "without a leader"),
+        (overview.short, "short of replicas"),
+        (overview.moving, "moving"),
+    ];
+    let counts = counts.iter().filter(|(count, _)| *count > 0);
+    let counts: Vec<_> = counts
+        .map(|(count, are)| format!("{count} {are}"))
+        .collect();
+    match counts.is_empty() {
+        true if overview.at_rest => "All shards are in place.".into(),
+        true => "Shards are about to move.".into(),
+        false => format!("Shards: {}.", counts.join(", ")),
+    }
+}
+
+fn state(member: &Member) -> String {
+    let health = match member.away_s {
+        Some(away_s) => format!("away {}", span(away_s)),
+        None if member.full => "low on disk".into(),
+        None => "up".into(),
+    };
+    match member.duty {
+        Duty::Serving => health,
+        Duty::Draining if member.shards == 0 => health + ", drained",
+        Duty::Draining => health + ", draining",
+        Duty::Leaving | Duty::Removed => health + ", leaving",
+    }
+}
+
+fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
+    ensure!(
+        overview.shards > 0,
+        "node {} has not heard from a cluster yet; start the other nodes",
+        overview.node
+    );
+    let row = |member: &Member| {
+        [
+            member.node.to_string(),
+            state(member),
+            member.shards.to_string(),
+            member.leads.to_string(),
+            member.load.to_string(),
+            member.info.zone.escape_debug().to_string(),
+            member.info.address.escape_debug().to_string(),
+            member.info.url.clone().unwrap_or_default(),
+        ]
+    };
+    let head = [
+        "NODE", "STATE", "SHARDS", "LEADS", "EDITS/S", "ZONE", "PEER", "URL",
+    ];
+    let mut rows = vec![head.map(String::from)];
+    rows.extend(overview.nodes.iter().map(row));
+    for row in &rows {
+        let cells = row.iter().enumerate().map(|(column, cell)| {
+            let width = rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+            format!("{cell:width$}  ")
+        });
+        writeln!(out, "{}", cells.collect::<String>().trim_end())?;
+    }
+    writeln!(
+        out,
+        "\n{} groups in {} shards, with {} replica(s) wanted. A node is replaced after {} away.\n{}",
+        overview.groups,
+        overview.shards,
+        overview.policy.replicas,
+        span(overview.policy.replace_after_s),
+        troubles(overview),
+    )?;
+    Ok(())
+}

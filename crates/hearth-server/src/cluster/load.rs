@@ -1,0 +1,107 @@
+//! How many edits each of this node's replicas decides, in the long run.
+//!
+//! A move takes longer than a storm or a catch-up lasts, so those must not count. A shard's load is
+//! therefore the median of its last ten half minutes.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use hearth_replica::ShardId;
+use hearth_replica::catalog::MAX_SHARDS;
+use hearth_replica::machine::Applied;
+use parking_lot::Mutex;
+
+use crate::node::Observer;
+
+const WINDOW_S: u64 = 30;
+const WINDOWS: usize = 10;
+/// A surge is at least this many edits a second, and this many times the usual number.
+const SURGE: (u64, u64) = (10_000, 3);
+/// It is taken to last this much longer.
+const SURGE_ENDS_S: u64 = 5;
+
+pub(super) struct Meter {
+    /// Each shard's edits in this second.
+    edits: Vec<AtomicU64>,
+    past: Mutex<Past>,
+}
+
+#[derive(Default)]
+struct Past {
+    seconds: u64,
+    /// Each shard's edits in each window. The first is not over.
+    windows: VecDeque<Vec<u64>>,
+    loads: Vec<(ShardId, u64)>,
+    surge_until_s: u64,
+}
+
+impl Observer for Meter {
+    fn applied(&self, shard: ShardId, applied: &Applied) {
+        let edits: usize = applied.answers.iter().map(Vec::len).sum();
+        self.edits[usize::from(shard.0)].fetch_add(edits as u64, Ordering::Relaxed);
+    }
+}
+
+impl Meter {
+    pub(super) fn new() -> Self {
+        Self {
+            edits: (0..MAX_SHARDS).map(|_| AtomicU64::new(0)).collect(),
+            past: Mutex::default(),
+        }
+    }
+
+    pub(super) fn end_second(&self) {
+        let past = &mut *self.past.lock();
+        if past.seconds.is_multiple_of(WINDOW_S) {
+            let median = |shard: u16| {
+                let mut edits = [0; WINDOWS];
+                for (edits, window) in edits.iter_mut().zip(&past.windows) {
+                    *edits = window[usize::from(shard)];
+                }
+                edits.sort_unstable();
+                (ShardId(shard), edits[WINDOWS / 2] / WINDOW_S)
+            };
+            past.loads = (0..MAX_SHARDS).map(median).filter(|it| it.1 > 0).collect();
+            past.windows.truncate(WINDOWS - 1);
+            past.windows.push_front(vec![0; self.edits.len()]);
+        }
+        past.seconds += 1;
+        let mut total = 0;
+        for (window, edits) in past.windows[0].iter_mut().zip(&self.edits) {
+            let edits = edits.swap(0, Ordering::Relaxed);
+            *window += edits;
+            total += edits;
+        }
+        let usual: u64 = past.loads.iter().map(|(_, load)| load).sum();
+        if total >= SURGE.0.max(SURGE.1 * usual) {
+            past.surge_until_s = past.seconds + SURGE_ENDS_S;
+        }
+    }
+
+    /// The edits a second of each shard that has any, and whether there is a surge.
+    pub(super) fn read(&self) -> (Vec<(ShardId, u64)>, bool) {
+        let past = self.past.lock();
+        (past.loads.clone(), past.seconds < past.surge_until_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_storm_is_a_surge_and_only_what_lasts_is_load() {
+        let meter = Meter::new();
+        let run = |seconds, edits| {
+            for _ in 0..seconds {
+                meter.edits[7].store(edits, Ordering::Relaxed);
+                meter.end_second();
+            }
+            meter.read()
+        };
+        assert_eq!(run(300, 100), (vec![(ShardId(7), 100)], false));
+        assert_eq!(run(90, 50_000), (vec![(ShardId(7), 100)], true));
+        assert_eq!(run(10, 100), (vec![(ShardId(7), 100)], false));
+        assert_eq!(run(300, 50_000), (vec![(ShardId(7), 50_000)], false));
+    }
+}

@@ -1,0 +1,135 @@
+//! Moving shards until they are where they should be. It runs on every node, and acts only on the
+//! catalog's leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_replica::catalog::{Amendment, Catalog, Change, Duty, balance};
+use hearth_replica::{NodeId, ShardId};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::census::Question;
+use super::door::Door;
+use super::load::Meter;
+use crate::Config;
+use crate::node::{Newcomers, Node, Observer};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The time between rounds while shards are on the move.
+const BUSY_ROUND: Duration = Duration::from_millis(200);
+const AMEND_WAIT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Steward {
+    pub(super) node: Arc<Node>,
+    pub(super) door: Door,
+    pub(super) meter: Arc<Meter>,
+    /// For how long each node has had no link to this one.
+    away_s: Mutex<BTreeMap<NodeId, u32>>,
+}
+
+impl Steward {
+    /// It must be called inside the server's runtime.
+    pub(crate) fn start(node: &Arc<Node>, config: &Config) -> (Arc<Self>, Newcomers) {
+        let steward = Arc::new(Self {
+            node: node.clone(),
+            door: Door::new(config),
+            meter: Arc::new(Meter::new()),
+            away_s: Mutex::default(),
+        });
+        let this = steward.clone();
+        (node.peers()).on_request(move |_, Question| this.clone().answer());
+        tokio::spawn(steward.clone().count_seconds());
+        tokio::spawn(steward.clone().run());
+        (steward.clone(), steward.open_door())
+    }
+
+    pub(crate) fn observer(&self) -> Arc<dyn Observer> {
+        self.meter.clone()
+    }
+
+    pub(super) fn away_s(&self, node: NodeId) -> u32 {
+        self.away_s.lock().get(&node).copied().unwrap_or(0)
+    }
+
+    /// Time for which this node was itself frozen or cut off counts against no other.
+    async fn count_seconds(self: Arc<Self>) {
+        loop {
+            sleep(SECOND).await;
+            self.meter.end_second();
+            let is_in_touch = self.node.route(ShardId::CATALOG).leader.is_some();
+            let (catalog, linked) = (self.node.catalog(), self.node.peers().linked());
+            let away = catalog.nodes().keys();
+            let away = away.filter(|node| **node != self.node.id() && !linked.contains(node));
+            let away = away.map(|node| (*node, self.away_s(*node) + u32::from(is_in_touch)));
+            let away = away.collect();
+            *self.away_s.lock() = away;
+        }
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut is_moving = false;
+        loop {
+            let leads = self.node.route(ShardId::CATALOG).leader == Some(self.node.id());
+            is_moving = leads && self.round(is_moving).await;
+            sleep(if is_moving { BUSY_ROUND } else { SECOND }).await;
+        }
+    }
+
+    /// Asks for the next changes, and says whether any are under way.
+    async fn round(&self, is_moving: bool) -> bool {
+        let mut census = self.census().await;
+        census.outlook.is_moving = is_moving;
+        let catalog = &census.catalog;
+        let mut changes = Vec::new();
+        for (shard, placement) in balance(catalog, &census.outlook) {
+            let from = &catalog.placements()[&shard].nodes;
+            tracing::info!(%shard, ?from, to = ?placement.nodes, "moving a shard");
+            changes.push(Change::Place(shard, placement));
+        }
+        // A node that no placement names goes on voting until its shards have settled.
+        if changes.is_empty() && census.settled() == catalog.placements().len() {
+            let leaving = catalog.with_duty(Duty::Leaving);
+            let mut removals = leaving.map(|node| Amendment::Assign(node, Duty::Removed));
+            let removal = removals.find(|removal| catalog.check(removal).is_ok());
+            changes.extend(removal.map(|removal| Change::Amend(catalog.revision(), removal)));
+        }
+        for change in &changes {
+            self.node.change_catalog(change.clone());
+        }
+        let is_done = |now: &Arc<Catalog>| !changes.iter().any(|change| now.lacks(change));
+        let mut catalogs = self.node.watch_catalog();
+        drop(timeout(AMEND_WAIT, catalogs.wait_for(is_done)).await);
+        !changes.is_empty() || is_moving && census.settled() < census.leaders.len()
+    }
+
+    /// Makes the amendment that `draft` gives for the current catalog, and gives the new catalog.
+    pub(super) async fn amend(
+        &self,
+        draft: impl Fn(&Catalog) -> Amendment,
+    ) -> Result<Arc<Catalog>, Problem> {
+        let mut catalogs = self.node.watch_catalog();
+        let amend = async {
+            loop {
+                if self.node.confirm(ShardId::CATALOG).await.is_err() {
+                    sleep(BUSY_ROUND).await;
+                    continue;
+                }
+                let catalog = self.node.catalog();
+                let (revision, amendment) = (catalog.revision(), draft(&catalog));
+                if catalog.shows(&amendment) {
+                    return Ok(catalog);
+                }
+                let refuse = |why| ProblemCode::InvalidRequest.because(format!("{why}"));
+                catalog.check(&amendment).map_err(refuse)?;
+                (self.node).change_catalog(Change::Amend(revision, amendment));
+                drop(catalogs.wait_for(|now| now.revision() > revision).await);
+            }
+        };
+        let late = "the catalog has no majority; see `hearth cluster status`, and try again";
+        let amended = timeout(AMEND_WAIT, amend).await;
+        amended.unwrap_or_else(|_| Err(ProblemCode::Unavailable.because(late)))
+    }
+}
