@@ -79,7 +79,7 @@ impl<'a> Forwarder<'a> {
             held: Default::default(),
             leaderless: Default::default(),
             live_shards: Default::default(),
-            windows: [Tempo::Live, Tempo::Backlog].map(|tempo| Window::new(tempo, Instant::now())),
+            windows: [Instant::now(); 2].map(Window::new),
             openings: 0,
         }
     }
@@ -169,9 +169,9 @@ impl<'a> Forwarder<'a> {
             return;
         };
         match fate {
-            Fate::Applied(answers) => {
+            Fate::Applied(answers, queued) => {
                 let now = Instant::now();
-                self.windows[batch.tempo as usize].note_answer(now - batch.made, now);
+                self.windows[batch.tempo as usize].note_answer(now - batch.made, queued, now);
                 let mut answers = answers.into_iter();
                 self.answer(id, courier, |ticket| match answers.next() {
                     Some(answers) if answers.len() == ticket.size.edits => {

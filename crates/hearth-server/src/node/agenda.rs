@@ -109,6 +109,7 @@ mod tests {
                 shard: ShardId(shard),
                 task,
                 waiter: None,
+                handed_out: std::time::Instant::now(),
             });
         }
         let index_of = |(work, _): (Work, bool)| match work.task {

@@ -79,14 +79,16 @@ impl Applier {
             shard,
             task,
             waiter,
+            handed_out,
         } = work;
+        let queued = handed_out.elapsed();
         match (self.node.machine.run(shard, task)?, waiter) {
             (Outcome::Applied(applied), waiter) => {
                 self.herald
                     .announce(|observer| observer.applied(shard, &applied));
                 self.strangers.charge(shard, applied.strangers);
                 if let Some(Waiter::Proposal(origin)) = waiter {
-                    replies.push(origin, Fate::Applied(applied.answers));
+                    replies.push(origin, Fate::Applied(applied.answers, queued));
                 }
             }
             (Outcome::Read(_), Some(Waiter::Read(reader))) => drop(reader.send(Ok(()))),

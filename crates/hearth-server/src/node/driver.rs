@@ -51,6 +51,7 @@ pub(super) struct Work {
     pub(super) shard: ShardId,
     pub(super) task: Task,
     pub(super) waiter: Option<Waiter>,
+    pub(super) handed_out: std::time::Instant,
 }
 
 pub(super) struct Driver {
@@ -193,6 +194,7 @@ impl Driver {
 
     fn hand_out(&mut self, tasks: Vec<(ShardId, Task)>) {
         let mut batches: Vec<_> = self.work.iter().map(|_| Vec::new()).collect();
+        let handed_out = Instant::now().into_std();
         for (shard, task) in tasks {
             let token = match task {
                 Task::Apply { token, .. } => token,
@@ -204,6 +206,7 @@ impl Driver {
                 shard,
                 task,
                 waiter,
+                handed_out,
             });
         }
         for (applier, batch) in self.work.iter().zip(batches) {

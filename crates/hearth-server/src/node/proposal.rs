@@ -1,6 +1,7 @@
 //! Runs on their way from the node that checked them to their shard's leader, and the answers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hearth_core::{Answer, Blob};
 use hearth_replica::consensus::Refusal;
@@ -32,8 +33,9 @@ impl Message for Proposals {
 /// What became of a proposal.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
-    /// It was committed and applied. These are the answers for each run.
-    Applied(Vec<Vec<Answer>>),
+    /// It was committed and applied. These are the answers for each run, and how long it waited to
+    /// be applied.
+    Applied(Vec<Vec<Answer>>, Duration),
     /// The node does not lead the shard, or stopped before it knew the outcome.
     NotLeader,
     /// The leader has too much to do.
