@@ -87,6 +87,7 @@ impl Outbox {
 
     /// Makes ready what has waited long enough.
     pub(crate) fn expire(&mut self, now_ms: u64) {
+        self.sweep();
         while let Some((&token, oldest)) = self.flights.first_key_value()
             && oldest.sent_ms + RESEND_MS <= now_ms
         {

@@ -1,12 +1,12 @@
 //! One signer's edits to one group, in a queue for each kind of urgency.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use hearth_core::wire::{AttachedBody, Submission};
 use hearth_core::{Action, Blob, Class, Device, Did, EditId, GroupId, PublicKey, limits};
 
-use super::edit::{Pending, State, Topic, subject};
+use super::edit::{Pending, State, Topic};
 
 /// A run stops growing at this many bytes of edits, well within [`limits::RUN_BYTES`].
 const RUN_EDIT_BYTES: usize = limits::RUN_BYTES / 2;
@@ -169,11 +169,12 @@ impl Lane {
         (live.tail().filter(|_| !stuck).or_else(standing), false)
     }
 
-    pub(super) fn erase(&mut self, post: EditId) {
-        let topic = Topic::Body(subject((&self.key.author, &post)));
+    pub(super) fn erase(&mut self, posts: &BTreeSet<u64>) {
         let ordinary = &mut self.queues[Kind::Live as usize..];
         let edits = ordinary.iter_mut().flat_map(|queue| &mut queue.edits);
-        for edit in edits.filter(|edit| edit.topic == topic) {
+        for edit in
+            edits.filter(|edit| matches!(edit.topic, Topic::Body(post) if posts.contains(&post)))
+        {
             edit.body = None;
         }
     }

@@ -17,7 +17,7 @@ use hearth_core::{
     cbor, limits,
 };
 
-use self::edit::{Pending, State, Topic};
+use self::edit::{Pending, State, Topic, subject};
 pub use self::edit::{Queued, Writing};
 use self::flight::Flight;
 use self::lane::{Kind, Lane, LaneKey, Sealer};
@@ -52,6 +52,8 @@ pub(crate) struct Outbox {
     live_flights: usize,
     /// The subjects of the queued retractions.
     retracting: BTreeSet<u64>,
+    /// The subjects of the posts whose bodies are yet to be dropped.
+    erasing: BTreeMap<(GroupId, Did), BTreeSet<u64>>,
     /// Whether the server's last word was that it has no majority, or it let a run time out.
     cut_off: bool,
     /// When the connection was lost; `None` while there is one.
@@ -210,11 +212,21 @@ impl Outbox {
         self.pending < before
     }
 
-    /// Drops every queued body of a post.
+    /// Drops every queued body of a post, before anything more is sent. Retractions come by the
+    /// thousand, so they share one [sweep](Outbox::sweep).
     pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
-        for number in self.lanes_of(group, uri.owner) {
-            let lane = self.lanes.get_mut(&number).expect("a listed lane");
-            lane.erase(uri.post);
+        if self.pending > 0 {
+            let posts = self.erasing.entry((group, uri.owner)).or_default();
+            posts.insert(subject((&uri.owner, &uri.post)));
+        }
+    }
+
+    fn sweep(&mut self) {
+        while let Some(((group, author), posts)) = self.erasing.pop_first() {
+            for number in self.lanes_of(group, author) {
+                let lane = self.lanes.get_mut(&number).expect("a listed lane");
+                lane.erase(&posts);
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! A blocking client of the local API.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -72,7 +72,9 @@ impl Client {
 
     /// Makes one request.
     pub fn call<M: Method>(&self, request: &M) -> Result<M::Output, Error> {
-        serde_json::from_reader(self.send(request)?).map_err(lost)
+        let mut reply = Vec::new();
+        self.send(request)?.read_to_end(&mut reply).map_err(lost)?;
+        serde_json::from_slice(&reply).map_err(lost)
     }
 
     /// Follows a group until the stream ends.

@@ -117,10 +117,7 @@ impl Archive for Resident {
         let (did, indexes) = (self.member.did, self.home.peers.indexes.clone());
         let index = self.home.db.read(move |db| {
             let mut indexes = indexes.lock();
-            let changed = match indexes.contains_key(&did) {
-                true => stamps::changed(db, &did)?,
-                false => stamps::all(db, &did)?,
-            };
+            let changed = stamps::changed(db, &did)?;
             let index = indexes.entry(did).or_default();
             if !changed.is_empty() {
                 Arc::make_mut(index).update(changed);

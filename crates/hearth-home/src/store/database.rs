@@ -120,7 +120,12 @@ fn serve(db: &Connection, mut queue: mpsc::Receiver<Job>) {
         if !db.is_autocommit() {
             tell(&mut replies, &commit(db));
         }
+        // Outside a transaction, each statement would lock the file and look for a journal.
+        let begun = !reads.is_empty() && db.execute_batch("BEGIN").is_ok();
         reads.into_iter().for_each(|read| read(db));
+        if begun && let Err(error) = commit(db) {
+            tracing::error!("{error}");
+        }
     }
 }
 

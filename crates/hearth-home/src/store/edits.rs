@@ -192,6 +192,12 @@ pub(crate) fn get(db: &Connection, id: EditId) -> Result<Option<Stored>, Error> 
     Ok(select(db, "WHERE id = ?", [id.0])?.pop())
 }
 
+/// Whether this is a pending edit of the member's.
+pub(crate) fn is_pending(db: &Connection, author: &Did, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM edits WHERE id = ? AND author = ? AND pending";
+    Ok(db.prepare_cached(sql)?.exists((id.0, author.as_str()))?)
+}
+
 /// Whether there is an edit with this id.
 pub(crate) fn exists(db: &Connection, id: EditId) -> Result<bool, Error> {
     Ok(db

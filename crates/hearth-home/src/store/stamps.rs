@@ -27,26 +27,15 @@ pub(super) const WATCH: &str = "
 const ERASED: &str = "NOT withdraws AND EXISTS (SELECT 1 FROM tombstones AS t
     WHERE t.post = edits.post AND t.owner = edits.author AND t.grp = edits.grp)";
 
-/// Every edit of a member's. What changes from now on is for [`changed`].
-pub(crate) fn all(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error> {
-    execute(
-        db,
-        "INSERT OR IGNORE INTO watched VALUES (?)",
-        [author.as_str()],
-    )?;
-    own(db, author, "author = ?1")
-}
-
-/// Those that have changed since the last call.
+/// A member's edits that have changed since the last call. The first gives them all.
 pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error> {
-    own(
-        db,
-        author,
-        "place IN (SELECT place FROM touched WHERE author = ?1)",
-    )
-}
-
-fn own(db: &Connection, author: &Did, only: &str) -> Result<Vec<Stamp>, Error> {
+    let only = match db
+        .prepare_cached("SELECT 1 FROM watched WHERE author = ?")?
+        .exists([author.as_str()])?
+    {
+        true => "place IN (SELECT place FROM touched WHERE author = ?1)",
+        false => "author = ?1",
+    };
     let sql = format!(
         "SELECT id, withdraws, coalesce(seq, reason) IS NOT NULL, {ERASED} FROM edits WHERE {only}"
     );
@@ -55,6 +44,11 @@ fn own(db: &Connection, author: &Did, only: &str) -> Result<Vec<Stamp>, Error> {
     execute(
         db,
         "DELETE FROM touched WHERE author = ?",
+        [author.as_str()],
+    )?;
+    execute(
+        db,
+        "INSERT OR IGNORE INTO watched VALUES (?)",
         [author.as_str()],
     )?;
     Ok(stamps)

@@ -29,18 +29,22 @@ impl Home {
     pub(crate) async fn settle(&self, member: &Member, request: Settle) -> Result<Outbox, Error> {
         Invalid::within("the number of edits", request.edits.len(), PAGE_ITEMS)?;
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
-        'edits: for &id in request.edits.iter().rev() {
-            loop {
-                let settled = self.settled.notified();
-                if self.own_edit(member, id).await?.fate != Fate::Pending {
-                    break;
+        let (did, mut waiting) = (member.did, request.edits.clone());
+        loop {
+            let settled = self.settled.notified();
+            let still = self.db.read(move |db| {
+                while let Some(&id) = waiting.last()
+                    && !edits::is_pending(db, &did, id)?
+                {
+                    waiting.pop();
                 }
-                if timeout_at(deadline, settled).await.is_err() {
-                    break 'edits;
-                }
+                Ok(waiting)
+            });
+            waiting = still.await?;
+            if waiting.is_empty() || timeout_at(deadline, settled).await.is_err() {
+                break;
             }
         }
-        let did = member.did;
         let stored = self.db.read(move |db| {
             let own = |id| {
                 edits::get(db, id)?
