@@ -10,6 +10,8 @@ use hearth_core::{Answer, Blob, Did, EditId, Entry, GroupId, Invalid, PostUri, S
 pub enum Event {
     /// The server at this place in the list said hello, and now gets all traffic.
     Connected { server: usize },
+    /// The host has named other servers, which the connection's network now lists.
+    Relisted,
     /// The connection ended, or an attempt to make one failed. The client goes on trying.
     Disconnected { why: String },
     /// Edits were answered. Each edit gets one verdict; after a retry it stays in the outbox.

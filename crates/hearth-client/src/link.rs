@@ -5,6 +5,8 @@
 //! can look around early at little cost: it never trades a slow server for a frozen one, and when
 //! all are busy the one in use is usually heard from first. Each move that does not help doubles
 //! the patience for the next, until a server works again.
+//!
+//! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
 
 use std::collections::VecDeque;
 
@@ -36,6 +38,8 @@ const NEXT_SERVER_MS: u64 = 20;
 const RETRY_MAX_MS: u64 = 3_000;
 /// A connection that lasts this long clears the record of those before it.
 const SETTLED_MS: u64 = 5_000;
+/// Advice is followed at most this often.
+const ADVICE_MS: u64 = 30_000;
 /// Patience doubles at most this often.
 const STRIKES_MAX: u32 = 5;
 /// The same, once a server has got something done. The patience that an outage built up must not
@@ -105,6 +109,9 @@ pub(crate) struct Link {
     wanted: bool,
     current: Option<Current>,
     attempts: Vec<Attempt>,
+    /// The attempt on an advised server.
+    advised: Option<Attempt>,
+    next_advice_ms: u64,
     next_server: usize,
     next_dial_ms: u64,
     /// Attempts that failed and connections that did not last, in a row.
@@ -122,6 +129,8 @@ impl Link {
             wanted: false,
             current: None,
             attempts: Vec::new(),
+            advised: None,
+            next_advice_ms: 0,
             next_server: first_server,
             next_dial_ms: 0,
             failures: 0,
@@ -136,6 +145,31 @@ impl Link {
         self.current.as_ref().map(|current| current.socket)
     }
 
+    /// The server in use.
+    pub(crate) fn server(&self) -> Option<usize> {
+        self.current.as_ref().map(|current| current.server)
+    }
+
+    /// Takes a new list of this many servers, which has the one in use at `place`.
+    pub(crate) fn relist(&mut self, servers: usize, place: usize, rng: &mut SmallRng) {
+        // A place in the old list means nothing now.
+        (self.outputs).retain(|output| !matches!(output, Output::Dial { .. }));
+        self.drop_attempts();
+        self.drop_advice();
+        (self.servers, self.next_server) = (servers, rng.random_range(0..servers));
+        if let Some(current) = &mut self.current {
+            current.server = place;
+        }
+    }
+
+    pub(crate) fn advise(&mut self, now_ms: u64, server: usize) {
+        if now_ms >= self.next_advice_ms && self.server().is_some_and(|now| now != server) {
+            self.drop_advice();
+            self.advised = Some(self.dial(now_ms, server));
+            self.next_advice_ms = now_ms + ADVICE_MS;
+        }
+    }
+
     pub(crate) fn start(&mut self) {
         self.wanted = self.servers > 0;
     }
@@ -148,6 +182,7 @@ impl Link {
 
     pub(crate) fn stop(&mut self) {
         self.drop_attempts();
+        self.drop_advice();
         if let Some(Current { socket, server, .. }) = self.current.take() {
             self.outputs.push_back(Output::Close { socket });
             self.next_server = server;
@@ -159,16 +194,21 @@ impl Link {
     /// Takes up an attempt that has said hello, unless the server in use has recovered. Returns
     /// the server that is now in use.
     pub(crate) fn greeted(&mut self, now_ms: u64, socket: Socket) -> Option<usize> {
-        let place = self.attempts.iter().position(|it| it.socket == socket)?;
-        if now_ms < self.suspect_ms() {
-            self.drop_attempts();
-            return None;
-        }
-        let attempt = self.attempts.remove(place);
+        let advised = self.advised.take_if(|it| it.socket == socket);
+        let strike = u32::from(advised.is_none());
+        let attempt = advised.or_else(|| {
+            let place = self.attempts.iter().position(|it| it.socket == socket)?;
+            if now_ms < self.suspect_ms() {
+                self.drop_attempts();
+                return None;
+            }
+            Some(self.attempts.remove(place))
+        })?;
         self.drop_attempts();
+        self.drop_advice();
         if let Some(old) = self.current.take() {
             self.outputs.push_back(Output::Close { socket: old.socket });
-            self.strikes = (self.strikes + 1).min(STRIKES_MAX);
+            self.strikes = (self.strikes + strike).min(STRIKES_MAX);
         }
         (self.next_server, self.next_dial_ms) = (attempt.server + 1, now_ms);
         self.current = Some(Current {
@@ -188,6 +228,10 @@ impl Link {
 
     /// Forgets a socket. Returns whether that leaves the client without a connection.
     pub(crate) fn closed(&mut self, now_ms: u64, socket: Socket, rng: &mut SmallRng) -> bool {
+        if self.advised.as_ref().is_some_and(|it| it.socket == socket) {
+            self.drop_advice();
+            return false;
+        }
         if let Some(place) = self.attempts.iter().position(|it| it.socket == socket) {
             self.attempts.remove(place);
         } else if let Some(old) = self.current.take_if(|it| it.socket == socket) {
@@ -240,6 +284,9 @@ impl Link {
 
     /// Pings, dials and gives up on attempts, as the time demands.
     pub(crate) fn watch(&mut self, now_ms: u64, owed: Owed, rng: &mut SmallRng) {
+        if (self.advised.as_ref()).is_some_and(|it| it.began_ms + ATTEMPT_MS <= now_ms) {
+            self.drop_advice();
+        }
         if let Some(current) = &mut self.current {
             if current.owed < owed.min(Owed::Life) {
                 current.quiet_ms = now_ms;
@@ -266,15 +313,9 @@ impl Link {
         if self.next_dial_ms <= now_ms
             && let Some(server) = self.candidate()
         {
-            self.sockets += 1;
-            let socket = Socket(self.sockets);
-            self.attempts.push(Attempt {
-                socket,
-                server,
-                began_ms: now_ms,
-            });
+            let attempt = self.dial(now_ms, server);
+            self.attempts.push(attempt);
             (self.next_server, self.next_dial_ms) = (server + 1, now_ms + HEDGE_MS);
-            self.outputs.push_back(Output::Dial { socket, server });
         }
     }
 
@@ -326,6 +367,23 @@ impl Link {
             spared.is_none_or(|it| it.server != server)
                 && self.attempts.iter().all(|it| it.server != server)
         })
+    }
+
+    fn dial(&mut self, now_ms: u64, server: usize) -> Attempt {
+        self.sockets += 1;
+        let socket = Socket(self.sockets);
+        self.outputs.push_back(Output::Dial { socket, server });
+        Attempt {
+            socket,
+            server,
+            began_ms: now_ms,
+        }
+    }
+
+    fn drop_advice(&mut self) {
+        if let Some(Attempt { socket, .. }) = self.advised.take() {
+            self.outputs.push_back(Output::Close { socket });
+        }
     }
 
     fn drop_attempts(&mut self) {

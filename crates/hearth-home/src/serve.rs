@@ -101,6 +101,7 @@ impl HomeArgs {
             host.servers = self.servers.iter().map(Address::to_string).collect();
         }
         if host != remembered {
+            host.learned.clear();
             let host = host.clone();
             db.write(move |db| settings::set_host(db, &host)).await?;
         }
@@ -109,7 +110,8 @@ impl HomeArgs {
 
     fn network(&self, host: &Host) -> Result<Network> {
         let servers = host.servers.iter().map(|address| address.parse());
-        let network = Network::new(servers.collect::<Result<_, _>>()?);
+        let learned = host.learned.iter().filter_map(|it| it.parse().ok());
+        let network = Network::new(servers.collect::<Result<_, _>>()?).with_learned(learned);
         let Some(path) = &self.ca else {
             return Ok(network);
         };

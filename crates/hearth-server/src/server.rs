@@ -16,7 +16,7 @@ use crate::admin::{Admin, AdminListener};
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
-use crate::cluster::Steward;
+use crate::cluster::{Guide, Steward};
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
@@ -63,6 +63,7 @@ impl Service for Host {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
         let holders = &self.bodies.holders;
         vec![
+            Box::new(Guide::new(self.node.clone())),
             Box::new(self.admission.submitter()),
             Box::new(Session::new(caller.clone())),
             Box::new(self.lookout.clone()),

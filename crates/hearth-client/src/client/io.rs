@@ -1,6 +1,6 @@
 //! The client as its driver sees it: the time and messages in, outputs and events out.
 
-use hearth_core::wire::{ClientMessage, Hello, Hold, ProblemCode, Reply, ServerMessage};
+use hearth_core::wire::{ClientMessage, Hello, Hold, ProblemCode, Reply, ServerMessage, Servers};
 use hearth_core::{Invalid, limits};
 
 use super::Client;
@@ -86,6 +86,29 @@ impl Client {
         }
     }
 
+    /// The server in use, and what it has lately said of the others. A driver may ignore that.
+    pub fn take_directions(&mut self) -> Option<(usize, Servers)> {
+        let servers = *self.directions.take()?;
+        Some((self.session.link.server()?, servers))
+    }
+
+    /// The list of servers has changed. It is now this long, and has the one in use at `place`.
+    pub fn relist(&mut self, servers: usize, place: usize) {
+        let session = &mut self.session;
+        session.link.relist(servers, place, &mut session.rng);
+        for event in &mut session.events {
+            if let Event::Connected { server } = event {
+                *server = place;
+            }
+        }
+        session.events.push_back(Event::Relisted);
+    }
+
+    /// Moves to the server at this place if it says hello, unless such a move was tried lately.
+    pub fn advise(&mut self, server: usize) {
+        self.session.link.advise(self.session.now_ms, server);
+    }
+
     fn read(&mut self, socket: Socket, bytes: &[u8]) -> Result<(), Invalid> {
         let in_use = self.session.link.socket() == Some(socket);
         if in_use {
@@ -167,6 +190,7 @@ impl Client {
                 self.with_follower(ended.group, |it, session| it.ended(session, ended.problem));
             }
             ServerMessage::Reply(response) => self.reply(response.token, response.reply),
+            ServerMessage::Servers(servers) => self.directions = Some(Box::new(servers)),
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}
         }

@@ -34,6 +34,8 @@ pub struct Client {
     skims: bool,
     /// The members whose bodies are on offer.
     held: BTreeMap<Did, Device>,
+    /// What the server in use has said of the others, until the driver takes it.
+    directions: Option<Box<hearth_core::wire::Servers>>,
 }
 
 impl Client {
@@ -46,6 +48,7 @@ impl Client {
             expectant: 0,
             skims: false,
             held: BTreeMap::new(),
+            directions: None,
         }
     }
 

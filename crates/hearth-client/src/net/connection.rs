@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
+use hearth_core::wire::Servers;
 use tokio::time::{Instant, Sleep};
 use tokio_websockets::Message;
 
-use super::{Network, WebSocket, now_ms};
+use super::{Address, Network, WebSocket, now_ms};
 use crate::{Client, Config, Event, Output, Socket};
 
 /// How many messages are read before the client may send again.
@@ -109,7 +110,33 @@ impl Connection {
             read.map_err(|error| line.fail(&mut self.client, &self.network, error))
                 .is_ok()
         });
+        if let Some((in_use, servers)) = self.client.take_directions() {
+            self.learn(in_use, &servers);
+        }
         more
+    }
+
+    fn learn(&mut self, in_use: usize, servers: &Servers) {
+        let (old, urls) = (self.network.clone(), servers.urls.iter());
+        let in_use = &old.servers()[in_use];
+        // The server in use keeps a place, even if it is leaving.
+        let named = urls.filter_map(|url| url.parse().ok());
+        let mut new = old.clone().with_learned(named.clone());
+        if !new.servers().contains(in_use) {
+            new = new.with_learned([in_use.clone()].into_iter().chain(named));
+        }
+        let place = |address: &Address| new.servers().iter().position(|it| it == address);
+        if new.servers() != old.servers() {
+            let in_use = place(in_use).expect("it was just put there");
+            self.client.relist(new.servers().len(), in_use);
+            // The other lines are about to be closed.
+            self.lines.iter_mut().for_each(|line| line.server = in_use);
+        }
+        let better = servers.better.as_ref().and_then(|url| url.parse().ok());
+        if let Some(better) = better.as_ref().and_then(place) {
+            self.client.advise(better);
+        }
+        self.network = new;
     }
 
     /// Does what the client asks. Returns whether it is worth going round again.

@@ -17,6 +17,9 @@ use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::Address;
 
+/// The most servers that are learned from a host.
+const LEARNED: usize = 256;
+
 /// Anything that a WebSocket can run over.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -74,7 +77,9 @@ pub type WebSocket = WebSocketStream<Watched>;
 /// The servers of one host, and how to reach them. Clones share everything.
 #[derive(Clone)]
 pub struct Network {
+    /// Those that were given, and then those that only the host has named.
     servers: Arc<[Address]>,
+    given: usize,
     dialer: Arc<dyn Dial>,
     /// The roots that were given, and what trusts them.
     tls: Option<(Blob, TlsConnector)>,
@@ -84,6 +89,7 @@ impl Network {
     /// These servers, over TCP. Certificates are checked against the system's roots.
     pub fn new(servers: Vec<Address>) -> Self {
         Self {
+            given: servers.len(),
             servers: servers.into(),
             dialer: Arc::new(Tcp::default()),
             tls: None,
@@ -93,9 +99,29 @@ impl Network {
     /// Reaches these servers instead.
     pub fn with_servers(self, servers: Vec<Address>) -> Self {
         Self {
+            given: servers.len(),
             servers: servers.into(),
             ..self
         }
+    }
+
+    /// Also reaches these servers that the host has named, in place of any that it named before.
+    /// None without TLS is taken if all the given ones have it.
+    pub fn with_learned(self, learned: impl IntoIterator<Item = Address>) -> Self {
+        let mut servers = self.servers[..self.given].to_vec();
+        let needs_tls = servers.iter().all(|server| server.tls);
+        for server in learned.into_iter().take(LEARNED) {
+            if (server.tls || !needs_tls) && !servers.contains(&server) {
+                servers.push(server);
+            }
+        }
+        let servers = servers.into();
+        Self { servers, ..self }
+    }
+
+    /// The servers that only the host has named.
+    pub fn learned(&self) -> &[Address] {
+        &self.servers[self.given..]
     }
 
     /// Gets streams from `dialer`.

@@ -109,6 +109,8 @@ messages! {
         Want(Want) = "#want",
         /// Answers a `#ping`.
         Pong(Beat) = "#pong",
+        /// Says where the host's nodes are.
+        Servers(Servers) = "#servers",
     }
 }
 
@@ -267,6 +269,16 @@ pub struct Supply {
     pub token: u64,
     /// The bodies.
     pub bodies: Vec<Body>,
+}
+
+/// Where a host's nodes take clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Servers {
+    /// Their addresses. The list replaces the last one.
+    pub urls: Vec<String>,
+    /// The one to move to, as it holds more of the client's groups, or as this node is leaving.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub better: Option<String>,
 }
 
 /// A sign of life.

@@ -51,7 +51,7 @@ impl Home {
         }
         Ok(LogLocation {
             group,
-            servers: link.servers().into(),
+            servers: link.servers(),
             host: link.host_key(),
             roots: link.network().roots().cloned(),
             author: member.did,

@@ -120,6 +120,11 @@ impl Link {
         match event {
             Event::Want(want) => return Some(Chore::Supply(want)),
             Event::Connected { server } => self.connected(server),
+            Event::Relisted => {
+                let learned = self.network().learned().iter();
+                self.host.learned = learned.map(ToString::to_string).collect();
+                self.notes.push(Note::Host(self.host.clone()));
+            }
             Event::Disconnected { why } => {
                 if self.offline.is_none() {
                     tracing::info!("offline: {why}");
@@ -196,7 +201,7 @@ impl Link {
     }
 
     fn connected(&mut self, server: usize) {
-        tracing::info!("connected to {}", self.host.servers[server]);
+        tracing::info!("connected to {}", self.network().servers()[server]);
         self.offline = None;
         if self.host.key.is_none() {
             self.host.key = self.client().host();

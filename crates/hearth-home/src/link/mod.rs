@@ -94,14 +94,15 @@ impl Link {
             return Ok(());
         }
         if !self.host.servers.is_empty() {
-            host.servers = self.host.servers.clone();
+            (host.servers, host.learned) = (self.host.servers.clone(), Vec::new());
         }
         host.skew_ms = 0;
         let servers = host.servers.iter().map(|address| address.parse());
         let network = self
             .network()
             .clone()
-            .with_servers(servers.collect::<Result<_, _>>()?);
+            .with_servers(servers.collect::<Result<_, _>>()?)
+            .with_learned(host.learned.iter().filter_map(|it| it.parse().ok()));
         let mut new = Self::new(host.clone(), network, Quota::default());
         // This wakes the task that waits on the old connection.
         self.client();
@@ -133,8 +134,8 @@ impl Link {
         self.connection.client()
     }
 
-    pub(crate) fn servers(&self) -> &[String] {
-        &self.host.servers
+    pub(crate) fn servers(&self) -> Vec<String> {
+        [&self.host.servers[..], &self.host.learned].concat()
     }
 
     pub(crate) fn network(&self) -> &Network {

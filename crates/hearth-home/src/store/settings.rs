@@ -11,6 +11,8 @@ use crate::Error;
 pub(crate) struct Host {
     /// Their addresses.
     pub(crate) servers: Vec<String>,
+    /// Further addresses, which they have named themselves.
+    pub(crate) learned: Vec<String>,
     /// Their signing key, once it was given or first seen.
     pub(crate) key: Option<hearth_core::PublicKey>,
     /// Their highest epoch so far.

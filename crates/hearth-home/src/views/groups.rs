@@ -87,7 +87,7 @@ impl Home {
             did,
             members,
             host: link.host_key(),
-            servers: link.servers().into(),
+            servers: link.servers(),
             connected: trouble.is_none(),
             trouble,
             pending,

@@ -8,11 +8,13 @@ pub(crate) mod admin;
 mod census;
 pub(crate) mod cli;
 mod door;
+mod guide;
 mod join;
 mod layout;
 mod load;
 mod steward;
 
+pub(crate) use guide::Guide;
 pub use join::{Token, join, make_token};
 pub use layout::{Addresses, Layout};
 pub(crate) use steward::Steward;

@@ -212,3 +212,49 @@ async fn tls_is_spoken_only_to_a_server_whose_certificate_is_trusted() {
     ann.drain_to(0).await;
     assert_eq!(ann.read(group, None).await[0].status, PostStatus::Available);
 }
+
+#[tokio::test]
+async fn a_client_learns_the_other_nodes_and_moves_to_the_one_that_holds_its_group() {
+    let cluster = Cluster::start_with(3, |layout| {
+        layout.replicas = 1;
+        for node in &mut layout.nodes {
+            node.url = Some(format!("ws://{}", node.client));
+        }
+    })
+    .await;
+    let owner = crate::support::Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    let holder = cluster.leader(group.id).await;
+    let address = |node: usize| Address::from(cluster.configs[&node].listen);
+    let mut peer = Peer::new(Network::new(vec![address(holder % 3 + 1)]));
+    peer.write(Some(group.id), Action::Join { invitation: None }, None);
+    let (mut visited, mut saved, mut written) = (Vec::new(), 0, 1);
+    let began = std::time::Instant::now();
+    while visited.len() < 2 || saved < written {
+        assert!(began.elapsed() < DEADLINE, "it stays at {visited:?}");
+        match peer.next().await {
+            Event::Connected { server } => {
+                visited.push(peer.connection.network().servers()[server].clone());
+            }
+            Event::Answers { answers, .. } => {
+                let is_saved = |it: &&(_, Answer)| matches!(it.1, Answer::Saved(_));
+                saved += answers.iter().filter(is_saved).count();
+                if visited.len() < 2 {
+                    peer.post(group, "on the way");
+                    written += 1;
+                }
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(visited, [address(holder % 3 + 1), address(holder)]);
+    assert_eq!(peer.connection.network().servers().len(), 3);
+}
+
+#[test]
+fn a_host_cannot_talk_a_client_out_of_tls() {
+    let [given, plain, secure] = ["wss://a", "ws://b", "wss://c"].map(|it| it.parse().unwrap());
+    let named: [Address; 2] = [plain, secure];
+    let network = Network::new(vec![given]).with_learned(named.clone());
+    assert_eq!(network.learned(), &named[1..]);
+}

@@ -182,3 +182,28 @@ fn after_a_backup_is_restored_members_send_their_saved_edits_again() {
         dev.files_holding("", "regretted").is_empty()
     });
 }
+
+#[test]
+fn a_personal_server_remembers_nodes_that_it_was_never_given() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
+    let config = dev.process("node-1").command.last().unwrap().clone();
+    let config = config.trim_start_matches("--config=");
+    for (number, node) in ["1", "2", "3"].into_iter().zip(NODES) {
+        let url = &dev.process(node).address;
+        let ran = a.run(&["cluster", "label", number, "--url", url, "--config", config]);
+        assert_eq!(ran.code, 0, "{}", ran.err);
+    }
+    eventually("it has heard of the others", || {
+        a.texts(group);
+        a.ok(&["status"])["servers"].as_array().unwrap().len() == 3
+    });
+    a.post(group, "before");
+    dev.kill("node-1");
+    a.post(group, "after");
+    dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
+    a.post(group, "after a restart");
+    assert_eq!(a.texts(group).len(), 3);
+}
