@@ -25,7 +25,7 @@ pub(super) struct Cursor {
 
 impl Cursor {
     /// A cursor a little before the first row that is at least `key`.
-    pub(super) fn near(layer: Arc<Layer>, key: &[u8]) -> Self {
+    pub(super) fn near(layer: Arc<Layer>, key: &Key) -> Self {
         let first = layer.block_of(key);
         let start = layer.start_of(first);
         Self {
@@ -37,7 +37,7 @@ impl Cursor {
             layer,
             blocks: Vec::new(),
             rest: 0..0,
-            key: Key::new(),
+            key: Key::EMPTY,
             value: 0..0,
         }
     }
@@ -50,19 +50,13 @@ impl Cursor {
         }
         let mut block = Take(&self.blocks[self.rest.clone()]);
         let (shared, rest, value) = take_row(&mut block)?;
-        self.key.truncate(shared);
-        let extended = self.key.try_extend_from_slice(rest);
-        extended.map_err(|_| MALFORMED)?;
+        self.key.replace_end(shared, rest).ok_or(MALFORMED)?;
         self.rest.start = self.rest.end - block.0.len();
         self.value = self.rest.start - value.len()..self.rest.start;
         Ok(true)
     }
 
-    pub(super) fn key(&self) -> &[u8] {
-        &self.key
-    }
-
-    pub(super) fn whole_key(&self) -> &Key {
+    pub(super) fn key(&self) -> &Key {
         &self.key
     }
 

@@ -3,13 +3,11 @@
 //! It is blocks of rows, then blocks that hold its [`Summary`], then a footer of a fixed size: where
 //! the summary starts (8 bytes), and the checksum of the file so far (4), both little-endian.
 
-use std::sync::Arc;
-
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Filter, MALFORMED, lead, shared_bytes, take_row};
+use super::{Filter, Key, MALFORMED, take_row};
 use crate::Error;
 use crate::codec::{self, Take};
 use crate::file::{self, BlockFile, Extent};
@@ -39,7 +37,7 @@ pub(crate) struct Layer {
     pub(crate) file: BlockFile,
     pub(crate) extent: Extent,
     pub(super) rows: u64,
-    /// For each block of rows, the [`lead`] of its last key, and where it ends.
+    /// For each block of rows, the [`Key::lead`] of its last key, and where it ends.
     pub(super) leads: Vec<u128>,
     pub(super) ends: Vec<u64>,
     pub(super) filter: Filter,
@@ -98,8 +96,8 @@ impl Layer {
     }
 
     /// The first block that could hold `key`, or the number of blocks.
-    pub(super) fn block_of(&self, key: &[u8]) -> usize {
-        let lead = lead(key);
+    pub(super) fn block_of(&self, key: &Key) -> usize {
+        let lead = key.lead();
         self.leads.partition_point(|&last| last < lead)
     }
 
@@ -109,8 +107,8 @@ impl Layer {
     }
 
     pub(super) fn get(
-        self: &Arc<Self>,
-        key: &[u8],
+        &self,
+        key: &Key,
         Recent(recent): &mut Recent,
     ) -> Result<Option<Bytes>, Error> {
         for number in self.block_of(key)..self.ends.len() {
@@ -140,7 +138,7 @@ fn search<'a>(block: &'a [u8], key: &[u8]) -> Result<Option<Option<&'a [u8]>>, E
         }
         if shared == matched {
             let wanted = &key[matched..];
-            let more = shared_bytes(rest, wanted);
+            let more = rest.iter().zip(wanted).take_while(|(a, b)| a == b).count();
             if rest.get(more) >= wanted.get(more) {
                 return Ok(Some((rest == wanted).then_some(value)));
             }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::io;
 use std::sync::Arc;
 
-use super::{Cursor, Layer, LayerWriter, MALFORMED, Span, lead};
+use super::{Cursor, Key, Layer, LayerWriter, MALFORMED, Span};
 use crate::Error;
 use crate::file::BlockFile;
 
@@ -21,8 +21,8 @@ const LARGE_BYTES: u64 = 256 << 20;
 pub(crate) struct Merge {
     pub(crate) span: Span,
     note: Vec<u8>,
-    /// Each input that has rows left, oldest first, with the [`lead`] of its next one.
-    inputs: Vec<(u128, Cursor)>,
+    /// Each input that has rows left, oldest first.
+    inputs: Vec<Cursor>,
     output: LayerWriter,
 }
 
@@ -58,9 +58,9 @@ impl Merge {
         let span = Self::span_of(layers);
         let mut inputs = Vec::new();
         for layer in layers {
-            let mut cursor = Cursor::near(layer.clone(), &[]);
+            let mut cursor = Cursor::near(layer.clone(), &Key::EMPTY);
             if cursor.advance()? {
-                inputs.push((lead(cursor.key()), cursor));
+                inputs.push(cursor);
             }
         }
         let rows = layers.iter().map(|layer| layer.rows).sum();
@@ -77,26 +77,17 @@ impl Merge {
         let mut passed_bytes = 0;
         while passed_bytes < limit_bytes {
             // Of equal keys, the newest comes first, and the others then repeat it.
-            let inputs = self.inputs.iter().enumerate().rev();
-            let lowest = inputs
-                .min_by(|(_, a), (_, b)| a.0.cmp(&b.0).then_with(|| a.1.key().cmp(b.1.key())));
-            let Some((place, _)) = lowest else {
+            let inputs = self.inputs.iter_mut().enumerate().rev();
+            let Some((place, cursor)) = inputs.min_by(|a, b| a.1.key().cmp(b.1.key())) else {
                 return Ok(false);
             };
-            let (next, cursor) = &mut self.inputs[place];
-            let last = self.output.last_key();
-            match (*next)
-                .cmp(&lead(last))
-                .then_with(|| cursor.key().cmp(last))
-            {
-                Ordering::Greater => self.output.put(cursor.whole_key(), cursor.value())?,
+            match cursor.key().cmp(self.output.last_key()) {
+                Ordering::Greater => self.output.put(cursor.key(), cursor.value())?,
                 Ordering::Equal => {}
                 Ordering::Less => return Err(MALFORMED),
             }
             passed_bytes += cursor.key().len() + cursor.value().len();
-            if cursor.advance()? {
-                *next = lead(cursor.key());
-            } else {
+            if !cursor.advance()? {
                 self.inputs.remove(place);
             }
         }

@@ -10,6 +10,7 @@
 
 mod cursor;
 mod filter;
+mod key;
 mod layer;
 mod merge;
 #[cfg(test)]
@@ -19,18 +20,15 @@ mod writer;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
 use bytes::Bytes;
 
 use self::cursor::Cursor;
 use self::filter::Filter;
+pub(crate) use self::key::Key;
 pub(crate) use self::layer::{Layer, Recent, Span};
 pub(crate) use self::merge::Merge;
 pub(crate) use self::writer::LayerWriter;
 use crate::Error;
-
-/// A row's key. Few keys should share their first 16 bytes, which are all that an index holds.
-pub(crate) type Key = ArrayVec<u8, 40>;
 
 const MALFORMED: Error = Error::Damaged("a layer of rows is malformed");
 
@@ -40,13 +38,18 @@ pub(crate) struct Rows(pub(crate) Vec<Arc<Layer>>);
 
 impl Rows {
     /// The value at `key`.
-    pub(crate) fn get(&self, key: &[u8], recent: &mut Recent) -> Result<Option<Bytes>, Error> {
+    pub(crate) fn get(&self, key: &Key, recent: &mut Recent) -> Result<Option<Bytes>, Error> {
         let hash = Filter::hash(key);
-        for layer in self.0.iter().rev() {
-            if layer.filter.may_hold(hash)
-                && let Some(value) = layer.get(key, recent)?
-            {
-                return Ok(Some(value));
+        for layers in self.0.rchunks(u32::BITS as usize) {
+            // The filters are asked together, so that their cache misses overlap.
+            let passes = layers.iter().map(|it| u32::from(it.filter.may_hold(hash)));
+            let passed = passes.fold(0, |passed, next| passed << 1 | next);
+            for (place, layer) in layers.iter().rev().enumerate() {
+                if passed >> place & 1 == 1
+                    && let Some(value) = layer.get(key, recent)?
+                {
+                    return Ok(Some(value));
+                }
             }
         }
         Ok(None)
@@ -56,8 +59,8 @@ impl Rows {
     /// have been written once, and after those with lower keys.
     pub(crate) fn scan_appended(
         &self,
-        from: &[u8],
-        to: &[u8],
+        from: &Key,
+        to: &Key,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, Error>,
     ) -> Result<(), Error> {
         for layer in &self.0 {
@@ -79,19 +82,6 @@ impl Rows {
         layers.insert(place, Arc::new(layer));
         Self(layers)
     }
-}
-
-/// A key's first 16 bytes, which sort as keys do.
-#[inline]
-fn lead(key: &[u8]) -> u128 {
-    let padded = || std::array::from_fn(|place| key.get(place).copied().unwrap_or(0));
-    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
-}
-
-/// How many bytes two keys begin with alike.
-#[inline]
-fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
-    a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
 /// A row in a block: how much of its key is the previous row's, the rest of its key, and its value.

@@ -30,9 +30,8 @@ fn write(disk: &MemoryDisk, index: u64, rows: &Model) -> Layer {
 fn key(rng: &mut SmallRng) -> Key {
     let alike = std::iter::repeat_n(0, [0, 0, 14, 20][rng.random_range(0..4)]);
     let length = rng.random_range(1..8);
-    alike
-        .chain((0..length).map(|_| rng.random_range(0..3)))
-        .collect()
+    let rest = (0..length).map(|_| rng.random_range(0..3));
+    Key::of(&[&Vec::from_iter(alike.chain(rest))])
 }
 
 #[test]
@@ -70,8 +69,7 @@ fn the_newest_row_of_each_key_is_found_however_layers_are_merged() {
 #[test]
 fn appended_rows_are_scanned_in_order_across_layers() {
     let (disk, mut rows) = (MemoryDisk::default(), Rows::default());
-    let key =
-        |kind: u8, number: u16| Key::from_iter([kind].into_iter().chain(number.to_be_bytes()));
+    let key = |kind: u8, number: u16| Key::of(&[&[kind], &number.to_be_bytes()]);
     for layer in 0..3 {
         let numbers = 500 * layer..500 * (layer + 1);
         let keys = numbers.flat_map(|number| [0, 1, 2].map(|kind| key(kind, number)));
@@ -80,7 +78,7 @@ fn appended_rows_are_scanned_in_order_across_layers() {
     }
     let mut found = Vec::new();
     let visit = |key: &[u8], _: &[u8]| {
-        found.push(Key::try_from(key).unwrap());
+        found.push(Key::of(&[key]));
         Ok(ControlFlow::Continue(()))
     };
     rows.scan_appended(&key(1, 300), &key(1, 1200), visit)

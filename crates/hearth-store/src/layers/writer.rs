@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::{Filter, Key, Layer, Span, lead, shared_bytes};
+use super::{Filter, Key, Layer, Span};
 use crate::codec::Put;
 use crate::file::{Appender, BlockFile, Extent};
 
@@ -16,6 +16,8 @@ pub(crate) struct LayerWriter {
     out: Appender,
     block: Vec<u8>,
     previous: Key,
+    /// The hashes of the block's keys. They go into the filter together, so that misses overlap.
+    hashes: Vec<u64>,
 }
 
 impl LayerWriter {
@@ -24,7 +26,8 @@ impl LayerWriter {
         Self {
             out: file.append(Extent::default()),
             block: Vec::with_capacity(2 * BLOCK_BYTES),
-            previous: Key::new(),
+            previous: Key::EMPTY,
+            hashes: Vec::new(),
             layer: Layer {
                 span,
                 note: Vec::new(),
@@ -45,7 +48,7 @@ impl LayerWriter {
     /// Adds a row whose key is higher than any so far.
     #[inline]
     pub(crate) fn put(&mut self, key: &Key, value: &[u8]) -> io::Result<()> {
-        let shared = shared_bytes(&self.previous, key);
+        let shared = self.previous.shared_bytes(key);
         assert!(
             self.previous.get(shared) < key.get(shared),
             "rows are written in order"
@@ -54,9 +57,8 @@ impl LayerWriter {
         self.block.push(shared as u8);
         self.block.put_bytes(&key[shared..]);
         self.block.put_bytes(value);
-        self.previous.clone_from(key);
-        self.layer.filter.add(Filter::hash(key));
-        self.layer.rows += 1;
+        self.previous = *key;
+        self.hashes.push(Filter::hash(key));
         if self.block.len() >= BLOCK_BYTES {
             self.close_block()?;
         }
@@ -88,8 +90,12 @@ impl LayerWriter {
 
     fn close_block(&mut self) -> io::Result<()> {
         self.layer.ends.push(self.out.push(&self.block)?.end);
-        self.layer.leads.push(lead(&self.previous));
+        self.layer.leads.push(self.previous.lead());
         self.block.clear();
+        self.layer.rows += self.hashes.len() as u64;
+        for hash in self.hashes.drain(..) {
+            self.layer.filter.add(hash);
+        }
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, Member, Reaction, Reactor, Wrapper};
+use hearth_core::page::{Mark, Member, Reactor, Wrapper};
 use hearth_core::rules::{Author, Barred, Decided, Ledger, Tombstone};
 use hearth_core::{Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
@@ -20,6 +20,8 @@ use crate::log::block::{Device, DeviceNo};
 const DEVICES: usize = 4;
 /// About how much one entry adds to a page that is no timeline and no count.
 const CHANGE_BYTES: usize = 100;
+/// About how much a mark holds behind pointers. Counting would cost a cache miss for each.
+const MARK_HEAP_BYTES: usize = 48;
 
 /// A group while one run is admitted.
 pub(super) struct Desk<'a> {
@@ -230,18 +232,7 @@ fn size_bytes(page: &Page) -> usize {
         Page::Members(rows) => rows.capacity() * size_of::<Member>(),
         Page::Count(_) => 0,
         Page::Timeline(rows) => rows.capacity() * size_of::<Wrapper>(),
-        Page::Marks(rows) => {
-            let held = |mark: &Mark| {
-                let revisions = mark
-                    .revision
-                    .as_ref()
-                    .map(|revision| revision.history.len());
-                let members: usize = mark.reactions.iter().map(|given| given.members.len()).sum();
-                let others = mark.reactions.len().saturating_sub(1) * size_of::<Reaction>();
-                4 * members + others + revisions.map_or(0, |count| 96 + 8 * count)
-            };
-            rows.capacity() * size_of::<Mark>() + rows.iter().map(held).sum::<usize>()
-        }
+        Page::Marks(rows) => rows.capacity() * size_of::<Mark>() + rows.len() * MARK_HEAP_BYTES,
         Page::Reactors(rows) => rows.capacity() * (size_of::<Reactor>() + 8),
     }
 }

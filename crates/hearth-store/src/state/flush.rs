@@ -155,7 +155,8 @@ impl Batch {
 
     /// Of two rows with one key, such as a tombstone that was set twice, the later stands.
     fn drain_into(&mut self, layer: &mut LayerWriter) -> Result<(), Error> {
-        self.rows.sort_by(|a, b| a.0.cmp(&b.0));
+        self.rows
+            .sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.start.cmp(&b.1.start)));
         for same in self.rows.chunk_by(|a, b| a.0 == b.0) {
             let (key, value) = &same[same.len() - 1];
             layer.put(key, &self.values[value.clone()])?;

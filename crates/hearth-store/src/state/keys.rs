@@ -29,11 +29,7 @@ const HASH_BYTES: usize = 20;
 
 #[inline]
 fn key(group: GroupNo, kind: u8, name: &[u8]) -> Key {
-    let mut key = Key::new();
-    for part in [&group.to_be_bytes()[..], &[kind], name] {
-        key.try_extend_from_slice(part).expect("keys are short");
-    }
-    key
+    Key::of(&[&group.to_be_bytes(), &[kind], name])
 }
 
 pub(super) fn group(id: &GroupId) -> Key {
@@ -62,9 +58,8 @@ impl GroupKeys {
     }
 
     pub(super) fn node(self, place: Place) -> Key {
-        let mut key = key(self.group, b'n', &place.prefix.to_be_bytes());
-        key.push(place.digits);
-        key
+        let node = key(self.group, b'n', &place.prefix.to_be_bytes());
+        Key::of(&[&node, &[place.digits]])
     }
 
     pub(super) fn page(self, page: PageKey) -> Key {

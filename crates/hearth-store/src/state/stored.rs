@@ -16,7 +16,7 @@ use super::space::Space;
 use super::verdicts;
 use crate::Error;
 use crate::codec::{self, Put, Take};
-use crate::layers::{Recent, Rows};
+use crate::layers::{Key, Recent, Rows};
 use crate::log::block::Block;
 
 /// Passing this many rows costs about as much as seeking.
@@ -58,7 +58,7 @@ impl<'a> Stored<'a> {
         }
     }
 
-    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
+    pub(super) fn get(&self, key: &Key) -> Result<Option<Bytes>, Error> {
         self.rows.get(key, &mut self.recent.borrow_mut())
     }
 
