@@ -69,7 +69,7 @@ impl Default for Config {
             behind_proxy: false,
             log_mib: (consensus.log_bytes >> 20) as u32,
             lagging_log_mib: (consensus.lagging_log_bytes >> 20) as u32,
-            body_cache_mib: 2048,
+            body_cache_mib: 4096,
             tls: None,
             peers: BTreeMap::new(),
         }

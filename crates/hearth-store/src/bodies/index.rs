@@ -1,34 +1,135 @@
-//! Where each cached body lies.
+//! Where each cached body lies, in about 18 bytes of memory for each.
+//!
+//! A hash map takes up to 39, and moves all its rows when it grows, while applying waits. So the
+//! index has many parts, and most of a large part's rows are in a sorted list with no spare room.
 
 use foldhash::HashMap;
 
 use super::segment::Place;
 
-/// A map moves all its rows when it grows, and applying waits for that. So there are many.
-const PARTS: usize = 64;
+const PARTS: usize = 256;
+/// A part's new rows are sorted in once there are this many, and a sixteenth as many as are sorted.
+const NEW_ROWS: usize = 3500;
+/// How far from its last guess a search expects its key.
+const NEAR_ROWS: usize = 8;
 
-/// Places by key.
-pub(super) struct Index([HashMap<u64, Place>; PARTS]);
+/// Places by key. Keys are spread evenly, or else finding one is slower.
+pub(super) struct Index {
+    parts: Vec<Part>,
+    len: usize,
+}
+
+/// No key is in both.
+#[derive(Default)]
+struct Part {
+    new: HashMap<u64, Place>,
+    sorted: Vec<(u64, Option<Place>)>,
+}
 
 impl Default for Index {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| HashMap::default()))
+        let parts = (0..PARTS).map(|_| Part::default()).collect();
+        Self { parts, len: 0 }
     }
 }
 
 impl Index {
-    /// The map that holds `key`.
-    pub(super) fn part(&mut self, key: u64) -> &mut HashMap<u64, Place> {
-        &mut self.0[key as usize % PARTS]
+    pub(super) fn len(&self) -> usize {
+        self.len
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.0.iter().map(HashMap::len).sum()
+    pub(super) fn get(&self, key: u64) -> Option<Place> {
+        let part = &self.parts[key as usize % PARTS];
+        let sorted = || part.sorted[part.find(key)?].1;
+        part.new.get(&key).copied().or_else(sorted)
+    }
+
+    /// Sets or removes a key's place, and returns the one that it had.
+    pub(super) fn set(&mut self, key: u64, place: Option<Place>) -> Option<Place> {
+        let part = &mut self.parts[key as usize % PARTS];
+        let old = match (part.find(key), place) {
+            (Some(row), _) => std::mem::replace(&mut part.sorted[row].1, place),
+            (None, Some(place)) => part.new.insert(key, place),
+            (None, None) => part.new.remove(&key),
+        };
+        self.len = self.len + usize::from(place.is_some()) - usize::from(old.is_some());
+        if part.new.len() >= NEW_ROWS.max(part.sorted.len() / 16) {
+            part.sort_in();
+        }
+        old
     }
 
     pub(super) fn remove_segment(&mut self, number: u32) {
-        for part in &mut self.0 {
-            part.retain(|_, place| place.segment() != number);
+        let stays = |place: &Place| place.segment() != number;
+        for part in &mut self.parts {
+            part.new.retain(|_, place| stays(place));
+            part.sorted.retain(|row| row.1.as_ref().is_some_and(stays));
+        }
+        let len = |part: &Part| part.new.len() + part.sorted.len();
+        self.len = self.parts.iter().map(len).sum();
+    }
+}
+
+impl Part {
+    /// A key's row in the sorted list. Each guess is better than the last, and costs a cache miss.
+    fn find(&self, key: u64) -> Option<usize> {
+        let (rows, last) = (&self.sorted, self.sorted.len().checked_sub(1)?);
+        let (mut guess, mut seen) = (0_usize, 0);
+        for _ in 0..3 {
+            let distance = ((i128::from(key) - i128::from(seen)) * rows.len() as i128) >> 64;
+            guess = guess.saturating_add_signed(distance as isize).min(last);
+            seen = rows[guess].0;
+        }
+        let (mut low, mut high) = (guess.saturating_sub(NEAR_ROWS), last.min(guess + NEAR_ROWS));
+        if !(rows[low].0..=rows[high].0).contains(&key) {
+            (low, high) = (0, last);
+        }
+        let found = rows[low..=high].binary_search_by_key(&key, |row| row.0);
+        found.ok().map(|row| low + row)
+    }
+
+    fn sort_in(&mut self) {
+        let mut new: Vec<_> = self.new.drain().map(|(key, it)| (key, Some(it))).collect();
+        new.sort_unstable_by_key(|row| row.0);
+        let mut all = Vec::with_capacity(self.sorted.len() + new.len());
+        let mut new = new.into_iter().peekable();
+        for &row in self.sorted.iter().filter(|row| row.1.is_some()) {
+            all.extend(std::iter::from_fn(|| new.next_if(|new| new.0 < row.0)));
+            all.push(row);
+        }
+        all.extend(new);
+        self.sorted = all;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn it_holds_what_a_map_does_whether_keys_are_spread_or_not() {
+        for factor in [0x9e37_79b9_7f4a_7c15, 1] {
+            let (mut index, mut model) = (Index::default(), HashMap::default());
+            let mut rng = SmallRng::seed_from_u64(1);
+            for step in 0..60_000 {
+                let key = rng.random_range(0..30_000_u64).wrapping_mul(factor) << 8;
+                let place = rng.random_bool(0.8).then(|| Place::new(step % 4, 0, 40));
+                assert_eq!(index.get(key), model.get(&key).copied());
+                let old = match place {
+                    Some(place) => model.insert(key, place),
+                    None => model.remove(&key),
+                };
+                assert_eq!(index.set(key, place), old);
+                if step == 40_000 {
+                    index.remove_segment(1);
+                    model.retain(|_, place| place.segment() != 1);
+                }
+                assert_eq!(index.len(), model.len());
+            }
+            assert!(index.parts[0].sorted.len() > 2 * NEW_ROWS);
         }
     }
 }

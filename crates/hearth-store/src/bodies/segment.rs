@@ -2,6 +2,8 @@
 //!
 //! An erased record keeps its length and is otherwise zeros, so the file can still be walked.
 
+use std::num::NonZeroU64;
+
 use hearth_core::{EditId, limits};
 
 /// A file is closed once it is this long.
@@ -14,26 +16,27 @@ const BODY_START: usize = ID_START + size_of::<EditId>();
 /// Where a record is, packed so that an index row takes 16 bytes: file (23 bits), offset (24) and
 /// length (17).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Place(u64);
+pub(super) struct Place(NonZeroU64);
 
 impl Place {
     /// File numbers are below this.
     pub(super) const SEGMENTS: u32 = 1 << 23;
 
     pub(super) fn new(segment: u32, offset: usize, len: usize) -> Self {
-        Self(u64::from(segment) << 41 | (offset as u64) << 17 | len as u64)
+        let bits = u64::from(segment) << 41 | (offset as u64) << 17 | len as u64;
+        Self(NonZeroU64::new(bits).expect("a record has a length"))
     }
 
     pub(super) fn segment(self) -> u32 {
-        (self.0 >> 41) as u32
+        (self.0.get() >> 41) as u32
     }
 
     pub(super) fn offset(self) -> usize {
-        (self.0 >> 17) as usize & 0xff_ffff
+        (self.0.get() >> 17) as usize & 0xff_ffff
     }
 
     pub(super) fn len(self) -> usize {
-        self.0 as usize & 0x1_ffff
+        self.0.get() as usize & 0x1_ffff
     }
 }
 

@@ -22,7 +22,7 @@ use crate::disk::{Disk, File};
 /// Past this many unwritten bytes, new bodies are dropped.
 const UNWRITTEN_BYTES: usize = 32 << 20;
 /// Bodies count as at least this long on average, which bounds the index's memory.
-const LEAST_BODY_BYTES: usize = 512;
+const LEAST_BODY_BYTES: usize = 128;
 /// How many erasures a [`Ticket`] may fall behind and still be honoured.
 const REMEMBERED_ERASURES: usize = 4096;
 
@@ -135,7 +135,7 @@ impl Shelf {
     /// Erases a post's body: from reads at once, and from the files at the next `tend`.
     pub fn erase(&self, post: &EditId) {
         let (mut state, key) = (self.state.lock(), key(post));
-        if let Some(place) = state.index.part(key).remove(&key) {
+        if let Some(place) = state.index.set(key, None) {
             state.zero(place);
         }
         if !state.unread.is_empty() {
@@ -150,8 +150,8 @@ impl Shelf {
 
     /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
     pub fn get(&self, post: &EditId) -> Option<Bytes> {
-        let mut state = self.state.lock();
-        let place = *state.index.part(key(post)).get(&key(post))?;
+        let state = self.state.lock();
+        let place = state.index.get(key(post))?;
         let segment = state.segments.get(&place.segment())?;
         let record = match place.offset().checked_sub(segment.written) {
             Some(offset) => {
@@ -273,15 +273,10 @@ impl Shelf {
         for batch in live.rchunks(1024) {
             let mut state = self.state.lock();
             for (post, place) in batch.iter().rev() {
-                if state.erased_unread.contains(&key(post))
-                    || *state
-                        .index
-                        .part(key(post))
-                        .entry(key(post))
-                        .or_insert(*place)
-                        != *place
-                {
-                    state.erased.push(*place);
+                match state.index.get(key(post)) {
+                    _ if state.erased_unread.contains(&key(post)) => state.erased.push(*place),
+                    Some(later) => state.erased.extend((later != *place).then_some(*place)),
+                    None => _ = state.index.set(key(post), Some(*place)),
                 }
             }
         }
@@ -324,9 +319,8 @@ impl Shelf {
                 for batch in live.chunks(1024) {
                     let index = &mut self.state.lock().index;
                     for (post, place) in batch {
-                        let index = index.part(key(post));
-                        if index.get(&key(post)) == Some(place) {
-                            index.remove(&key(post));
+                        if index.get(key(post)) == Some(*place) {
+                            index.set(key(post), None);
                         }
                     }
                 }
@@ -374,7 +368,7 @@ impl State {
             offset,
             segment::write(&mut segment.unwritten, post, body),
         );
-        if let Some(old) = self.index.part(key(post)).insert(key(post), place) {
+        if let Some(old) = self.index.set(key(post), Some(place)) {
             self.zero(old);
         }
     }

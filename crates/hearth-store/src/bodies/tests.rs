@@ -108,7 +108,7 @@ fn the_oldest_bodies_go_when_the_cache_is_full() {
 #[test]
 fn short_bodies_go_sooner_so_that_the_index_stays_small() {
     let (cache, shelf) = open(&MemoryDisk::default(), 1 << 20);
-    (0..3000).for_each(|number| shelf.put(&post(number), b"short"));
+    (0..10_000).for_each(|number| shelf.put(&post(number), b"short"));
     cache.tend().unwrap();
     assert_eq!(shelf.get(&post(0)), None);
 }
