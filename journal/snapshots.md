@@ -40,13 +40,33 @@ In a quiet channel of a busy group a page can need 64 blocks, which we have not 
 
 ## Copying a shard
 
-A snapshot is the shard's file and rows as they are, in numbered chunks with checksums. The other way was to send the log and replay it. That
+A snapshot is the shard's files as they are, in chunks with checksums. The other way was to send the log and replay it. That
 cannot work alone, because rejections leave verdicts and no entries, and it would cost what admitting did: 6–11 µs for each entry in the same
-runs, against 1.2–1.7 µs to copy (3 million entries, 401 MB in 3.6 s and 658 MB in 5.1 s, both ends on one thread).
+runs, against 1.2–1.7 µs to copy (3 million entries, 401 MB in 3.6 s and 658 MB in 5.1 s, both ends on one thread; with rows in
+`fjall`). Copying whole files takes 0.14 µs for each entry (2,414 MB in 2.2 s, on a faster machine).
 
-The copy goes into a new space, marked as waste, and one batch switches to it. A crash at any step leaves the old state or the new, which a test
-checks at every step. The sender verifies each block as it reads, so damage does not spread. The sender keeps its place for as long as consensus
-keeps the transfer open, but a receiver that restarts begins again.
+The copy goes into a new space, and one rename switches to it. A crash at any step leaves the old state or the new, which a test checks at
+every step. The sender verifies each block as it reads, so damage does not spread.
+
+### Going on after a break
+
+At first a snapshot was a walk over the sender's rows. Its place was lost with the sender's view of its tables, so a receiver that restarted
+began again. Once rows were in files that never change (`storage.md`), the snapshot became those files, and the *receiver* names the position
+that it wants next.
+
+| What could be kept | Survives | |
+|---|---|---|
+| The sender's place, for longer | a short break | It pins old files, and dies with the sender. |
+| The receiver's parts, by position in one snapshot | the receiver's restart | A live shard has a new checkpoint every 4 s, so the snapshot is gone. |
+| **The receiver's parts, by file** | any restart, another sender, a later checkpoint | Chosen; the others were not built. |
+
+It works because every replica writes the same log byte for byte, and the log is three quarters of the bytes. A layer is kept if the new list
+has one of the same span and checksum. In a group of 50 million entries, a node that was killed ten seconds into its rebuild kept 4.4 of
+9.3 GB, and took 0.4 s to check them.
+
+Two traps. What the receiver holds may come from another history, after a new epoch, so each whole file is held against a running checksum.
+And such a receiver asks for a position where no block starts, which the sender would take for damage of its own, and erase a sound copy. So
+a bad block counts against the sender only where it knows that one begins.
 
 ## Drift
 
