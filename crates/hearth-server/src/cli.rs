@@ -1,6 +1,6 @@
 //! The commands `hearth server` and `hearth cluster`.
 
-use std::path::{PathBuf, absolute};
+use std::path::{Path, PathBuf, absolute};
 
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Addresses, Layout};
+use crate::overrides::Overrides;
 use crate::{Config, Server, Tls};
 
 /// How clients' connections are secured.
@@ -52,15 +53,25 @@ impl TlsArgs {
 #[derive(Debug, Args)]
 pub struct ServerArgs {
     /// The node's configuration, as written by `hearth cluster init`.
-    #[arg(long, value_name = "FILE")]
-    pub config: PathBuf,
+    #[arg(long, value_name = "FILE", env = "HEARTH_CONFIG")]
+    config: PathBuf,
+    /// Prints the settings that would be used, if they are sound, and does not start.
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    overrides: Overrides,
 }
 
 impl ServerArgs {
     /// Runs the node. It returns an error if the node had to stop by itself.
     pub fn run(self) -> Result<()> {
         raise_descriptor_limit();
-        let config = Config::load(&self.config)?;
+        let config = self.overrides.apply(Config::load(&self.config)?)?;
+        if self.check {
+            config.check()?;
+            print!("{}", toml::to_string_pretty(&config)?);
+            return Ok(());
+        }
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_all().build()?.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
@@ -99,10 +110,12 @@ enum ClusterCommand {
     Init(InitArgs),
     #[command(flatten)]
     Change(crate::cluster::cli::Command),
+    #[command(flatten)]
+    Care(crate::admin::commands::Command),
 }
 
 #[derive(Debug, Args)]
-struct InitArgs {
+pub(crate) struct InitArgs {
     /// The folder to write node-1/, node-2/ and so on into.
     #[arg(long, value_name = "FOLDER")]
     dir: PathBuf,
@@ -131,21 +144,26 @@ impl ClusterArgs {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
         match self.command {
-            ClusterCommand::Init(args) => args.run(),
             ClusterCommand::Change(command) => command.run(),
+            ClusterCommand::Init(args) => args.write(|layout, folder| layout.write(folder)),
+            ClusterCommand::Care(command) => command.run(),
         }
     }
 }
 
 impl InitArgs {
-    fn run(self) -> Result<()> {
-        let mut layout = Layout::new(self.nodes);
+    /// Has `write` put the cluster into its folder, and says how to start it.
+    pub(crate) fn write(
+        &self,
+        write: impl FnOnce(Layout, &Path) -> Result<Vec<PathBuf>>,
+    ) -> Result<()> {
+        let mut layout = Layout::new(self.nodes.clone());
         layout.replicas = self.replicas.unwrap_or(layout.replicas);
         layout.shards = self.shards;
-        layout.config.founders = self.founders;
+        layout.config.founders = self.founders.clone();
         layout.config.anyone_may_found = self.anyone_may_found;
         self.tls.apply(&mut layout.config)?;
-        let paths = layout.write(&self.dir)?;
+        let paths = write(layout.clone(), &self.dir)?;
         println!("The cluster is founded once all its nodes have started. Start each with:");
         for path in paths {
             println!("  hearth server --config {}", path.display());

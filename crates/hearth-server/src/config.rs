@@ -77,13 +77,13 @@ impl Default for Config {
 }
 
 impl Config {
-    /// Reads and checks the file at `path`.
+    /// Reads the file at `path`. It is checked once flags have had their say.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || {
-            let mut config: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            let text = String::from_utf8(fs::read(path)?).ok();
+            let mut config: Self = toml::from_str(&text.context("save it as UTF-8")?)?;
             let folder = folder_of(path)?;
             config.paths().for_each(|path| *path = folder.join(&*path));
-            config.check()?;
             anyhow::Ok(config)
         };
         read().with_context(|| format!("cannot use the configuration {}", path.display()))
@@ -152,7 +152,8 @@ mod tests {
     fn refusal(text: &str) -> String {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, text).unwrap();
-        format!("{:#}", Config::load(file.path()).unwrap_err())
+        let checked = Config::load(file.path()).and_then(|config| config.check());
+        format!("{:#}", checked.unwrap_err())
     }
 
     #[test]

@@ -63,9 +63,7 @@ impl Credentials {
     fn read(folder: &Path) -> Result<Self> {
         let read = |name: &'static str| fs::read_to_string(folder.join(name)).context(name);
         let id = NodeId(read("node.id")?.trim().parse().context("node.id")?);
-        let seed = HEXLOWER.decode(read("host.key")?.trim().as_bytes()).ok();
-        let host_seed = seed.and_then(|seed| seed.try_into().ok());
-        let host_seed = host_seed.context("host.key is not 64 hexadecimal digits")?;
+        let host_seed = host_seed_in(&folder.join("host.key"))?;
 
         let own =
             CertificateDer::from_pem_slice(read("node.pem")?.as_bytes()).context("node.pem")?;
@@ -103,6 +101,14 @@ impl Credentials {
         ])
         .0
     }
+}
+
+/// The seed in a `host.key` file.
+pub(crate) fn host_seed_in(path: &Path) -> Result<[u8; 32]> {
+    let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let seed = HEXLOWER.decode(text.trim_ascii()).ok();
+    let seed = seed.and_then(|seed| seed.try_into().ok());
+    seed.with_context(|| format!("{} is not 64 hexadecimal digits", path.display()))
 }
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {

@@ -35,6 +35,15 @@ impl Message for Seen {
     const NAME: &str = "seen";
 }
 
+/// The operator's word that a loss is for good, and the new epoch. Every node needs it, since a
+/// shard resumes only if one of its own replicas has heard.
+#[derive(Serialize, Deserialize)]
+struct LossAccepted(u32);
+
+impl Message for LossAccepted {
+    const NAME: &str = "loss accepted";
+}
+
 /// Checks the headers that readers show.
 #[derive(Clone)]
 pub(crate) struct Lookout {
@@ -54,6 +63,9 @@ impl Lookout {
         node.peers().on_message(move |_, Seen(signed)| {
             this.take(signed, false);
         });
+        let this = node.clone();
+        node.peers()
+            .on_message(move |_, LossAccepted(epoch)| this.start_epoch(epoch));
         lookout
     }
 
@@ -121,15 +133,18 @@ impl Part for Lookout {
     }
 }
 
-/// Starts a new epoch, and gives its number once this node has it. The number is the time in
-/// seconds, as counting on from a restored catalog could repeat one that readers have seen.
+/// The number for a new epoch. It is the time in seconds, as counting on from a restored catalog
+/// could repeat one that readers have seen.
+pub(crate) fn epoch_after(epoch: u32) -> u32 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    u32::try_from(now.as_secs()).unwrap_or(0).max(epoch + 1)
+}
+
+/// Starts a new epoch, and gives its number once this node has it.
 pub(crate) async fn start_epoch(node: &Node) -> Option<u32> {
-    let now_s = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs();
-    let epoch = u32::try_from(now_s).unwrap_or(0).max(node.epoch() + 1);
-    node.start_epoch(epoch);
+    let epoch = epoch_after(node.epoch());
+    let (peers, accepted) = (node.peers(), LossAccepted(epoch));
+    peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &accepted);
     let mut catalogs = node.watch_catalog();
     let started = catalogs.wait_for(|catalog| catalog.epoch() >= epoch.into());
     timeout(EPOCH_WAIT, started).await.ok()?.ok()?;

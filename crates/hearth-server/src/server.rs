@@ -19,6 +19,7 @@ use crate::bodies::Bodies;
 use crate::cluster::{Guide, Steward};
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
+use crate::metrics::Tally;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
 use crate::priority::Priority;
 use crate::read::{
@@ -104,6 +105,7 @@ impl Running {
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
+        crate::backup::serve_snapshots(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);
         let reads = Reads::new(
@@ -114,8 +116,12 @@ impl Running {
         let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
         let (steward, newcomers) = Steward::start(&node, config);
         // Bodies come first, so that a feed which is woken finds them.
-        let observers: Vec<Arc<dyn Observer>> =
-            vec![bodies.clone(), reads.feeds.clone(), steward.observer()];
+        let observers: Vec<Arc<dyn Observer>> = vec![
+            bodies.clone(),
+            reads.feeds.clone(),
+            steward.observer(),
+            Arc::new(Tally),
+        ];
 
         let mut threads = opened.start(
             config,
@@ -137,6 +143,7 @@ impl Running {
             node: host.node.clone(),
             admission: host.admission.clone(),
             steward,
+            feeds: host.reads.feeds.clone(),
         }));
         runtime.spawn(listener.serve(host.clone()));
         tracing::info!(node = %host.node.id(), address = %config.listen, "listening");

@@ -73,11 +73,14 @@ fn main() -> ExitCode {
 
 fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("HEARTH_LOG");
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| "warn,hearth=info".into()))
         .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
+        .with_writer(std::io::stderr);
+    match std::env::var("HEARTH_LOG_FORMAT") {
+        Ok(format) if format.eq_ignore_ascii_case("json") => log.json().flatten_event(true).init(),
+        _ => log.init(),
+    }
 }
 
 #[test]

@@ -164,4 +164,6 @@ pub enum Wait {
     UnknownGroup,
     /// An edit that this one names has no verdict yet.
     Waiting,
+    /// The operator has suspended the group. It takes only withdrawals and moderation.
+    Suspended,
 }

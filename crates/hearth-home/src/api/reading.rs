@@ -295,6 +295,11 @@ pub enum Update {
         /// The number.
         seq: Seq,
     },
+    /// The host lost data and began a new epoch, in which the log ends here. Read again.
+    Rewound {
+        /// The number. Later ones may have been told before, for other entries.
+        seq: Seq,
+    },
     /// The stream ends.
     Ended {
         /// Why.

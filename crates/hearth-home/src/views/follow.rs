@@ -30,6 +30,8 @@ struct Listener {
     news: Receiver<News>,
     /// What the member was last told.
     told: AsOf,
+    /// The epoch that its number belongs to.
+    epoch: Option<u32>,
 }
 
 impl Home {
@@ -40,7 +42,7 @@ impl Home {
     ) -> Result<impl Stream<Item = Vec<Update>>, Error> {
         let group = self.group_named(&member, &request.group).await?;
         let visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
-        let (told, channel, news) = {
+        let (told, epoch, channel, news) = {
             let mut link = self.link.lock();
             let (view, told) = Visit {
                 confirmed: true,
@@ -55,6 +57,7 @@ impl Home {
             let channel = named.and_then(|named| Some([core.channel(&named.id)?.0]));
             (
                 told,
+                view.epoch(),
                 channel,
                 link.followed(group).expect("it has a view").listen(),
             )
@@ -66,6 +69,7 @@ impl Home {
             channel,
             news,
             told,
+            epoch,
         };
         let updates = stream::unfold(Some(listener), async |listener| {
             let mut listener = listener?;
@@ -96,12 +100,25 @@ impl Listener {
             self.home.check_standing(&member.device, group).await;
         }
         let mut link = self.home.link.lock();
-        let (view, now) = Visit {
+        let visit = Visit {
             member,
             group,
             confirmed: true,
+        };
+        let (view, now) = match visit.view(&mut link) {
+            // The view is being loaded anew, and there will be news when it has been.
+            Err(Error::Unavailable(_)) => {
+                let was_stale = std::mem::replace(&mut self.told.stale, true);
+                return Ok(Vec::from_iter(
+                    (!was_stale).then_some(Update::View(self.told)),
+                ));
+            }
+            view => view?,
+        };
+        if view.epoch() > self.epoch && std::mem::replace(&mut self.epoch, view.epoch()).is_some() {
+            (self.told, self.news) = (now, self.news.resubscribe());
+            return Ok(vec![Update::Rewound { seq: now.seq }, Update::View(now)]);
         }
-        .view(&mut link)?;
         let mut updates = Vec::new();
         let (entries, from, to) = match &news {
             News::Entries(entries, last) => {

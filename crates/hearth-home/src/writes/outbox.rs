@@ -143,6 +143,10 @@ impl Link {
                     "no_majority",
                     "Too few of the group's nodes are up; it is saved when enough are back.",
                 ),
+                Wait::Suspended => (
+                    "suspended",
+                    "The host's operator has suspended the group; it is saved if that ends.",
+                ),
                 Wait::UnknownGroup => (
                     "unknown_group",
                     "The host knows of no such group yet; if the id is wrong, run `hearth group forget`.",

@@ -5,6 +5,8 @@
 //! groups go on while the catalog has no majority.
 
 mod balance;
+mod heritage;
+mod orders;
 mod plan;
 mod roster;
 #[cfg(test)]
@@ -15,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use balance::{Health, Outlook, Progress, balance};
 use hearth_core::GroupId;
 use hearth_store::ShardId;
+pub use heritage::Heritage;
+pub use orders::{Order, Orders};
 pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, Plan, PlanError};
 pub use roster::{Amendment, Duty, MAX_NODES, NodeId, NodeInfo, Objection, Policy};
 use serde::{Deserialize, Serialize};
@@ -52,6 +56,10 @@ pub enum Change {
     HaltGroup(GroupId, u64),
     /// Raises the epoch to this number, and lets halted groups go on.
     StartEpoch(u64),
+    /// Takes over a backup's groups, in the same command as the founding.
+    Inherit(Heritage),
+    /// Carries out the operator's order, if this is the next number.
+    Order(u64, Order),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -66,6 +74,7 @@ pub struct Catalog {
     placements: BTreeMap<ShardId, Placement>,
     groups: BTreeMap<GroupId, ShardId>,
     halted: BTreeSet<GroupId>,
+    orders: Orders,
     /// How many groups each data shard has.
     group_counts: Vec<u64>,
 }
@@ -111,6 +120,11 @@ impl Catalog {
         &self.halted
     }
 
+    /// What the operator has barred.
+    pub fn orders(&self) -> &Orders {
+        &self.orders
+    }
+
     /// The shard that holds `group`.
     pub fn shard_of(&self, group: &GroupId) -> Option<ShardId> {
         self.groups.get(group).copied()
@@ -136,6 +150,8 @@ impl Catalog {
             }),
             Change::HaltGroup(group, epoch) => *epoch == self.epoch && !self.halted.contains(group),
             Change::StartEpoch(epoch) => *epoch > self.epoch,
+            Change::Inherit(heritage) => self.can_inherit(heritage),
+            Change::Order(number, _) => *number == self.orders.count + 1,
         }
     }
 
@@ -172,6 +188,8 @@ impl Catalog {
             Change::Place(shard, placement) => drop(self.placements.insert(shard, placement)),
             Change::HaltGroup(group, _) => drop(self.halted.insert(group)),
             Change::StartEpoch(epoch) => (self.epoch, self.halted) = (epoch, BTreeSet::new()),
+            Change::Inherit(heritage) => self.inherit(heritage),
+            Change::Order(_, order) => self.orders.apply(order),
         }
     }
 }

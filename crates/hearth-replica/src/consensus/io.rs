@@ -182,6 +182,8 @@ pub struct ReplicaStatus {
     pub last_index: u64,
     /// The newest index known to be committed.
     pub commit_index: u64,
+    /// The newest committed index that the machine gets. It will flush at least that far.
+    pub task_index: u64,
     /// The machine's flushed index.
     pub flushed_index: u64,
     /// The nodes that vote.

@@ -67,6 +67,8 @@ pub struct Consensus {
     upkeep: upkeep::Upkeep,
     /// The cluster that this node is waiting to found.
     plan: Option<Plan>,
+    /// The backup that it is to be founded on, and each shard's flushed index in that.
+    heritage: Option<(catalog::Heritage, BTreeMap<ShardId, u64>)>,
 }
 
 enum Leftover {

@@ -17,7 +17,7 @@ use super::witness::Witness;
 use super::writer::{encode, key};
 use super::{Config, Consensus, Failure, Leftover};
 use crate::NodeId;
-use crate::catalog::{Change, Plan, PlanError};
+use crate::catalog::{Change, Heritage, Plan, PlanError};
 
 /// What a node keeps about itself.
 #[derive(Serialize, Deserialize)]
@@ -107,6 +107,7 @@ impl Consensus {
             inbox: Vec::new(),
             upkeep: Upkeep::default(),
             plan: None,
+            heritage: None,
         };
         consensus.begin_run();
         Ok((consensus, wal))
@@ -127,6 +128,11 @@ impl Consensus {
         Ok(())
     }
 
+    /// Has the founding go on from a backup, which the machine holds up to these indexes.
+    pub fn inherit(&mut self, heritage: Heritage, flushed: BTreeMap<ShardId, u64>) {
+        self.heritage = Some((heritage, flushed));
+    }
+
     /// Whether this node belongs to a cluster.
     pub fn has_cluster(&self) -> bool {
         self.record.cluster.is_some()
@@ -142,6 +148,9 @@ impl Consensus {
         let Some(plan) = self.plan.take_if(is_due) else {
             return;
         };
+        let (heritage, flushed) = self.heritage.take().unzip();
+        let flushed = flushed.unwrap_or_default();
+        self.leftovers.retain(|id, _| !flushed.contains_key(id));
         if !self.leftovers.is_empty() {
             return tracing::error!(
                 "not founding a cluster: the data folder holds another's groups"
@@ -150,9 +159,14 @@ impl Consensus {
         tracing::info!("founding a cluster");
         self.record.cluster = Some(host.rng.random());
         for (shard, placement) in plan.placements() {
-            let mut replica = Replica::found(host, shard, placement);
+            let mut replica = match flushed.get(&shard) {
+                Some(index) => Replica::found_on(host, shard, placement, *index),
+                None => Replica::found(host, shard, placement),
+            };
             if shard == ShardId::CATALOG {
-                replica.enqueue(host, encode(&vec![Change::Found(plan.clone())]), None);
+                let mut changes = vec![Change::Found(plan.clone())];
+                changes.extend(heritage.clone().map(Change::Inherit));
+                replica.enqueue(host, encode(&changes), None);
             }
             self.replicas.insert(shard, replica);
             self.touched.insert(shard);

@@ -12,6 +12,12 @@ use crate::consensus::Report;
 const IDLE_UPKEEPS: u32 = 600;
 
 impl Machine {
+    /// A snapshot of a shard's newest flush. It waits for the slow work that is under way.
+    pub fn snapshot(&self, id: ShardId) -> Export {
+        let _no_flush = self.worker.lock();
+        Export::new(self.shard(id))
+    }
+
     pub(super) fn export(
         &self,
         worker: &mut Worker,

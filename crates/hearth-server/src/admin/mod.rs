@@ -1,7 +1,10 @@
 //! What the operator can ask of a node, over HTTP, and the client that `hearth cluster` asks with.
 
 mod access;
+mod actions;
 mod client;
+pub(crate) mod commands;
+mod metrics;
 mod status;
 
 use std::sync::Arc;
@@ -23,6 +26,7 @@ use crate::admission::Admission;
 use crate::api::Listener;
 use crate::api::xrpc::Failure;
 use crate::cluster::{self, Steward};
+use crate::feed::Feeds;
 use crate::node::Node;
 
 /// What the handlers work on.
@@ -31,6 +35,7 @@ pub(crate) struct Admin {
     pub(crate) node: Arc<Node>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) steward: Arc<Steward>,
+    pub(crate) feeds: Arc<Feeds>,
 }
 
 /// The bound admin port.
@@ -51,11 +56,14 @@ impl AdminListener {
 
     pub(crate) async fn serve(self, admin: Admin) {
         let actions = Router::new()
-            .route("/epoch", post(status::epoch))
             .merge(cluster::admin::actions())
+            .route("/epoch", post(actions::epoch))
+            .route("/backup", get(actions::backup))
+            .route("/orders", post(actions::order))
             .route_layer(map_request_with_state(self.access, access::to_act));
         let views = Router::new()
             .route("/status", get(status::status))
+            .route("/metrics", get(metrics::metrics))
             .route("/groups/{group}", get(status::group))
             .route("/cluster", get(cluster::admin::overview))
             .route_layer(map_request_with_state(self.access, access::to_look));

@@ -29,20 +29,14 @@ pub(super) async fn status(
         "ready": status.ready,
         "epoch": node.epoch(),
         "halted": catalog.halted(),
+        "suspended": catalog.orders().suspended,
+        "purged": catalog.orders().purged.len(),
         "host": node.host_key().public(),
         "linked": node.peers().linked(),
         "groups": catalog.groups().len(),
         "shards": shards.collect::<Value>(),
         "admission": admission.load(),
     }))
-}
-
-pub(super) async fn epoch(State(Admin { node, .. }): State<Admin>) -> Result<Json<Value>, Failure> {
-    let absent =
-        "no epoch has begun; start every node, on an empty data folder if need be, and try again";
-    let epoch = crate::loss::start_epoch(&node).await;
-    let epoch = epoch.ok_or_else(|| ProblemCode::Unavailable.because(absent))?;
-    Ok(Json(json!({ "epoch": epoch })))
 }
 
 pub(super) async fn group(

@@ -33,6 +33,8 @@ const QUEUE_WAITS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(
 const EXPIRY_PERIOD: Duration = Duration::from_millis(500);
 /// How long the writers of a group that has lost data are told to wait.
 const HALTED_RETRY_MS: u32 = 2_000;
+/// The same for a suspended group.
+const SUSPENDED_RETRY_MS: u32 = 5_000;
 
 pub(super) struct Gate<'a> {
     admission: &'a Admission,
@@ -202,6 +204,8 @@ impl<'a> Gate<'a> {
         let pacer = &self.admission.pacer;
         let outcome = if catalog.halted().contains(&ticket.group) {
             retry(Wait::NoMajority, HALTED_RETRY_MS)
+        } else if catalog.orders().suspended.contains(&ticket.group) && !ticket.class.is_urgent() {
+            retry(Wait::Suspended, SUSPENDED_RETRY_MS)
         } else if ticket.class != Class::Backlog || ticket.short {
             return Some(ticket);
         } else if ticket.sender.is_gone() {

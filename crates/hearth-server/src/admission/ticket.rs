@@ -205,6 +205,9 @@ impl Courier {
                 retry.delay_ms = storm_wait.map_or(retry.delay_ms, put_off_ms);
             }
         }
+        if ticket.class.tempo() == Tempo::Live && matches!(outcome, Outcome::Answers(_)) {
+            crate::metrics::LIVE_WAIT.observe(ticket.arrived.elapsed().as_secs_f64());
+        }
         if ticket.paced {
             let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
             let saved = match &outcome {

@@ -10,10 +10,12 @@
 
 mod fetch;
 mod holders;
+mod purge;
 mod transit;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +50,8 @@ pub(crate) struct Bodies {
     transit: Transit,
     flights: Flights,
     turns: Turns,
+    /// How many of the operator's orders the disk has been brought in line with.
+    orders_done: AtomicU64,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
 }
@@ -90,6 +94,7 @@ impl Bodies {
             transit: Transit::default(),
             flights: Flights::default(),
             turns,
+            orders_done: AtomicU64::new(0),
             holders: Arc::default(),
         });
         let this = bodies.clone();
@@ -126,10 +131,12 @@ impl Bodies {
         let withdrawn: foldhash::HashSet<_> = entries.iter().filter_map(withdraws).collect();
         let in_transit = self.transit.peek(entries.iter().map(|entry| &entry.id));
         let shelf = self.cache.shelf(shard).ok();
+        let catalog = self.node.catalog();
         let body_of = |(entry, in_transit): (&Entry, Option<(Blob, bool)>)| {
             let (post, content) = entry
                 .content()
-                .filter(|(post, _)| !withdrawn.contains(post))?;
+                .filter(|(post, _)| !withdrawn.contains(post))
+                .filter(|(post, _)| !catalog.orders().withhold(&group, post))?;
             match in_transit {
                 Some((body, _)) => {
                     let shown = self.shown(shard, group, &[post]).pop().flatten()?;
@@ -186,7 +193,7 @@ impl Bodies {
             size_bytes <= REQUEST_BYTES
         });
         let (mut found, mut missing) = (Vec::new(), Vec::new());
-        for ((), body) in self.held(shard, wanted.map(|shown| ((), shown)).collect()) {
+        for ((), body) in self.held(shard, group, wanted.map(|shown| ((), shown)).collect()) {
             match body {
                 Ok(body) => found.push(body),
                 Err(shown) => missing.push(shown),
@@ -200,14 +207,17 @@ impl Bodies {
     pub(crate) fn held<T>(
         &self,
         shard: ShardId,
+        group: GroupId,
         wanted: Vec<(T, Shown)>,
     ) -> impl Iterator<Item = (T, Result<Body, Shown>)> {
         let in_transit = self.transit.peek(wanted.iter().map(|it| &it.1.version));
         let shelf = self.cache.shelf(shard).ok();
+        let catalog = self.node.catalog();
         let body = move |((label, shown), in_transit): ((T, Shown), Option<_>)| {
             let uri = shown.reference.uri;
             let cached = || Some((Blob(shelf.as_ref()?.get(&uri.post)?), false));
             let found = in_transit.or_else(cached).filter(|it| shown.matches(&it.0));
+            let found = found.filter(|_| !catalog.orders().withhold(&group, &uri.post));
             let body = found.map(|(bytes, uncached)| Body {
                 uri,
                 bytes,
@@ -236,8 +246,8 @@ impl Bodies {
         }
     }
 
-    /// Each post's current version, unless it is unknown, retracted or hidden, or this replica may
-    /// not answer.
+    /// Each post's current version, unless it is unknown, retracted, hidden or withheld, or this
+    /// replica may not answer.
     fn shown(&self, shard: ShardId, group: GroupId, posts: &[EditId]) -> Vec<Option<Shown>> {
         let reader = self
             .node
@@ -249,11 +259,15 @@ impl Bodies {
             return vec![None; posts.len()];
         };
         let shown = |post: Post| Shown::of(&post.wrapper, post.mark.as_ref());
-        found.into_iter().map(|post| post.and_then(shown)).collect()
+        let catalog = self.node.catalog();
+        let is_free = |it: &Shown| !catalog.orders().withhold(&group, &it.reference.uri.post);
+        let states = found.into_iter().map(|post| post.and_then(shown));
+        states.map(|state| state.filter(is_free)).collect()
     }
 
     fn tend(&self) -> io::Result<()> {
         self.cache_latecomers();
+        self.erase_purged()?;
         self.cache.tend()
     }
 
@@ -287,6 +301,7 @@ impl Observer for Bodies {
     fn applied(&self, shard: ShardId, applied: &Applied) {
         self.with_shelf(shard, |shelf| {
             let mut transit = self.transit.lock();
+            let catalog = self.node.catalog();
             for entry in applied
                 .groups
                 .iter()
@@ -298,6 +313,7 @@ impl Observer for Bodies {
                 }
                 if let Some((post, _)) = entry.content()
                     && let Some(body) = transit.take_cacheable(&entry.id)
+                    && !catalog.orders().purged.contains_key(&post)
                 {
                     shelf.put(&post, &body);
                 }

@@ -80,7 +80,7 @@ pub(super) fn url_of(text: &str) -> Result<Option<String>> {
     Ok(address.transpose()?.map(|address| address.to_string()))
 }
 
-pub(super) fn ensure_empty(folder: &Path) -> Result<()> {
+pub(crate) fn ensure_empty(folder: &Path) -> Result<()> {
     ensure!(
         (folder.read_dir()).map_or(true, |mut items| items.next().is_none()),
         "{} is not empty, so a cluster may be there already; choose another folder",

@@ -16,5 +16,6 @@ mod steward;
 
 pub(crate) use guide::Guide;
 pub use join::{Token, join, make_token};
+pub(crate) use layout::ensure_empty;
 pub use layout::{Addresses, Layout};
 pub(crate) use steward::Steward;

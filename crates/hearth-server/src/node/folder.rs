@@ -33,11 +33,13 @@ impl Folder {
         let context = || format!("cannot use the data folder {}", path.display());
         let (disk, lock) = open().with_context(context)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self {
-                path: path.into(),
-                disk,
-                _lock: lock,
-            }),
+            Ok(()) => crate::format::claim(path)
+                .with_context(context)
+                .map(|()| Self {
+                    path: path.into(),
+                    disk,
+                    _lock: lock,
+                }),
             Err(TryLockError::WouldBlock) => bail!(
                 "another process is using the data folder {}; stop it first",
                 path.display()
@@ -65,6 +67,7 @@ impl Folder {
 
     pub(super) fn remove_plan(&self) -> io::Result<()> {
         self.disk.remove(PLAN)?;
+        crate::backup::Restored::forget(&self.path);
         self.disk.sync()
     }
 }

@@ -184,6 +184,7 @@ impl Mesh {
         stream.read_exact(&mut opening).await?;
         let [greeting @ .., lane, low, high] = opening;
         let peer = NodeId(u16::from_le_bytes([low, high]));
+        crate::format::note_greeting(peer, greeting, GREETING);
         let lane = match lane {
             READS if greeting == GREETING => {
                 let stream = self.authenticate(peer, stream.into_std()?).await?;

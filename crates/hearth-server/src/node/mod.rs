@@ -122,6 +122,11 @@ impl Node {
         &self.folder.disk
     }
 
+    /// Where the data folder is.
+    pub fn data_path(&self) -> &std::path::Path {
+        &self.folder.path
+    }
+
     /// The links to other nodes.
     pub fn peers(&self) -> &Arc<Peers> {
         &self.peers

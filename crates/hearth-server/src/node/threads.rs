@@ -20,6 +20,7 @@ use super::herald::Herald;
 use super::mesh::{Dialer, Mesh, Newcomers};
 use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, Pressure, audit, directory};
+use crate::backup::Restored;
 use crate::credentials::Credentials;
 use crate::priority::Priority;
 use crate::{Config, api};
@@ -68,7 +69,10 @@ impl Opened {
         let has_plan = plan.is_some();
         match plan {
             _ if consensus.has_cluster() => {}
-            Some(plan) => consensus.found(plan)?,
+            Some(plan) => {
+                Restored::hand_to(&mut consensus, &folder.path, &machine.flushed())?;
+                consensus.found(plan)?;
+            }
             None => tracing::warn!("the data folder is empty; waiting to be filled by other nodes"),
         }
 
@@ -124,7 +128,9 @@ impl Opened {
         let (jobs, waiting_jobs) = mpsc::channel();
         threads.spawn("wal", Priority::Relaying, move |node| {
             for job in waiting_jobs {
+                let started = std::time::Instant::now();
                 node.tell(Input::Synced(wal.run(job)?));
+                crate::metrics::LOG_WRITE.observe(started.elapsed().as_secs_f64());
             }
             Ok(())
         })?;

@@ -130,7 +130,7 @@ impl Answerer<'_> {
             shown.extend(Shown::of(wrapper, mark).map(|it| (posts.len(), it)));
             posts.push(PostView::new(at, wrapper, mark));
         }
-        for (place, body) in self.bodies.held(self.shard, shown) {
+        for (place, body) in self.bodies.held(self.shard, self.id, shown) {
             if let Ok(body) = body {
                 posts[place].fill(body.bytes);
             }
@@ -222,7 +222,7 @@ impl Answerer<'_> {
                 uncached,
             })
         };
-        let held = self.bodies.held(self.shard, shown.collect());
+        let held = self.bodies.held(self.shard, self.id, shown.collect());
         (view.bodies, view.stale) = (held.filter_map(placed).collect(), self.stale);
         Ok(view)
     }

@@ -192,3 +192,24 @@ async fn after_two_of_three_disks_are_lost_writes_wait_for_a_new_epoch() {
         [3]
     );
 }
+
+#[tokio::test]
+async fn a_new_epoch_resumes_shards_that_the_asked_node_has_no_part_in() {
+    let mut cluster = Cluster::start_with(6, |layout| layout.shards = 12).await;
+    let status = cluster.admin(1, "/status").await;
+    let shards = status["shards"].as_array().unwrap().iter();
+    let mut placements =
+        shards.map(|it| serde_json::from_value::<Vec<usize>>(it["replicas"].clone()).unwrap());
+    let lost = &placements.find(|nodes| !nodes.contains(&1)).unwrap()[..2];
+    lost.iter().for_each(|node| cluster.kill(*node));
+    for node in lost {
+        fs::remove_dir_all(&cluster.configs[node].data).unwrap();
+        cluster.start_node(*node);
+    }
+    let is_linked = async || {
+        let status = cluster.admin(1, "/status").await;
+        (status["linked"].as_array()?.len() == 5).then_some(())
+    };
+    eventually("all are linked", is_linked).await;
+    start_epoch(&cluster, 1).await;
+}

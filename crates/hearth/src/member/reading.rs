@@ -189,6 +189,9 @@ fn show_update(update: &Update) -> io::Result<()> {
     match update {
         Update::View(as_of) => show_currency(*as_of),
         Update::Skipped { seq } => output::line(format!("-- skipped ahead to entry {seq}")),
+        Update::Rewound { seq } => output::line(format!(
+            "-- the host began a new epoch, and may have lost entries; going on from entry {seq}"
+        )),
         Update::Ended { message } => output::line(message),
         Update::Entry(entry) => {
             let (seq, time) = (entry.seq, output::time(entry.time));

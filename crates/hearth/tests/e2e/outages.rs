@@ -156,16 +156,8 @@ fn after_a_backup_is_restored_members_send_their_saved_edits_again() {
         fs::rename(folder.join("backup"), folder.join("data")).unwrap();
     }
     NODES.iter().for_each(|node| dev.restart(node));
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let url = format!(
-        "http://{}/epoch",
-        dev.process("node-1").admin.as_ref().unwrap()
-    );
-    let token = fs::read_to_string(folders[0].join("credentials/admin.token")).unwrap();
     eventually("a new epoch begins", || {
-        let bearer = format!("Bearer {}", token.trim());
-        let request = agent.post(&url).header("authorization", bearer);
-        request.send_empty().is_ok()
+        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
     });
 
     dev.restart("home-a");

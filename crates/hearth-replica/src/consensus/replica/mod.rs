@@ -368,6 +368,8 @@ impl Replica {
             first_index: self.log().base().index + 1,
             last_index: self.log().last(),
             commit_index: self.raft.raft_log.committed,
+            task_index: (self.log().position(self.raft.raft_log.committed))
+                .map_or(0, |at| at.task_index),
             flushed_index: self.feed.flushed_index,
             votes: members.votes(self.id()),
             settled: members.outgoing.is_empty()

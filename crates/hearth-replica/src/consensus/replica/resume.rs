@@ -14,11 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_store::ShardId;
 use raft::StateRole;
 
-use super::Replica;
+use super::{Replica, Saved};
 use crate::NodeId;
 use crate::catalog::Placement;
 use crate::consensus::host::Host;
-use crate::consensus::log::kind;
+use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
 use crate::consensus::writer::encode;
@@ -76,6 +76,34 @@ impl Replica {
         let mut replica = Self::blank(host, shard);
         replica.vote(1, replica.id());
         replica.impose(host, vec![replica.id()], placement);
+        replica
+    }
+
+    /// The same for a shard whose state the machine holds as of `index`, from a backup. Its log
+    /// begins there, as if compacted, so the others catch up by snapshot.
+    pub(in crate::consensus) fn found_on(
+        host: &mut Host,
+        shard: ShardId,
+        placement: Placement,
+        index: u64,
+    ) -> Self {
+        let id = ReplicaId::fresh(host.node, &mut host.rng);
+        let mut saved = Saved::blank(id);
+        (saved.term, saved.commit) = (1, index);
+        let base = Position {
+            index,
+            term: 1,
+            task_index: index,
+            members: Members {
+                voters: vec![id],
+                placement: placement.clone(),
+                ..Members::default()
+            },
+        };
+        let log = Log::new(base, Vec::new(), Vec::new());
+        let mut replica = Self::new(host, shard, &saved, log, index);
+        replica.vote(2, id);
+        replica.impose(host, vec![id], placement);
         replica
     }
 

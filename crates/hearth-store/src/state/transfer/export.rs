@@ -34,6 +34,11 @@ impl Export {
         self.head.index
     }
 
+    /// The position of the first block that has not been given.
+    pub fn position(&self) -> u64 {
+        self.next.max(1)
+    }
+
     /// The chunk at `position`, of about `limit_bytes`, and whether it is the last.
     pub fn chunk(&mut self, position: u64, limit_bytes: usize) -> Result<(Bytes, bool), Error> {
         let (kind, payload) = self

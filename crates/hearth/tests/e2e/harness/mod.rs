@@ -2,6 +2,7 @@
 
 mod cli;
 mod mock_peer;
+mod operator;
 mod scenes;
 mod slow_link;
 

@@ -1,0 +1,62 @@
+//! What the operator has barred.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::{EditId, GroupId};
+use serde::{Deserialize, Serialize};
+
+/// One order of the operator's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Order {
+    /// The group takes only withdrawals and moderation, and its bodies are not served.
+    Suspend(GroupId),
+    /// Ends a suspension.
+    Resume(GroupId),
+    /// No version of this post's body is cached or served again.
+    Purge(GroupId, EditId),
+}
+
+impl Order {
+    /// The group that it is about.
+    pub fn group(self) -> GroupId {
+        let (Self::Suspend(group) | Self::Resume(group) | Self::Purge(group, _)) = self;
+        group
+    }
+}
+
+/// The orders that are in force.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// How many were given. Each names its number, so a repeat cannot undo a later one.
+    pub count: u64,
+    /// The suspended groups.
+    pub suspended: BTreeSet<GroupId>,
+    /// The purged posts, each with its group.
+    pub purged: BTreeMap<EditId, GroupId>,
+}
+
+impl Orders {
+    /// Whether `order` is in force.
+    pub fn has(&self, order: Order) -> bool {
+        match order {
+            Order::Suspend(group) => self.suspended.contains(&group),
+            Order::Resume(group) => !self.suspended.contains(&group),
+            Order::Purge(_, post) => self.purged.contains_key(&post),
+        }
+    }
+
+    /// Whether a post's body may not be served.
+    pub fn withhold(&self, group: &GroupId, post: &EditId) -> bool {
+        self.suspended.contains(group) || self.purged.contains_key(post)
+    }
+
+    pub(super) fn apply(&mut self, order: Order) {
+        self.count += 1;
+        match order {
+            Order::Suspend(group) => drop(self.suspended.insert(group)),
+            Order::Resume(group) => drop(self.suspended.remove(&group)),
+            Order::Purge(group, post) => drop(self.purged.insert(post, group)),
+        }
+    }
+}

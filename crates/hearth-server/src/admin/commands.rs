@@ -1,0 +1,163 @@
+//! The commands of `hearth cluster` for disasters and for the operator's orders.
+
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use hearth_core::{GroupId, PostUri};
+use hearth_replica::NodeId;
+use hearth_replica::catalog::Order;
+use serde_json::Value;
+
+use super::{AdminArgs, AdminClient};
+use crate::backup::{self, Summary};
+use crate::cli::InitArgs;
+use crate::{cluster, credentials};
+
+/// How long shards get to resume. The nodes accept a loss for less than this.
+const RESUME_WAIT: Duration = Duration::from_secs(25);
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Saves every group of a running cluster to one file, which holds no bodies and no keys.
+    Backup {
+        /// The file to write. It is replaced only by a whole backup.
+        file: PathBuf,
+        #[command(flatten)]
+        node: AdminArgs,
+    },
+    /// Writes a new cluster, as `init` does, that goes on from a backup in a new epoch.
+    Restore(Box<RestoreArgs>),
+    /// Goes on in a new epoch from the replicas that are left, after a majority's disks are lost.
+    Recover {
+        /// Accepts that saved edits may be gone, and that their numbers will be given again.
+        #[arg(long, required = true)]
+        accept_loss: bool,
+        #[command(flatten)]
+        node: AdminArgs,
+    },
+    /// Writes credentials for a node whose own were lost with its machine.
+    Reissue {
+        /// The node's number. The machine that had it must never run it again.
+        node: u16,
+        /// The authority/ folder that `hearth cluster init` wrote.
+        #[arg(long, value_name = "FOLDER")]
+        authority: PathBuf,
+        /// The folder to write, which becomes the node's credentials/.
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
+    /// Stops a group's writes, but for retractions and moderation, and serves none of its bodies.
+    Suspend(GroupArgs),
+    /// Ends a group's suspension.
+    Resume(GroupArgs),
+    /// Erases a post's body from every node, and never caches or serves it again.
+    Purge {
+        #[command(flatten)]
+        group: GroupArgs,
+        /// The post's at:// address.
+        post: PostUri,
+    },
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct GroupArgs {
+    /// The group's id.
+    group: GroupId,
+    #[command(flatten)]
+    node: AdminArgs,
+}
+
+#[derive(Debug, Args)]
+#[command(mut_arg("shards", |shards| shards.hide(true).conflicts_with("file")))]
+pub(crate) struct RestoreArgs {
+    /// The file that `hearth cluster backup` wrote.
+    file: PathBuf,
+    /// The old cluster's host.key, from its authority/ or from any node's credentials/.
+    #[arg(long, value_name = "FILE")]
+    host_key: PathBuf,
+    #[command(flatten)]
+    cluster: InitArgs,
+}
+
+impl Command {
+    pub(crate) fn run(self) -> Result<()> {
+        match self {
+            Self::Backup { file, node } => back_up(&node.client()?, &file),
+            Self::Restore(args) => args.cluster.write(|layout, folder| {
+                backup::restore(&args.file, &args.host_key, layout, folder)
+                    .with_context(|| format!("cannot restore {}", args.file.display()))
+            }),
+            Self::Recover { node, .. } => recover(&node.client()?),
+            Self::Reissue {
+                node,
+                authority,
+                out,
+            } => reissue(NodeId(node), &authority, &out),
+            Self::Suspend(args) => args.order(Order::Suspend, "The group is suspended."),
+            Self::Resume(args) => args.order(Order::Resume, "The group is not suspended."),
+            Self::Purge { group, post } => group.order(
+                |group| Order::Purge(group, post.post),
+                "The body is purged.",
+            ),
+        }
+    }
+}
+
+impl GroupArgs {
+    fn order(&self, order: impl FnOnce(GroupId) -> Order, done: &str) -> Result<()> {
+        let client = self.node.client()?;
+        client.post::<Value>("/orders", &order(self.group))?;
+        println!("{done}");
+        Ok(())
+    }
+}
+
+fn back_up(client: &AdminClient, file: &Path) -> Result<()> {
+    let saved = backup::save(client.download("/backup")?, file);
+    let Summary { groups, size_bytes } =
+        saved.with_context(|| format!("no backup was written to {}", file.display()))?;
+    println!(
+        "Wrote {}: {groups} groups in {size_bytes} bytes.",
+        file.display()
+    );
+    println!("To restore it you will also need host.key. Keep that apart.");
+    Ok(())
+}
+
+fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
+    cluster::ensure_empty(out)?;
+    let mut files = credentials::certify(authority, node)?;
+    files.extend(credentials::read_shared(authority)?);
+    credentials::write_all(out, files)?;
+    println!(
+        "Wrote the credentials of node {node} into {}.",
+        out.display()
+    );
+    Ok(())
+}
+
+fn recover(client: &AdminClient) -> Result<()> {
+    let started: Value = client.post("/epoch", &())?;
+    println!("Epoch {} has begun.", started["epoch"]);
+    let since = Instant::now();
+    loop {
+        let status: Value = client.get("/status")?;
+        let shards = status["shards"].as_array().into_iter().flatten();
+        let stuck = shards.filter(|shard| shard["leader"].is_null());
+        let stuck: Vec<_> = stuck.filter_map(|shard| shard["shard"].as_str()).collect();
+        if stuck.is_empty() {
+            println!("Every shard has a leader. Writes resume as the empty nodes catch up.");
+            return Ok(());
+        }
+        ensure!(
+            since.elapsed() < RESUME_WAIT,
+            "these shards did not resume: {}; start all their nodes and try again, or restore a \
+             backup if none of them kept its disk",
+            stuck.join(", ")
+        );
+        sleep(Duration::from_millis(200));
+    }
+}

@@ -1,0 +1,86 @@
+//! `/metrics`, in the text format that Prometheus scrapes.
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use hearth_replica::ShardId;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use super::Admin;
+use crate::metrics::{LIVE_WAIT, LOG_WRITE, REJECTED, SAVED};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
+    let (node, load) = (&admin.node, admin.admission.load());
+    let (status, catalog) = (node.status().await, node.catalog());
+    let led_by = |leader| {
+        let is_led = |shard: &&ShardId| node.route(**shard).leader == leader;
+        catalog.placements().keys().filter(is_led).count()
+    };
+    let is_behind = |shard: &&ShardId| {
+        node.replicas(**shard).contains(&node.id()) && !node.route(**shard).answers
+    };
+    let behind = catalog.placements().keys().filter(is_behind).count();
+    let audiences = admin.feeds.audiences();
+    let largest = audiences.iter().map(|(_, readers)| *readers).max();
+    let disk = rustix::fs::statvfs(node.data_path());
+    let free_bytes = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+
+    #[rustfmt::skip]
+    let gauges = [
+        ("ready", "Whether /ready answers 200", status.ready.into()),
+        ("epoch", "The host's epoch", node.epoch() as usize),
+        ("nodes", "The nodes in the catalog", catalog.nodes().len()),
+        ("linked_nodes", "The other nodes that this one can reach", node.peers().linked().len()),
+        ("replicas", "The shards that this node has a replica of", status.replicas.len()),
+        ("replicas_behind", "Those that may not answer yet", behind),
+        ("shards_led", "The shards that this node leads", led_by(Some(node.id()))),
+        ("shards_leaderless", "The shards that it knows no leader of", led_by(None)),
+        ("groups", "The groups in the catalog", catalog.groups().len()),
+        ("groups_halted", "Those that lost data, and take no writes", catalog.halted().len()),
+        ("groups_suspended", "Those that are suspended", catalog.orders().suspended.len()),
+        ("groups_followed", "Those that have a reader here", audiences.len()),
+        ("largest_audience", "The most readers of a group, here or on a relay", largest.unwrap_or(0)),
+        ("unanswered_bytes", "The memory that submissions take", load.unanswered_bytes),
+        ("draining_connections", "The connections with backlog unanswered", load.draining),
+        ("disk_free_bytes", "The room on the data folder's disk", free_bytes as usize),
+    ];
+    let counters = [
+        ("entries", "Entries that this node applied", SAVED.get()),
+        ("rejections", "Rejections that it applied", REJECTED.get()),
+        (
+            "refused_runs",
+            "Runs refused as busy",
+            load.refused_runs as u64,
+        ),
+    ];
+    let histograms = [
+        (
+            "live_wait_seconds",
+            "From a live run to its answers",
+            &LIVE_WAIT,
+        ),
+        (
+            "log_write_seconds",
+            "One write and sync of the log",
+            &LOG_WRITE,
+        ),
+    ];
+    let mut registry = Registry::with_prefix("hearth");
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, help, histogram) in histograms {
+        registry.register(name, help, (**histogram).clone());
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any text");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}

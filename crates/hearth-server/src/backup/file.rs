@@ -1,0 +1,119 @@
+//! A backup's bytes: a line that names the format, and then records.
+//!
+//! Each record is its length (4 bytes, little-endian), its encoding, and a hash of that and of the
+//! hash before. So a file that is damaged, reordered or cut short is refused.
+
+use std::io::{BufRead, BufWriter, ErrorKind, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use hearth_core::{Blob, Hash, PublicKey};
+use hearth_replica::ShardId;
+use hearth_replica::catalog::Heritage;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::format::{self, FORMAT};
+
+const TITLE: &str = "hearth backup ";
+const RECORD_BYTES: usize = 256 << 20;
+pub(super) const DAMAGED: &str = "the backup is damaged";
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    /// The first.
+    Start { host: PublicKey, shards: u16 },
+    /// A snapshot at this index follows. It takes the place of one that did not end.
+    Shard(ShardId, u64),
+    /// A chunk of it.
+    Chunk { bytes: Blob, last: bool },
+    /// The last.
+    End(Heritage),
+    /// The last, if the backup could not be finished.
+    Failed(String),
+}
+
+/// Encodes records, in their order.
+#[derive(Default)]
+pub(super) struct Writer {
+    hash: Option<Hash>,
+}
+
+impl Writer {
+    pub(super) fn encode(&mut self, record: &Record) -> Vec<u8> {
+        let record = postcard::to_stdvec(record).expect("plain data");
+        let title = match self.hash {
+            None => format!("{TITLE}{FORMAT}\n"),
+            Some(_) => String::new(),
+        };
+        let (length, hash) = ((record.len() as u32).to_le_bytes(), self.chain(&record));
+        [title.as_bytes(), &length, &record, &hash.0].concat()
+    }
+
+    fn chain(&mut self, record: &[u8]) -> Hash {
+        let before = self.hash.map_or([0; 32], |hash| hash.0);
+        *self.hash.insert(Hash::of(&[&before, record]))
+    }
+}
+
+pub(super) struct Reader<R> {
+    input: R,
+    written: Writer,
+}
+
+impl<R: BufRead> Reader<R> {
+    pub(super) fn new(mut input: R) -> Result<Self> {
+        let mut line = Vec::new();
+        input.by_ref().take(32).read_until(b'\n', &mut line)?;
+        let number = str::from_utf8(&line).ok();
+        let number = number.and_then(|line| line.strip_prefix(TITLE)?.trim().parse().ok());
+        format::check(number.context("it is not a backup")?)?;
+        let written = Writer::default();
+        Ok(Self { input, written })
+    }
+
+    /// The next record, which is never [`Record::Failed`].
+    pub(super) fn next(&mut self) -> Result<Record> {
+        let mut fill = |bytes: &mut [u8]| {
+            self.input.read_exact(bytes).map_err(|it| match it.kind() {
+                ErrorKind::UnexpectedEof => anyhow!("the backup is cut short"),
+                _ => it.into(),
+            })
+        };
+        let (mut length, mut hash) = ([0; 4], [0; 32]);
+        fill(&mut length)?;
+        let length = u32::from_le_bytes(length) as usize;
+        ensure!(length <= RECORD_BYTES, DAMAGED);
+        let mut record = vec![0; length];
+        fill(&mut record)?;
+        fill(&mut hash)?;
+        ensure!(self.written.chain(&record).0 == hash, DAMAGED);
+        match postcard::from_bytes(&record).context(DAMAGED)? {
+            Record::Failed(why) => bail!(why),
+            record => Ok(record),
+        }
+    }
+}
+
+/// What a backup holds.
+pub(crate) struct Summary {
+    pub(crate) groups: usize,
+    pub(crate) size_bytes: u64,
+}
+
+/// Checks a backup as it arrives, and puts it at `path` only once it is whole and synced.
+pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
+    let (mut reader, mut writer) = (Reader::new(input)?, Writer::default());
+    let (mut draft, mut size_bytes) = (BufWriter::new(files::draft_of(path)?), 0);
+    loop {
+        let record = reader.next()?;
+        let bytes = writer.encode(&record);
+        draft.write_all(&bytes)?;
+        size_bytes += bytes.len() as u64;
+        if let Record::End(heritage) = record {
+            files::keep(draft.into_inner().map_err(|it| it.into_error())?, path)?;
+            let groups = heritage.group_count();
+            return Ok(Summary { groups, size_bytes });
+        }
+    }
+}

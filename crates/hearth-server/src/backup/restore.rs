@@ -1,0 +1,134 @@
+//! Writing a new cluster whose first node holds a backup.
+//!
+//! The cluster has the old host key and a new authority, so no node of the old one can link to it.
+//! Its first node founds it, as it would an empty one, and the others catch up by snapshot.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use data_encoding::HEXLOWER;
+use hearth_replica::ShardId;
+use hearth_replica::catalog::Heritage;
+use hearth_replica::consensus::Consensus;
+use hearth_store::disk::Disk;
+use hearth_store::state::{Import, Store};
+use serde::{Deserialize, Serialize};
+
+use super::file::{DAMAGED, Reader, Record};
+use crate::cluster::{Layout, ensure_empty};
+use crate::credentials::host_seed_in;
+use crate::node::Folder;
+use crate::{Config, files, loss};
+
+const NOTE: &str = "restored.json";
+
+/// What a restore leaves beside the plan for founding.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Restored {
+    heritage: Heritage,
+    /// The checkpoint that each shard with any state is at.
+    indexes: BTreeMap<ShardId, u64>,
+}
+
+impl Restored {
+    /// If a backup was restored into `folder`, has the cluster founded on it, in a new epoch.
+    /// `flushed` is what the machine found there.
+    pub(crate) fn hand_to(
+        consensus: &mut Consensus,
+        folder: &Path,
+        flushed: &BTreeMap<ShardId, u64>,
+    ) -> Result<()> {
+        let note = match fs::read(folder.join(NOTE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            note => note?,
+        };
+        let note = serde_json::from_slice::<Self>(&note).ok();
+        let Some(Self { mut heritage, .. }) = note.filter(|note| note.indexes == *flushed) else {
+            bail!(
+                "{} no longer holds all that was restored into it; restore the backup again",
+                folder.display()
+            );
+        };
+        heritage.epoch = loss::epoch_after(heritage.epoch as u32).into();
+        tracing::warn!(epoch = heritage.epoch, "going on from a backup");
+        consensus.inherit(heritage, flushed.clone());
+        Ok(())
+    }
+
+    /// Removes the note from `folder`, once the cluster is founded.
+    pub(crate) fn forget(folder: &Path) {
+        // One that stays is never read again: the plan has gone.
+        fs::remove_file(folder.join(NOTE)).ok();
+    }
+}
+
+/// Writes the cluster into `folder`, whole or not at all. Returns each node's configuration file.
+pub(crate) fn restore(
+    backup: &Path,
+    host_key: &Path,
+    mut layout: Layout,
+    folder: &Path,
+) -> Result<Vec<PathBuf>> {
+    let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
+    let Record::Start { host, shards } = reader.next()? else {
+        bail!(DAMAGED);
+    };
+    let seed = host_seed_in(host_key)?;
+    ensure!(
+        hearth_core::SecretKey::from_seed(&seed).public() == host,
+        "{} is another cluster's key; give the host.key of the one that was backed up, whose \
+         public key is {host}",
+        host_key.display()
+    );
+    ensure_empty(folder)?;
+    let parent = files::folder_of(folder)?;
+    fs::create_dir_all(&parent)?;
+    let draft = tempfile::tempdir_in(&parent)?;
+    layout.shards = shards;
+    let paths = layout.write(draft.path())?;
+    let configs = paths.iter().map(|path| Config::load(path));
+    let configs = configs.collect::<Result<Vec<_>>>()?;
+    let holders = configs.iter().map(|config| config.credentials.clone());
+    for holder in holders.chain([draft.path().join("authority")]) {
+        let text = HEXLOWER.encode(&seed) + "\n";
+        files::write_private(&holder.join("host.key"), text.as_bytes())?;
+    }
+
+    let data = Folder::lock(&configs[0].data)?;
+    let (store, _) = Store::open(data.disk.folder("state")?)?;
+    let restored = import(&mut reader, &store)?;
+    files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
+
+    let placed = |path: &PathBuf| Ok(folder.join(path.strip_prefix(draft.path())?));
+    let paths = paths.iter().map(placed).collect::<Result<_>>()?;
+    fs::rename(draft.path(), folder)
+        .with_context(|| format!("cannot make {}", folder.display()))?;
+    File::open(parent)?.sync_all()?;
+    Ok(paths)
+}
+
+fn import(reader: &mut Reader<impl BufRead>, store: &Store) -> Result<Restored> {
+    let (mut indexes, mut current) = (BTreeMap::new(), None::<(ShardId, u64, Import)>);
+    loop {
+        match (reader.next()?, current.take()) {
+            (Record::Shard(shard, index), unfinished) => {
+                unfinished.map_or(Ok(()), |(.., import)| import.abandon())?;
+                current = Some((shard, index, Import::new(store, shard)));
+            }
+            (Record::Chunk { bytes, last: false }, Some((shard, index, mut import))) => {
+                import.take(index, &bytes)?;
+                current = Some((shard, index, import));
+            }
+            (Record::Chunk { bytes, last: true }, Some((shard, index, mut import))) => {
+                import.end(index, &bytes)?;
+                import.finish(store, index, &store.empty_shard(shard))?;
+                indexes.insert(shard, index);
+            }
+            (Record::End(heritage), None) => return Ok(Restored { heritage, indexes }),
+            _ => bail!(DAMAGED),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A replica's side of a backup.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hearth_core::Blob;
+use hearth_replica::ShardId;
+use hearth_store::state::Export;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::node::{Node, Request};
+
+const CHUNK_BYTES: usize = 1 << 20;
+/// Two periods between checkpoints, and less than a request waits for its reply.
+const FLUSH_WAIT: Duration = Duration::from_secs(9);
+/// A snapshot that nobody asks after is dropped after one to two times this long.
+const IDLE: Duration = Duration::from_secs(120);
+
+/// Asks a replica to store all that its shard has committed by now. It answers with the index.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Settle(pub(super) ShardId);
+
+impl Request for Settle {
+    const NAME: &str = "settle for a backup";
+    type Reply = Option<u64>;
+}
+
+/// Asks for the next chunk of a snapshot.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Next {
+    /// The asker's random name for the snapshot.
+    pub(super) name: u32,
+    /// The shard to begin it of, in the first request.
+    pub(super) begin: Option<ShardId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Piece {
+    /// The snapshot's checkpoint.
+    pub(super) index: u64,
+    pub(super) bytes: Blob,
+    pub(super) last: bool,
+}
+
+impl Request for Next {
+    const NAME: &str = "chunk of a backup";
+    type Reply = Option<Piece>;
+}
+
+type Exports = Mutex<HashMap<u32, (Export, Instant)>>;
+
+/// Has this node answer those that take a backup. It must be called inside the server's runtime.
+pub(crate) fn serve_snapshots(node: &Arc<Node>) {
+    let this = node.clone();
+    node.peers()
+        .on_request(move |_, Settle(shard)| settle(this.clone(), shard));
+    let exports = Arc::new(Exports::default());
+    let (this, open) = (node.clone(), exports.clone());
+    node.peers().on_request(move |_, next: Next| {
+        let (node, exports) = (this.clone(), open.clone());
+        async move {
+            spawn_blocking(move || piece(&node, &exports, next))
+                .await
+                .ok()?
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            sleep(IDLE).await;
+            exports.lock().retain(|_, (_, used)| used.elapsed() < IDLE);
+        }
+    });
+}
+
+async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
+    let settled = async {
+        node.confirm(shard).await.ok()?;
+        let index = node.status().await.replicas.get(&shard)?.task_index;
+        while node.machine().flushed().get(&shard).unwrap_or(&0) < &index {
+            sleep(Duration::from_millis(200)).await;
+        }
+        Some(index)
+    };
+    timeout(FLUSH_WAIT, settled).await.ok()?
+}
+
+fn piece(node: &Node, exports: &Exports, Next { name, begin }: Next) -> Option<Piece> {
+    let (position, mut export) = match begin {
+        Some(shard) => (0, node.machine().snapshot(shard)),
+        None => {
+            let (export, _) = exports.lock().remove(&name)?;
+            (export.position(), export)
+        }
+    };
+    let chunk = export.chunk(position, CHUNK_BYTES);
+    let chunk = chunk.inspect_err(|error| tracing::warn!(%error, "cannot read for a backup"));
+    let ((bytes, last), index) = (chunk.ok()?, export.index());
+    if !last {
+        exports.lock().insert(name, (export, Instant::now()));
+    }
+    let bytes = Blob(bytes);
+    Some(Piece { index, bytes, last })
+}

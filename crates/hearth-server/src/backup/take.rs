@@ -1,0 +1,115 @@
+//! Gathering a backup from the replicas, on the node that the operator asks.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::body::Body;
+use futures_util::future::try_join_all;
+use hearth_replica::catalog::Catalog;
+use hearth_replica::{NodeId, ShardId};
+use tokio::sync::mpsc;
+
+use super::file::{Record, Writer};
+use super::source::{Next, Settle};
+use crate::node::Node;
+
+/// A backup of all that was saved before this call. It is read no faster than it is sent.
+pub(crate) fn take(node: Arc<Node>) -> Body {
+    let (output, mut records) = mpsc::channel(2);
+    tokio::spawn(async move {
+        let writer = Writer::default();
+        let mut taking = Taking {
+            node: &node,
+            writer,
+            output,
+        };
+        if let Err(error) = taking.run().await {
+            tracing::warn!(%error, "a backup was not finished");
+            taking.send(Record::Failed(error.to_string())).await.ok();
+        }
+    });
+    Body::from_stream(futures_util::stream::poll_fn(move |cx| {
+        records.poll_recv(cx)
+    }))
+}
+
+struct Taking<'a> {
+    node: &'a Node,
+    writer: Writer,
+    output: mpsc::Sender<Result<Vec<u8>, Infallible>>,
+}
+
+impl Taking<'_> {
+    async fn run(&mut self) -> Result<()> {
+        let node = self.node;
+        let all = data_shards(&*current_catalog(node).await?);
+        let (host, shards) = (node.host_key().public(), all.len() as u16);
+        self.send(Record::Start { host, shards }).await?;
+        // All wait for their next checkpoint at once.
+        let sources = try_join_all(all.iter().map(|shard| source(node, *shard, &[]))).await?;
+        for (&shard, (mut from, mut index)) in all.iter().zip(sources) {
+            let mut failed = Vec::new();
+            while index > 0 && !self.copy(shard, from, index).await? {
+                failed.push(from);
+                (from, index) = source(node, shard, &failed).await?;
+            }
+        }
+        // It comes last, so that it knows every group in the snapshots.
+        let catalog = current_catalog(node).await?;
+        let is_same = data_shards(&catalog) == all;
+        ensure!(is_same, "the cluster got more shards meanwhile; try again");
+        self.send(Record::End(catalog.heritage())).await?;
+        tracing::info!(groups = catalog.groups().len(), "a backup was taken");
+        Ok(())
+    }
+
+    /// Sends on a snapshot that reaches `least_index`, and says whether `from` gave all of it.
+    async fn copy(&mut self, shard: ShardId, from: NodeId, least_index: u64) -> Result<bool> {
+        let (name, mut begin) = (rand::random(), Some(shard));
+        loop {
+            let piece = self.node.peers().ask(from, &Next { name, begin }).await;
+            let Some(piece) = piece.ok().flatten().filter(|it| it.index >= least_index) else {
+                return Ok(false);
+            };
+            if begin.take().is_some() {
+                self.send(Record::Shard(shard, piece.index)).await?;
+            }
+            let (bytes, last) = (piece.bytes, piece.last);
+            self.send(Record::Chunk { bytes, last }).await?;
+            if last {
+                return Ok(true);
+            }
+        }
+    }
+
+    async fn send(&mut self, record: Record) -> Result<()> {
+        let sent = self.output.send(Ok(self.writer.encode(&record))).await;
+        sent.ok().context("whoever asked for it has gone")
+    }
+}
+
+async fn current_catalog(node: &Node) -> Result<Arc<Catalog>> {
+    let confirmed = node.confirm(ShardId::CATALOG).await.ok();
+    let catalog = confirmed.map(|()| node.catalog());
+    (catalog.filter(|catalog| catalog.is_founded()))
+        .context("the catalog has no majority; bring nodes back, and try again")
+}
+
+fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
+    let shards = catalog.placements().keys().copied();
+    shards.filter(|shard| *shard != ShardId::CATALOG).collect()
+}
+
+/// A replica that has stored all that `shard` has committed, and the index of that.
+async fn source(node: &Node, shard: ShardId, failed: &[NodeId]) -> Result<(NodeId, u64)> {
+    let mut replicas = node.replicas(shard);
+    replicas.retain(|replica| !failed.contains(replica));
+    replicas.sort_by_key(|replica| *replica != node.id());
+    for replica in replicas {
+        if let Ok(Some(index)) = node.peers().ask(replica, &Settle(shard)).await {
+            return Ok((replica, index));
+        }
+    }
+    bail!("no replica of shard {shard} gave a current copy; try again once /ready answers 200")
+}

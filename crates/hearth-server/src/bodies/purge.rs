@@ -1,0 +1,30 @@
+//! Erasing the bodies that the operator has purged.
+//!
+//! The catalog lists them for good, and every way into or out of the cache looks there. So this
+//! only has to clear the disk: at each start, and whenever the list may have grown.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::Bodies;
+
+impl Bodies {
+    pub(super) fn erase_purged(&self) -> io::Result<()> {
+        let catalog = self.node.catalog();
+        let orders = catalog.orders();
+        if self.orders_done.swap(orders.count, Relaxed) == orders.count {
+            return Ok(());
+        }
+        // A command that is being applied by an older catalog has now put its bodies.
+        drop(self.transit.lock());
+        let mut shards = BTreeSet::new();
+        for (post, group) in &orders.purged {
+            if let Some(shard) = catalog.shard_of(group) {
+                self.cache.shelf(shard)?.erase(post);
+                shards.insert(shard);
+            }
+        }
+        (shards.into_iter()).try_for_each(|shard| self.cache.shelf(shard)?.settle())
+    }
+}

@@ -1,0 +1,208 @@
+//! Going on after most of a cluster, or all of it, is lost for good.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::Child;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use hearth_server::Config;
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, HEARTH, NODES, eventually};
+
+/// A running `hearth follow`.
+struct Follower(Child, Receiver<Value>);
+
+impl Follower {
+    fn start(member: &Cli, group: &str) -> Self {
+        let mut child = member
+            .command(&["follow", group, "--json"])
+            .spawn()
+            .unwrap();
+        let (lines, (sender, events)) = (BufReader::new(child.stdout.take().unwrap()), channel());
+        std::thread::spawn(move || {
+            let mut lines = lines.lines().map_while(Result::ok);
+            lines.try_for_each(|line| sender.send(serde_json::from_str(&line).unwrap()))
+        });
+        let follower = Self(child, events);
+        follower.until("event", "view");
+        follower
+    }
+
+    #[track_caller]
+    fn until(&self, key: &str, value: &str) -> Value {
+        loop {
+            let event = self.1.recv_timeout(Duration::from_secs(90)).unwrap();
+            assert_ne!(event["event"], "ended", "{event}");
+            if event[key] == value {
+                return event;
+            }
+        }
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// Restores into `restored/`, with the addresses that the nodes had. Returns the error, if any.
+fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
+    let mut command = Cli::new(dev.dir()).command(&["cluster", "restore", "--anyone-may-found"]);
+    command.arg(backup).arg("--host-key").arg(host_key);
+    command.arg("--dir").arg(dev.dir().join("restored"));
+    for node in NODES {
+        let old = Config::load(&dev.config(node)).unwrap();
+        let (client, peer, admin) = (old.listen, old.peer_listen, old.admin_listen);
+        command.arg(format!("--node={client},{peer},{admin}"));
+    }
+    let output = command.output().unwrap();
+    assert_eq!(output.status.success(), dev.dir().join("restored").exists());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.post(group, "kept");
+    b.ok(&["retract", &b.post(group, "regretted early")]);
+    let (regretted, purged) = (b.post(group, "regretted late"), a.post(group, "purged"));
+    dev.order("node-1", &["purge", group, &purged]);
+    let folder = dev.dir().join("backups");
+    let backup = folder.join("nightly");
+    fs::create_dir(&folder).unwrap();
+    dev.kill("node-3");
+    dev.order("node-2", &["backup", backup.to_str().unwrap()]);
+    assert!(dev.files_holding("backups", "kept").is_empty());
+
+    let follower = Follower::start(&a, group);
+    b.ok(&["retract", &regretted]);
+    b.post(group, "after the backup");
+    let ahead = follower.until("text", "after the backup")["seq"].as_u64();
+    let cold = dev.add_home("home-c");
+    for name in ["home-b", "node-1", "node-2"] {
+        dev.kill(name);
+    }
+
+    let (key, other) = (dev.dir().join("authority/host.key"), folder.join("other"));
+    let mut bytes = fs::read(&backup).unwrap();
+    fs::write(&other, "1".repeat(64)).unwrap();
+    assert!(restore(&dev, &backup, &other).contains("another cluster's key"));
+    assert!(restore(&dev, &other, &key).contains("not a backup"));
+    fs::write(&other, "hearth backup 2\n").unwrap();
+    assert!(restore(&dev, &other, &key).contains("a newer version"));
+    fs::write(&other, &bytes[..bytes.len() - 1]).unwrap();
+    assert!(restore(&dev, &other, &key).contains("cut short"));
+    *bytes.iter_mut().nth_back(40).unwrap() ^= 1;
+    fs::write(&other, bytes).unwrap();
+    assert!(restore(&dev, &other, &key).contains("damaged"));
+    assert_eq!(restore(&dev, &backup, &key), "");
+    let start = |dev: &mut Dev, node: &str| {
+        let config = format!(
+            "--config={}/restored/{node}/config.toml",
+            dev.dir().display()
+        );
+        dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
+    };
+    for node in NODES {
+        fs::remove_dir_all(&dev.process(node).dir).unwrap();
+        start(&mut dev, node);
+    }
+    NODES.iter().for_each(|node| dev.until_ready(node));
+
+    // The others have been given everything, and nobody had to ask for an epoch.
+    assert!(follower.until("event", "rewound")["seq"].as_u64() < ahead);
+    dev.kill("node-1");
+    a.post(group, "in the new epoch");
+    assert!(follower.until("text", "in the new epoch")["seq"].as_u64() < ahead);
+    let (gone, away) = ("(retracted)", "(unavailable)");
+    eventually("the text that is left comes back", || {
+        cold.texts(group) == ["kept", gone, away, away, "in the new epoch"]
+    });
+
+    start(&mut dev, "node-1");
+    dev.restart("home-b");
+    let mended = [
+        "kept",
+        gone,
+        gone,
+        away,
+        "in the new epoch",
+        "after the backup",
+    ];
+    eventually("its owner mends the rest", || cold.texts(group) == mended);
+    dev.until_erased("", "regretted");
+    dev.until_ready("node-1");
+}
+
+#[test]
+fn one_node_of_three_is_enough_to_recover_from() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let (kept, regretted) = (
+        a.ok(&["post", group, "general", "kept"]),
+        b.post(group, "regretted"),
+    );
+    dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
+    assert_eq!(a.texts(group), ["kept", "regretted"]);
+    dev.go_online("home-a");
+    // The survivor misses these.
+    dev.kill("node-1");
+    let follower = Follower::start(&a, group);
+    b.ok(&["retract", &regretted]);
+    b.post(group, "on the lost disks");
+    let ahead = follower.until("text", "on the lost disks")["seq"].as_u64();
+    dev.kill("home-b");
+    for node in ["node-2", "node-3"] {
+        dev.kill(node);
+        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+    }
+    dev.restart("node-1");
+    eventually("it answers", || dev.look("node-1", "/health").is_some());
+    let backup = dev.dir().join("backup");
+    let refused = dev.operate("node-1", &["backup", backup.to_str().unwrap()]);
+    assert!(
+        refused.err.contains("no majority") && !backup.exists(),
+        "{refused:?}"
+    );
+    assert_eq!(dev.operate("node-1", &["recover"]).code, 2);
+    let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
+    assert!(refused.err.contains("these nodes: 2, 3"), "{refused:?}");
+
+    let lost = dev.process("node-3").dir.join("credentials");
+    fs::remove_dir_all(&lost).unwrap();
+    let mut reissue = a.command(&["cluster", "reissue", "3", "--authority"]);
+    reissue
+        .arg(dev.dir().join("authority"))
+        .arg("--out")
+        .arg(lost);
+    assert!(reissue.output().unwrap().status.success());
+    dev.restart("node-2");
+    dev.restart("node-3");
+    eventually("they are linked", || {
+        let status = dev.look("node-1", "/status").unwrap();
+        status.contains(r#""linked":[2,3]"#)
+    });
+    dev.order("node-1", &["recover", "--accept-loss"]);
+    assert!(follower.until("event", "rewound")["seq"].as_u64() < ahead);
+    a.post(group, "in the new epoch");
+    follower.until("text", "in the new epoch");
+    dev.restart("home-b");
+    eventually("its owner mends the rest", || {
+        a.texts(group)
+            == [
+                "kept",
+                "(retracted)",
+                "in the new epoch",
+                "on the lost disks",
+            ]
+    });
+    assert_eq!(a.verdict(&kept).text("status"), "saved");
+    dev.until_erased("", "regretted");
+}

@@ -1,0 +1,48 @@
+//! What an operator does to the nodes.
+
+use std::path::PathBuf;
+
+use rustix::process::{Signal, test_kill_process};
+
+use super::cli::Ran;
+use super::{Cli, Dev, eventually};
+
+impl Dev {
+    pub(crate) fn config(&self, node: &str) -> PathBuf {
+        self.process(node).dir.join("config.toml")
+    }
+
+    /// Runs `hearth cluster` against a node.
+    pub(crate) fn operate(&self, node: &str, args: &[&str]) -> Ran {
+        let config = format!("--config={}", self.config(node).display());
+        Cli::new(self.dir()).run(&[&["cluster"], args, &[&config]].concat())
+    }
+
+    /// The same, for a command that must succeed.
+    #[track_caller]
+    pub(crate) fn order(&self, node: &str, args: &[&str]) {
+        let ran = self.operate(node, args);
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+
+    /// What a node's admin port answers, if that is a success.
+    pub(crate) fn look(&self, node: &str, path: &str) -> Option<String> {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let url = format!("http://{}{path}", self.process(node).admin.as_ref()?);
+        let reply = agent.get(url).call().ok()?;
+        reply.into_body().read_to_string().ok()
+    }
+
+    /// SIGTERM to a node that `hearth dev` started, and waits until it has gone.
+    pub(crate) fn stop(&mut self, node: &str) {
+        let pid = self.pid(node);
+        self.signal(node, Signal::TERM);
+        eventually("it stops", || test_kill_process(pid).is_err());
+        self.running.remove(node);
+    }
+
+    #[track_caller]
+    pub(crate) fn until_ready(&self, node: &str) {
+        eventually("the node is ready", || self.look(node, "/ready").is_some());
+    }
+}

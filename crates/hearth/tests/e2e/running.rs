@@ -1,0 +1,125 @@
+//! Running nodes from day to day: settings, restarts, metrics and logs.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use hearth_server::Config;
+use serde_json::Value;
+
+use crate::harness::{Dev, HEARTH, NODES, eventually};
+
+/// Runs `hearth server --check`, and returns all that it printed.
+fn check(file: &[u8], variables: &[(&str, &str)], flags: &[&str]) -> String {
+    let config = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&config, file).unwrap();
+    let mut command = Command::new(HEARTH);
+    command.args(["server", "--check"]).args(flags);
+    command.env("HEARTH_CONFIG", config.path());
+    let output = command.envs(variables.iter().copied()).output().unwrap();
+    assert_eq!(output.status.success(), output.stderr.is_empty());
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn flags_go_before_variables_and_those_before_the_file() {
+    let file = "\u{feff}log_mib = 1\r\nbody_cache_mib = 1\r\nlagging_log_mib = 1\r\n\
+                anyone_may_found = true\r\nlisten = '0.0.0.0:1'\r\n";
+    let variables = [
+        ("HEARTH_BODY_CACHE_MIB", "2"),
+        ("HEARTH_LAGGING_LOG_MIB", "2"),
+        ("HEARTH_ANYONE_MAY_FOUND", "0"),
+    ];
+    let flags = ["--lagging-log-mib", "3", "--behind-proxy"];
+    let printed = check(file.as_bytes(), &variables, &flags);
+    for line in [
+        "log_mib = 1",
+        "body_cache_mib = 2",
+        "lagging_log_mib = 3",
+        "anyone_may_found = false",
+    ] {
+        assert!(printed.lines().any(|it| it == line), "{printed}");
+    }
+    assert!(check(file.as_bytes(), &[], &[]).contains("`listen` is 0.0.0.0:1"));
+    assert!(check(b"log_mib = 'lots'", &[], &[]).contains("log_mib"));
+    assert!(check(b"", &[("HEARTH_LOG_MIB", "lots")], &[]).contains("--log-mib"));
+    assert!(check(b"\xff\xfea\0", &[], &[]).contains("UTF-8"));
+}
+
+#[test]
+fn a_rolling_restart_loses_nothing_and_the_logs_hold_no_secret() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let is_done = AtomicBool::new(false);
+    let write = || {
+        let texts = (0..2000).map(|number| format!("confidential {number}"));
+        let texts = texts.take_while(|_| !is_done.load(Relaxed));
+        Vec::from_iter(texts.inspect(|text| drop(b.post(group, text))))
+    };
+    let texts = std::thread::scope(|scope| {
+        let writer = scope.spawn(write);
+        for node in NODES {
+            dev.stop(node);
+            let verbose = ["env", "HEARTH_LOG=trace", "HEARTH_LOG_FORMAT=json"].map(Into::into);
+            fs::remove_file(dev.dir().join(format!("logs/{node}.log"))).unwrap();
+            dev.run(node, [&verbose[..], &dev.process(node).command].concat());
+            dev.until_ready(node);
+        }
+        is_done.store(true, Relaxed);
+        writer.join().unwrap()
+    });
+    assert!(texts.len() > NODES.len());
+    eventually("each is there once", || a.texts(group) == texts);
+
+    let metric = |node: &str, name: &str| {
+        let metrics = dev.look(node, "/metrics").unwrap();
+        let mut lines = metrics.lines();
+        let value = lines.find_map(|line| line.strip_prefix(&format!("hearth_{name} ")));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    let sum = |name| NODES.iter().map(|node| metric(node, name)).sum::<u64>();
+    let before = sum("live_wait_seconds_count");
+    b.post(group, "confidential too");
+    assert!(sum("live_wait_seconds_count") > before);
+    assert!(sum("entries_total") > 0 && sum("log_write_seconds_count") > 0);
+    assert_eq!((sum("linked_nodes"), sum("ready")), (6, 3));
+
+    dev.order("node-1", &["resume", group]);
+    assert!(dev.files_holding("logs", "confidential").is_empty());
+    for secret in ["host.key", "admin.token", "node.key"] {
+        let path = dev.process("node-1").dir.join("credentials").join(secret);
+        let text = fs::read_to_string(path).unwrap();
+        let line = text.lines().find(|line| !line.starts_with('-')).unwrap();
+        assert!(dev.files_holding("logs", line).is_empty());
+    }
+    let log = fs::read_to_string(dev.dir().join("logs/node-1.log")).unwrap();
+    let events = log
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert_eq!(events.filter(|it| it["message"] == "listening").count(), 1);
+}
+
+#[test]
+fn a_data_folder_or_a_peer_of_a_newer_format_is_refused() {
+    let mut dev = Dev::start();
+    dev.kill("node-2");
+    let data = dev.process("node-2").dir.join("data");
+    fs::rename(data.join("format-1"), data.join("format-2")).unwrap();
+    let start = &dev.process("node-2").command;
+    let refused = Command::new(&start[0]).args(&start[1..]).output().unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(
+        !refused.status.success() && said.contains("a newer version"),
+        "{said}"
+    );
+
+    let address = Config::load(&dev.config("node-1")).unwrap().peer_listen;
+    let mut link = TcpStream::connect(address).unwrap();
+    link.write_all(b"hearth\x7f\x00\x02\x00").unwrap();
+    eventually("the node says why", || {
+        !dev.files_holding("logs", "upgrade this node").is_empty()
+    });
+}
