@@ -114,7 +114,7 @@ impl Running {
             &send_threads,
         );
         let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
-        let (steward, newcomers) = Steward::start(&node, config);
+        let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![
             bodies.clone(),

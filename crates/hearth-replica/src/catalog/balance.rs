@@ -41,7 +41,8 @@ pub enum Health {
 pub struct Progress {
     /// The nodes that vote.
     pub voters: Vec<NodeId>,
-    /// Whether they are just those of the catalog's placement, with none being added or swapped.
+    /// Whether they are just those of the catalog's placement, with none being added or swapped,
+    /// and with their caches filled.
     pub settled: bool,
 }
 
@@ -216,8 +217,12 @@ impl<'a> Board<'a> {
         for node in nodes.clone() {
             let cannot_arrive = !voters.contains(&node)
                 && (self.is_away_for(node, CALL_OFF_S) || self.health(node) == Health::Full);
+            // Working replicas leave one at a time, so that each newcomer has caches to copy from.
+            let may_leave = !voters.contains(&node)
+                || self.is_away_for(node, 0)
+                || progress.settled && nodes == self.placed(shard);
             let others = without(&nodes, node);
-            if (self.must_leave(node) || cannot_arrive)
+            if (self.must_leave(node) && may_leave || cannot_arrive)
                 && let Some(recruit) = self.recruit(&others, voters)
             {
                 nodes = [others, vec![recruit]].concat();

@@ -45,6 +45,19 @@ pub(super) struct Ask {
     shard: ShardId,
     group: GroupId,
     wanted: Vec<Shown>,
+    /// Whether owners are asked for what the cache lacks.
+    owners: bool,
+}
+
+impl Ask {
+    pub(super) fn of_cache(shard: ShardId, group: GroupId, wanted: Vec<Shown>) -> Self {
+        Self {
+            shard,
+            group,
+            wanted,
+            owners: false,
+        }
+    }
 }
 
 impl Request for Ask {
@@ -83,6 +96,7 @@ impl Bodies {
                     shard,
                     group,
                     wanted,
+                    owners: true,
                 },
                 result,
             ));
@@ -116,6 +130,7 @@ impl Bodies {
             shard,
             group,
             wanted,
+            ..
         } = ask;
         if !cacheable.is_empty() {
             let refill = move |this: &Self| this.refill(shard, group, &cacheable);
@@ -134,6 +149,7 @@ impl Bodies {
             shard,
             group,
             wanted,
+            owners,
         }: Ask,
     ) -> Vec<Body> {
         let (mut found, mut missing) = (Vec::new(), wanted);
@@ -148,7 +164,9 @@ impl Bodies {
             let here: foldhash::HashSet<_> = found.iter().map(|body| body.uri).collect();
             missing.retain(|shown| !here.contains(&shown.reference.uri));
         }
-        found.extend(self.holders.ask(group, &missing, OWNER_WAIT).await);
+        if owners {
+            found.extend(self.holders.ask(group, &missing, OWNER_WAIT).await);
+        }
         found
     }
 }

@@ -10,9 +10,11 @@
 
 mod fetch;
 mod holders;
+mod inherit;
 mod purge;
 mod transit;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -26,6 +28,7 @@ use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Post};
 use hearth_store::bodies::{BodyCache, Shelf};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::fetch::Flights;
@@ -52,6 +55,8 @@ pub(crate) struct Bodies {
     turns: Turns,
     /// How many of the operator's orders the disk has been brought in line with.
     orders_done: AtomicU64,
+    /// The shards that have had their bodies since they came to this node.
+    filled: Mutex<BTreeSet<ShardId>>,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
 }
@@ -95,8 +100,10 @@ impl Bodies {
             flights: Flights::default(),
             turns,
             orders_done: AtomicU64::new(0),
+            filled: Mutex::new(node.machine().flushed().into_keys().collect()),
             holders: Arc::default(),
         });
+        tokio::spawn(bodies.clone().keep_inheriting());
         let this = bodies.clone();
         node.peers()
             .on_message(move |_, Parcels::<true>(parcels)| this.transit.receive(parcels));
@@ -333,5 +340,6 @@ impl Observer for Bodies {
     fn replaced(&self, shard: ShardId) {
         // A refill may have been checked against the old state since the first discard.
         self.with_shelf(shard, Shelf::discard);
+        self.filled.lock().remove(&shard);
     }
 }

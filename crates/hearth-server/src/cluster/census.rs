@@ -1,6 +1,6 @@
 //! Asking every node how it stands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ impl Request for Question {
 pub(super) struct Answer {
     has_room: bool,
     led: Vec<Led>,
+    /// The shards whose bodies it is still copying.
+    unfilled: BTreeSet<ShardId>,
     loads: Vec<(ShardId, u64)>,
     surge: bool,
     last_invited: NodeId,
@@ -69,6 +71,7 @@ impl Steward {
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             led: led.collect(),
+            unfilled: self.bodies.unfilled(),
             loads,
             surge,
             last_invited: self.door.last_invited(),
@@ -82,6 +85,8 @@ impl Steward {
             (*node, answer.ok().and_then(Result::ok))
         };
         let answers = join_all(catalog.nodes().keys().map(ask)).await;
+        let answered = answers.iter().filter_map(|(_, answer)| answer.as_ref());
+        let unfilled: Vec<_> = answered.flat_map(|it| it.unfilled.clone()).collect();
         let mut census = Census {
             outlook: Outlook::default(),
             leaders: BTreeMap::new(),
@@ -94,6 +99,9 @@ impl Steward {
                 None => Health::Away(self.away_s(node)),
             };
             census.outlook.nodes.insert(node, health);
+        }
+        for shard in unfilled {
+            (census.outlook.shards.entry(shard)).and_modify(|progress| progress.settled = false);
         }
         census
     }

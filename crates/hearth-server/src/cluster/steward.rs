@@ -15,6 +15,7 @@ use super::census::Question;
 use super::door::Door;
 use super::load::Meter;
 use crate::Config;
+use crate::bodies::Bodies;
 use crate::node::{Newcomers, Node, Observer};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -24,6 +25,7 @@ const AMEND_WAIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Steward {
     pub(super) node: Arc<Node>,
+    pub(super) bodies: Arc<Bodies>,
     pub(super) door: Door,
     pub(super) meter: Arc<Meter>,
     /// For how long each node has had no link to this one.
@@ -32,9 +34,14 @@ pub(crate) struct Steward {
 
 impl Steward {
     /// It must be called inside the server's runtime.
-    pub(crate) fn start(node: &Arc<Node>, config: &Config) -> (Arc<Self>, Newcomers) {
+    pub(crate) fn start(
+        node: &Arc<Node>,
+        bodies: Arc<Bodies>,
+        config: &Config,
+    ) -> (Arc<Self>, Newcomers) {
         let steward = Arc::new(Self {
             node: node.clone(),
+            bodies,
             door: Door::new(config),
             meter: Arc::new(Meter::new()),
             away_s: Mutex::default(),

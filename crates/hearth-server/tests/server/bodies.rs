@@ -378,3 +378,26 @@ async fn a_wrapper_cannot_borrow_another_members_text() {
     assert_eq!(body(&cluster, 2, group, seq, renamed).await, None);
     no_want(&mut client).await;
 }
+
+#[tokio::test]
+async fn bodies_follow_a_shard_until_all_its_nodes_are_new() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let ((kept, first), (gone, second)) = (post(&owner, group), post(&owner, group));
+    let runs = [first, second].map(|run| attach(run, TEXT, false));
+    client.save(&runs).await;
+    let seq = client.save(&[retraction(&owner, group, gone)]).await[0];
+    until_copies(&cluster, TEXT, 3).await;
+    for _ in 0..3 {
+        let node = cluster.join(&cluster.token()).await.unwrap();
+        cluster.start_node(node);
+    }
+    (1..=3).for_each(|node| cluster.drain(node));
+    for node in 1..=3 {
+        cluster.until_drained(node).await;
+    }
+    until_copies(&cluster, TEXT, 3).await;
+    for node in 4..=6 {
+        assert_eq!(copies(&cluster.configs[&node].data, TEXT), 1);
+        assert!(body(&cluster, node, group, seq, kept).await.is_some());
+    }
+}

@@ -15,7 +15,7 @@ impl Cluster {
         make_token(&self.admin_client(1), &authority, valid_s)
     }
 
-    fn token(&self) -> Token {
+    pub(crate) fn token(&self) -> Token {
         self.token_by(self, 600).unwrap()
     }
 
@@ -27,8 +27,21 @@ impl Cluster {
         Ok(node.0.into())
     }
 
-    async fn join(&mut self, token: &Token) -> Result<usize, String> {
+    pub(crate) async fn join(&mut self, token: &Token) -> Result<usize, String> {
         self.join_at(token, anywhere()).await
+    }
+
+    pub(crate) fn drain(&self, node: usize) {
+        let drain = serde_json::json!({"node": node, "duty": "draining"});
+        (self.admin_client(1).post::<()>("/cluster/node", &drain)).unwrap();
+    }
+
+    pub(crate) async fn until_drained(&self, node: usize) {
+        eventually("the node is drained", async || {
+            let overview = self.admin(1, "/cluster").await;
+            (overview["nodes"][node - 1]["shards"] == 0 && overview["atRest"] == true).then_some(())
+        })
+        .await;
     }
 }
 
@@ -75,14 +88,8 @@ async fn a_node_with_an_empty_disk_finds_nodes_that_its_settings_do_not_name() {
     assert_eq!(cluster.join(&second).await, Ok(2));
     assert!(!cluster.configs[&3].peers.contains_key(&2));
     cluster.start_node(2);
-    let admin = cluster.admin_client(1);
-    let drain = serde_json::json!({"node": 1, "duty": "draining"});
-    admin.post::<()>("/cluster/node", &drain).unwrap();
-    eventually("node 2 leads everything", async || {
-        let overview = cluster.admin(1, "/cluster").await;
-        (overview["nodes"][0]["shards"] == 0 && overview["atRest"] == true).then_some(())
-    })
-    .await;
+    cluster.drain(1);
+    cluster.until_drained(1).await;
     cluster.start_node(3);
     cluster.ready().await;
     assert_eq!(cluster.admin(3, "/status").await["linked"][1], 2);
