@@ -41,8 +41,8 @@ pub(crate) struct Feeds {
     open: RwLock<HashMap<GroupId, Arc<Feed>>>,
     /// The size of all their buffers.
     buffered_bytes: AtomicUsize,
-    /// The sum of their audiences.
-    audience: AtomicUsize,
+    /// The sum of the audiences of those that have had a frame in the last second.
+    busy_audience: AtomicUsize,
 }
 
 /// A pump pulls from the replica for itself, so these only wake it.
@@ -205,11 +205,6 @@ impl Feed {
     fn audience(&self) -> usize {
         let downstream = self.downstream.lock().readers(Instant::now());
         self.readers.load(Relaxed).max(downstream)
-    }
-
-    /// The least time between frames.
-    fn interval(&self) -> Duration {
-        pace::interval_for(self.audience())
     }
 
     fn look_again(&self) {

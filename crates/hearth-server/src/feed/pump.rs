@@ -16,7 +16,7 @@ use hearth_core::{Checkpoint, Frame, FrameHeader, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::buffer::{self, Buffer};
-use super::{Contents, Feed, State};
+use super::{Contents, Feed, State, pace};
 use crate::read::{Asker, Confirmed, Line, Place, Reads, Replica};
 use crate::upstream::{Lane, Link, Upstream};
 
@@ -66,6 +66,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         seen: None,
         counted_bytes: 0,
         counted_audience: 0,
+        advanced: None,
     };
     let unread = async {
         sleep(buffer::KEEP).await;
@@ -82,7 +83,9 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
     }
     feed.supplier.send_replace(None);
     feeds.buffered_bytes.fetch_sub(pump.counted_bytes, Relaxed);
-    feeds.audience.fetch_sub(pump.counted_audience, Relaxed);
+    feeds
+        .busy_audience
+        .fetch_sub(pump.counted_audience, Relaxed);
 }
 
 struct Pump<'a> {
@@ -96,8 +99,10 @@ struct Pump<'a> {
     seen: Option<Signed<FrameHeader>>,
     /// This feed's part of the size of all feeds.
     counted_bytes: usize,
-    /// The same for their audiences.
+    /// The same for the audience of the busy ones.
     counted_audience: usize,
+    /// When it last had a frame.
+    advanced: Option<std::time::Instant>,
 }
 
 /// Why the pump stopped using a supplier.
@@ -183,7 +188,7 @@ impl Pump<'_> {
             if self.head < head {
                 continue;
             }
-            let interval = feed.interval();
+            let interval = self.interval();
             if self.head > before && interval >= TIMER_STEP {
                 sleep_until(started + interval).await;
             }
@@ -198,7 +203,7 @@ impl Pump<'_> {
     /// for it, which costs far more than the frame, so the larger the audience the longer it is
     /// waited for.
     async fn newest_frame(&self, replica: &Replica, count: u32) -> Result<Option<Frame>, Problem> {
-        let deadline = Instant::now() + (2 * self.feed.interval()).min(BODY_WAIT);
+        let deadline = Instant::now() + (2 * self.interval()).min(BODY_WAIT);
         loop {
             let unsealed = replica.newest(self.head, count)?;
             if Instant::now() + TIMER_STEP > deadline || !unsealed.lacks_a_body() {
@@ -244,7 +249,7 @@ impl Pump<'_> {
                                 if let Some(header) = &unconfirmed {
                                     link.show(header.clone())?;
                                 }
-                                if feed.interval() >= TIMER_STEP {
+                                if pace::interval_for(feed.audience()) >= TIMER_STEP {
                                     link.report_audience(group, feed.audience())?;
                                 }
                             }
@@ -270,20 +275,31 @@ impl Pump<'_> {
         Ok(())
     }
 
-    /// What the buffer may hold. A reader who falls out of it costs a read of the log, so when memory
-    /// is short it goes to the feeds with the most readers.
-    fn allowance_bytes(&mut self) -> usize {
-        let (feeds, audience) = (&self.reads.feeds, self.feed.audience());
+    /// The least time between frames. All busy feeds share the threads that send, so each is paced
+    /// as if it had at least half their readers.
+    fn interval(&self) -> Duration {
+        let all = self.reads.feeds.busy_audience.load(Relaxed);
+        pace::interval_for(self.feed.audience().max(all / 2))
+    }
+
+    /// Counts the feed's readers among the busy ones, or ceases to.
+    fn count_audience(&mut self, now: std::time::Instant) {
+        let is_busy = self.advanced.is_some_and(|at| now - at < TICK);
+        let audience = if is_busy { self.feed.audience() } else { 0 };
         let counted = std::mem::replace(&mut self.counted_audience, audience);
-        let change = audience.wrapping_sub(counted);
-        let all = feeds
-            .audience
-            .fetch_add(change, Relaxed)
-            .wrapping_add(change);
-        match feeds.buffered_bytes.load(Relaxed) > ALL_FEEDS_BYTES {
-            true => (ALL_FEEDS_BYTES / all.max(1) * audience).clamp(LEAST_FEED_BYTES, FEED_BYTES),
-            false => FEED_BYTES,
+        let all = &self.reads.feeds.busy_audience;
+        all.fetch_add(audience.wrapping_sub(counted), Relaxed);
+    }
+
+    /// What the buffer may hold. A reader who falls out of it costs a read of the log, so when memory
+    /// is short it goes to the busy feeds with the most readers.
+    fn allowance_bytes(&self) -> usize {
+        let feeds = &self.reads.feeds;
+        if feeds.buffered_bytes.load(Relaxed) <= ALL_FEEDS_BYTES {
+            return FEED_BYTES;
         }
+        let each_bytes = ALL_FEEDS_BYTES / feeds.busy_audience.load(Relaxed).max(1);
+        (each_bytes * self.counted_audience).clamp(LEAST_FEED_BYTES, FEED_BYTES)
     }
 
     /// Adds what is new and lets go of what is old, in one step, so that readers wake once.
@@ -306,8 +322,12 @@ impl Pump<'_> {
             }
             None => None,
         };
-        let most_bytes = self.allowance_bytes();
-        let (now, mut state) = (std::time::Instant::now(), self.feed.state.write());
+        let now = std::time::Instant::now();
+        if !frames.is_empty() {
+            self.advanced = Some(now);
+        }
+        self.count_audience(now);
+        let (most_bytes, mut state) = (self.allowance_bytes(), self.feed.state.write());
         let State::Open(contents) = &mut *state else {
             unreachable!("a feed is open while its pump has a supplier");
         };
