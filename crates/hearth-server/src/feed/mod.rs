@@ -108,6 +108,7 @@ pub(crate) struct Feed {
     /// were last served, so under overload each waits one round and none waits two.
     crowd_bell: OnceLock<Notify>,
     readers: AtomicUsize,
+    strain: pace::Strain,
     downstream: Mutex<pace::Downstream>,
     /// Wakes the pump.
     news: Notify,
@@ -138,6 +139,7 @@ impl Feed {
             bell: Notify::new(),
             crowd_bell: OnceLock::new(),
             readers: AtomicUsize::new(0),
+            strain: pace::Strain::default(),
             downstream: Mutex::default(),
             news: Notify::new(),
             checkpoint_due: AtomicBool::new(true),
@@ -201,10 +203,12 @@ impl Feed {
         self.downstream.lock().report(readers, Instant::now());
     }
 
-    /// The most readers here, or on any one relay downstream.
+    /// The most readers here, or on any one relay downstream. A crowd that is behind counts for more.
     fn audience(&self) -> usize {
         let downstream = self.downstream.lock().readers(Instant::now());
-        self.readers.load(Relaxed).max(downstream)
+        self.strain
+            .weigh(self.readers.load(Relaxed))
+            .max(downstream)
     }
 
     fn look_again(&self) {

@@ -67,6 +67,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         counted_bytes: 0,
         counted_audience: 0,
         advanced: None,
+        reviewed: std::time::Instant::now(),
     };
     let unread = async {
         sleep(buffer::KEEP).await;
@@ -103,6 +104,8 @@ struct Pump<'a> {
     counted_audience: usize,
     /// When it last had a frame.
     advanced: Option<std::time::Instant>,
+    /// When the crowd's strain was last reviewed.
+    reviewed: std::time::Instant,
 }
 
 /// Why the pump stopped using a supplier.
@@ -282,8 +285,12 @@ impl Pump<'_> {
         pace::interval_for(self.feed.audience().max(all / 2))
     }
 
-    /// Counts the feed's readers among the busy ones, or ceases to.
+    /// Weighs the feed's readers, and counts them among the busy ones or ceases to.
     fn count_audience(&mut self, now: std::time::Instant) {
+        if now - self.reviewed >= TICK * 9 / 10 {
+            self.reviewed = now;
+            self.feed.strain.review();
+        }
         let is_busy = self.advanced.is_some_and(|at| now - at < TICK);
         let audience = if is_busy { self.feed.audience() } else { 0 };
         let counted = std::mem::replace(&mut self.counted_audience, audience);

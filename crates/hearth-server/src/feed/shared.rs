@@ -1,6 +1,7 @@
 //! One frame, encoded once for each kind of reader.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use hearth_core::log::frame::follows;
@@ -60,6 +61,8 @@ impl Filter {
 pub(super) struct SharedFrame {
     /// The last number covered.
     pub(super) last: Seq,
+    /// When it entered the buffer.
+    pub(super) made: Instant,
     /// About the size of its longest message.
     pub(super) size_bytes: usize,
     forms: Mutex<Forms>,
@@ -81,12 +84,13 @@ struct Kept {
 }
 
 impl SharedFrame {
-    pub(super) fn new(frame: Frame, last: Seq) -> Self {
+    pub(super) fn new(frame: Frame, last: Seq, made: Instant) -> Self {
         let sections = frame.sections.iter().map(|section| {
             section.entries.len() + section.bodies.as_ref().map_or(0, |bodies| bodies.len())
         });
         Self {
             last,
+            made,
             size_bytes: ENVELOPE_BYTES + frame.header.bytes.len() + sections.sum::<usize>(),
             forms: Mutex::new(Forms {
                 frame,

@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 
+use hearth_core::wire::call::GetView;
 use hearth_core::wire::{ClientMessage, Pass, ProblemCode, ServerMessage};
 use hearth_core::{Action, Device, SecretKey, cbor};
 use hearth_server::relay::Relay;
@@ -95,6 +96,17 @@ async fn only_members_read_a_private_group() {
         let mut outsider = Reader::as_member(address, after(group, 0), &stranger).await;
         assert_eq!(outsider.end().await.error, ProblemCode::Forbidden);
         assert_eq!(outsider.cursor, 0);
+
+        let get = GetView {
+            group: group.id,
+            keys: Vec::new(),
+            newest: vec![0],
+            bodies: 1,
+        };
+        let view = member.client.call(get.clone(), Some(&paths.owner)).await;
+        assert_eq!(&view.unwrap().bodies[0].bytes[..], b"secret");
+        let refused = outsider.client.call(get, Some(&stranger)).await;
+        assert_eq!(refused.unwrap_err().error, ProblemCode::Forbidden);
     }
 }
 

@@ -79,19 +79,27 @@ async fn a_reader_crosses_from_the_log_to_live_frames_with_no_gap() {
 #[tokio::test]
 async fn a_reader_who_stops_reading_holds_up_nobody_and_misses_nothing() {
     let (cluster, mut writer, owner, group) = founded(1).await;
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_recv_buffer_size(64 << 10).unwrap();
-    let slow = Client::over(socket.connect(cluster.address(1)).await.unwrap()).await;
-    let mut slow = Reader::over(slow, after(group, 0)).await;
-    let mut quick = cluster.reader(1, group).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let (mut slow, mut quick) = (Vec::new(), Vec::new());
+    for address in [cluster.address(1), relay.address()] {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let client = Client::over(socket.connect(address).await.unwrap()).await;
+        slow.push(Reader::over(client, after(group, 0)).await);
+        quick.push(Reader::start(address, after(group, 0)).await);
+    }
     // More than the socket's buffers and the feed's hold together.
     let mut last = 0;
     for _ in 0..450 {
         last = writer.post(&owner, group, &[7; 60_000]).await.1;
-        quick.reach(last).await;
+        for reader in &mut quick {
+            reader.reach(last).await;
+        }
     }
-    slow.reach(last).await;
-    assert_eq!(slow.entries, quick.entries);
+    for (mut slow, quick) in slow.into_iter().zip(quick) {
+        slow.reach(last).await;
+        assert_eq!(slow.entries, quick.entries);
+    }
 }
 
 #[tokio::test]
@@ -102,32 +110,40 @@ async fn a_filter_leaves_out_other_channels_but_not_their_numbers_or_retractions
         .act(&owner, general, Action::CreateChannel { name })
         .await;
     let tides = Group { channel, ..general };
-    let filtered = |channels: &[u16], bodies| {
-        let channels = Some(channels.to_vec());
-        let follow = Follow {
-            channels,
-            bodies,
-            ..after(general, 3)
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut paths = Vec::new();
+    for address in [cluster.address(1), relay.address()] {
+        let filtered = async |channels: &[u16], bodies| {
+            let channels = Some(channels.to_vec());
+            let follow = Follow {
+                channels,
+                bodies,
+                ..after(general, 3)
+            };
+            let mut reader = Reader::start(address, follow).await;
+            reader.head().await;
+            reader
         };
-        Reader::start(cluster.address(1), follow)
-    };
-    let mut readers = [
-        filtered(&[1], true).await,
-        filtered(&[0], false).await,
-        filtered(&[], true).await,
-    ];
+        paths.push([
+            filtered(&[1], true).await,
+            filtered(&[0], false).await,
+            filtered(&[], true).await,
+        ]);
+    }
     let (post, _) = writer.post(&owner, general, b"in general").await;
     writer.post(&owner, tides, b"in tides").await;
     writer.act(&owner, general, Action::Retract { post }).await;
-    for reader in &mut readers {
-        reader.reach(6).await;
+    for mut readers in paths {
+        for reader in &mut readers {
+            reader.reach(6).await;
+        }
+        let numbers = |reader: &Reader| Vec::from_iter(reader.entries.keys().copied());
+        assert_eq!(
+            readers.each_ref().map(numbers),
+            [&[5, 6][..], &[4, 6], &[6]]
+        );
+        assert_eq!(readers.each_ref().map(|it| it.bodies.len()), [1, 0, 0]);
     }
-    let numbers = |reader: &Reader| Vec::from_iter(reader.entries.keys().copied());
-    assert_eq!(
-        readers.each_ref().map(numbers),
-        [&[5, 6][..], &[4, 6], &[6]]
-    );
-    assert_eq!(readers.each_ref().map(|it| it.bodies.len()), [1, 0, 0]);
 }
 
 #[tokio::test]

@@ -202,6 +202,11 @@ async fn a_cut_off_relay_confirms_nothing_and_lets_nobody_in() {
     wire.carries.send_replace(true);
     assert_eq!(reader.head().await, last);
     reader.reach(last).await;
+    let calls_work = async || reader.client.call(newest(group), Some(&owner)).await.ok();
+    eventually("the relay has a link for calls again", calls_work).await;
+    let mut newcomer = Reader::as_member(relay.address(), after(group, seq - 1), &owner).await;
+    newcomer.reach(last).await;
+    assert!(newcomer.bodies.is_empty());
 }
 
 #[tokio::test]

@@ -44,7 +44,6 @@ pub(super) enum Admittance {
 
 struct Held {
     frame: Arc<SharedFrame>,
-    since: Instant,
     /// When a reader was last known to have taken it.
     wanted: Instant,
     /// Whether one has since.
@@ -118,11 +117,10 @@ impl Buffer {
         if header.last <= self.head {
             return Ok(());
         }
-        let frame = Arc::new(SharedFrame::new(frame.clone(), header.last));
+        let frame = Arc::new(SharedFrame::new(frame.clone(), header.last, now));
         self.size_bytes += frame.size_bytes;
         self.frames.push_back(Held {
             frame: frame.clone(),
-            since: now,
             wanted: now,
             taken: AtomicBool::new(false),
             posts: Vec::new(),
@@ -203,7 +201,7 @@ impl Buffer {
         while let Some(oldest) = self.frames.front() {
             let crowded = self.size_bytes > most_bytes && self.frames.len() > 1;
             let is_wanted = oldest.taken.load(Relaxed) || now.duration_since(oldest.wanted) < KEEP;
-            if !crowded && is_wanted && now.duration_since(oldest.since) < KEEP_AT_MOST {
+            if !crowded && is_wanted && now.duration_since(oldest.frame.made) < KEEP_AT_MOST {
                 break;
             }
             let Held { frame, posts, .. } = self.frames.pop_front().expect("just seen");
