@@ -114,7 +114,7 @@ impl Client {
         let Session { now_ms, outbox, .. } = &mut self.session;
         let (queued, edit) = outbox.draft(*now_ms, device, group, writing, nonce)?;
         let id = queued.draft.id;
-        outbox.enqueue(*now_ms, device, queued, &edit.action)?;
+        outbox.enqueue(*now_ms, device, queued, &edit)?;
         Ok(id)
     }
 

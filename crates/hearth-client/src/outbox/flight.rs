@@ -36,7 +36,7 @@ impl Outbox {
     pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
         (self.offline_ms, self.credit) = (None, credit as usize);
         self.flights.clear();
-        (self.unanswered, self.live_flights, self.cut_off) = ([0; 4], 0, false);
+        (self.unanswered, self.live_flights, self.cut_off) = ([0; 5], 0, false);
         let numbers: Vec<_> = self.lanes.keys().copied().collect();
         for number in numbers {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use hearth_core::wire::{AttachedBody, Submission};
-use hearth_core::{Action, Blob, Class, Device, Did, EditId, GroupId, PublicKey, limits};
+use hearth_core::{Action, Blob, Class, Device, Did, Edit, EditId, GroupId, PublicKey, limits};
 
 use super::edit::{Pending, State, Topic};
 
@@ -12,6 +12,8 @@ use super::edit::{Pending, State, Topic};
 const RUN_EDIT_BYTES: usize = limits::RUN_BYTES / 2;
 /// The most bytes of bodies that go with one run. Further ones are fetched when they are wanted.
 const RUN_BODY_BYTES: usize = limits::CLIENT_MESSAGE_BYTES / 2;
+/// The longest backlog that is hurried.
+const HURRIED_EDITS: usize = 2048;
 
 /// The queues of a lane, in the order that they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,14 +21,17 @@ pub(super) enum Kind {
     Withdrawal,
     Moderation,
     Live,
+    /// The start of the backlog's chain, sent as live because a member waits for an edit in it.
+    Hurried,
     Backlog,
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 4] = [
+    pub(super) const ALL: [Self; 5] = [
         Self::Withdrawal,
         Self::Moderation,
         Self::Live,
+        Self::Hurried,
         Self::Backlog,
     ];
 
@@ -122,7 +127,7 @@ impl Queue {
 pub(super) struct Lane {
     pub(super) key: LaneKey,
     pub(super) sealer: Sealer,
-    pub(super) queues: [Queue; 4],
+    pub(super) queues: [Queue; 5],
 }
 
 impl Lane {
@@ -142,10 +147,10 @@ impl Lane {
         offline: bool,
         stuck_ms: u64,
     ) -> (Option<EditId>, bool) {
-        let [_, moderation, live, old] = &self.queues;
+        let [_, moderation, live, hurried, old] = &self.queues;
         let standing = || {
-            let joining = live.newest(Topic::Membership);
-            joining.or_else(|| old.newest(Topic::Membership))
+            let mut queues = [live, old, hurried].into_iter();
+            queues.find_map(|queue| queue.newest(Topic::Membership))
         };
         match action.class() {
             Class::Withdrawal => return (None, backlog || offline),
@@ -153,20 +158,51 @@ impl Lane {
             Class::Ordinary => {}
         }
         if backlog {
-            return (old.tail().or_else(|| live.tail()), true);
+            return (self.backlog_tail().or_else(|| live.tail()), true);
         }
         // An edit that names one in the backlog would hold up the live chain while it waits. Leaving
         // before the backlog is in would get all of it rejected.
-        let names = action.names();
-        let follows_backlog = offline && live.tail().is_none()
-            || old.open().any(|edit| names.contains(&Some(edit.draft.id)))
-            || matches!(action, Action::Leave {})
-            || Topic::switch(action).is_some_and(|switch| old.newest(switch).is_some());
-        if follows_backlog && let Some(tail) = old.tail() {
-            return (Some(tail), true);
+        let is_patient = offline && live.tail().is_none() || matches!(action, Action::Leave {});
+        if (is_patient || self.needs_backlog(action))
+            && let Some(tail) = self.backlog_tail()
+        {
+            let is_long = old.edits.len() > HURRIED_EDITS;
+            return (Some(tail), offline || is_patient || is_long);
         }
         let stuck = live.waits > 0 && live.moved_ms < stuck_ms;
         (live.tail().filter(|_| !stuck).or_else(standing), false)
+    }
+
+    fn backlog_tail(&self) -> Option<EditId> {
+        let [.., hurried, old] = &self.queues;
+        old.tail().or_else(|| hurried.tail())
+    }
+
+    /// Whether `action` names an edit in the backlog, or changes a switch that one sets.
+    fn needs_backlog(&self, action: &Action) -> bool {
+        let (names, switch) = (action.names(), Topic::switch(action));
+        let mut queued = self.queues[Kind::Hurried as usize..]
+            .iter()
+            .flat_map(Queue::open);
+        queued.any(|edit| names.contains(&Some(edit.draft.id)) || Some(edit.topic) == switch)
+    }
+
+    /// The queue for an edit. A live one that follows the backlog hurries all of it. Runs in flight
+    /// may be waiting for their turn, so their edits are sent again.
+    pub(super) fn admit(&mut self, edit: &Edit, backlog: bool) -> Kind {
+        let kind = Kind::of(edit.action.class(), backlog);
+        let follows =
+            kind == Kind::Live && edit.after.is_some() && edit.after == self.backlog_tail();
+        if !(follows && self.needs_backlog(&edit.action)) {
+            return kind;
+        }
+        let [.., hurried, old] = &mut self.queues;
+        old.base += old.edits.len();
+        for mut edit in old.edits.drain(..).filter(Pending::is_open) {
+            (edit.state, edit.backlog) = (State::Ready, false);
+            hurried.edits.push_back(edit);
+        }
+        Kind::Hurried
     }
 
     pub(super) fn erase(&mut self, posts: &BTreeSet<u64>) {
@@ -181,7 +217,7 @@ impl Lane {
 
     /// Moves the live chain behind the backlog. Nothing may be in flight.
     pub(super) fn demote(&mut self) {
-        let [_, _, live, old] = &mut self.queues;
+        let [_, _, live, _, old] = &mut self.queues;
         // Until a founding is in, the backlog halts on `unknown_group`, and would never reach it.
         if live.newest(Topic::Founding).is_some() {
             return;

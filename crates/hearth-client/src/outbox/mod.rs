@@ -39,7 +39,7 @@ pub(crate) struct Outbox {
     lanes: BTreeMap<u64, Box<Lane>>,
     numbers: BTreeMap<LaneKey, u64>,
     /// For each kind, the lanes that may have something to send. They take turns.
-    ready: [VecDeque<u64>; 4],
+    ready: [VecDeque<u64>; 5],
     /// The queues that have parked edits, by when they resume.
     parked: BTreeSet<(u64, QueueId)>,
     /// The same queues, by the edits that they wait for.
@@ -47,7 +47,7 @@ pub(crate) struct Outbox {
     /// Unanswered runs by token, so oldest first.
     flights: BTreeMap<u64, Flight>,
     /// For each kind, the edits in those runs.
-    unanswered: [usize; 4],
+    unanswered: [usize; 5],
     /// How many of those runs are not backlog.
     live_flights: usize,
     /// The subjects of the queued retractions.
@@ -131,7 +131,7 @@ impl Outbox {
         if device.draft(group, &edit)? != queued.draft {
             return Err(Invalid::Mismatch("the id of a queued edit"));
         }
-        self.enqueue(now_ms, device, queued, &edit.action)
+        self.enqueue(now_ms, device, queued, &edit)
     }
 
     pub(crate) fn enqueue(
@@ -139,8 +139,9 @@ impl Outbox {
         now_ms: u64,
         device: &Device,
         queued: Queued,
-        action: &Action,
+        edit: &Edit,
     ) -> Result<(), Invalid> {
+        let action = &edit.action;
         let pinned = action.content().map(|content| content.size as usize);
         if (queued.body.as_ref()).is_some_and(|body| pinned != Some(body.len())) {
             return Err(Invalid::Mismatch("the size of an edit's body"));
@@ -150,7 +151,8 @@ impl Outbox {
             Some(&number) => number,
             None => self.add_lane(key, Sealer::Device(device.clone())),
         };
-        let kind = Kind::of(action.class(), queued.backlog);
+        let lane = self.lanes.get_mut(&number).expect("a listed lane");
+        let kind = lane.admit(edit, queued.backlog);
         self.add_edit(now_ms, (number, kind), queued, action);
         Ok(())
     }

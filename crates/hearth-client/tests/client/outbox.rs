@@ -121,6 +121,25 @@ fn what_is_written_while_connecting_is_live_unless_connecting_has_failed() {
 }
 
 #[test]
+fn a_live_edit_that_needs_a_queued_one_takes_a_short_backlog_along() {
+    for (count, hurried) in [(100, true), (2100, false)] {
+        let mut world = World::offline();
+        let backlog = queue(&mut world, count);
+        begin_slow_drain(&mut world);
+        let sent_before = world.submissions().len();
+        let reaction = world.write("ann", react(backlog[count - 1], true));
+        world.drain();
+        let numbers = backlog
+            .iter()
+            .chain([&reaction])
+            .map(|id| world.seq_of(*id));
+        assert!(numbers.eq(6..=6 + count as u64));
+        let later = world.submissions().split_off(sent_before);
+        assert!(later.iter().all(|run| run.backlog != hurried));
+    }
+}
+
+#[test]
 fn live_writes_moderation_and_retractions_overtake_the_backlog() {
     let mut world = World::offline();
     let old = world.host.post("owner", 0, "old");
