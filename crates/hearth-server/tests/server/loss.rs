@@ -95,6 +95,8 @@ async fn a_chain_of_relays_passes_on_what_readers_have_seen_and_the_new_epoch() 
         cluster.connect(1).await.save(&owner.posts(group, 1)).await;
     }
     let mut reader = Reader::start(far.address(), after(followed, 0)).await;
+    // From here on its frames come through the relays' feeds.
+    reader.head().await;
     let saved = cluster
         .connect(1)
         .await
