@@ -69,7 +69,7 @@ I expected the sends to be the whole problem. Three other things came first.
 3. **Falling out of the buffer fed itself.** At 10,000 entries a second, more than the load tool could read, all 5,000 readers passed the
    5-second buffer and turned to the nodes for the log and for each body. A node used 66 s of CPU. Frames now stay while anyone is still
    taking them, up to 30 s and 64 MiB; the node used 27 s, and readers got 94 GB in place of 53. That run also had `sendfile` and CUBIC, and its readers still did not catch up.
-   Past the buffer, reads of the log are not shared between readers.
+   Past the buffer, reads of the log are not shared between readers. `worst-day.md` has what a storm added to this.
 
 ## Smaller choices
 

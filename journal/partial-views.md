@@ -17,8 +17,9 @@ Opening 50 old posts, 4,000 entries after the checkpoint (`experiments/client/ta
 | From the tail | 32,025 |
 | From the log | 687,960, and at least one more round trip |
 
-We use the tail, and keep the log as the fallback. Something has to cover a view that was just restored or has just opened a channel, and
-waiting for the next checkpoint would stall exactly the moment at which someone looks.
+We use the tail. Something has to cover a view that was just placed or restored, or has just opened a channel, and waiting for the next
+checkpoint would stall exactly the moment at which someone looks. That was the log at first. Such a view now takes the page as of the head,
+signed by the host (see `worst-day.md`), and shows it once its frames have reached that number.
 
 ## What a view can check
 
@@ -26,8 +27,8 @@ A checkpoint arrives after the frames have passed its number. For the log's root
 each. Pages cannot be rolled back like that, so it compares only pages that have not changed since the checkpoint, eight at a time, every 15 to
 30 s. A page that changes all the time, such as a busy channel's count, is compared only once it goes quiet.
 
-After drift the view could restart from the checkpoint that it has just failed, but its number would fall. It drops what it holds and waits
-for a checkpoint at or past its number. Only a signed checkpoint of a later epoch lowers it; a head is not signed.
+After drift the view could restart from the checkpoint that it has just failed, but its number would fall. It drops what it holds and starts
+again at the head, once that is at or past its number. Only signed pages of a later epoch lower it; a probe's answer is not signed.
 
 ## Do the tests have teeth?
 

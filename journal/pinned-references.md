@@ -41,3 +41,7 @@ rare enough to pay for a fetch.
   with a place erases on a node, and clients erase by author and post.
 - A body takes one hop and its entry two or three, so we assumed that the body is always first. Under a fan-out to 1,000 readers its link was
   read late, frames went out without bodies, and every reader then asked for each one, which made the link later still.
+  A thread of its own for that link was not enough at 64,000 edits a second. Light loads of bodies now share Raft's link, in one packed
+  message, so they cost no send or wake-up of their own. That thread's share of the worst day's profile fell from 1.8% to 0.1%.
+- Every erasure wrote zeros to a file, even for a body that was still only in memory, and most retractions are of new posts. The cache now
+  writes twice a second, and such a body never reaches the disk. The price is that a crash loses half a second of cached bodies, not a tenth.

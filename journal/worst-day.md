@@ -1,0 +1,88 @@
+# The worst day: first views, and a crowd beside a storm
+
+## The problem
+
+`worst-day.toml` missed all 13 limits, and saved 5,200 edits a second. Our guess was that reads starved writes because nothing ranked
+them. That was true, and the least of seven causes. Each hid the next.
+
+**How the figures were taken.** One run each, on a 32-core AMD EPYC virtual machine, of the worst day cut to 25 s, with 200,000 edits of
+history, the storm at 6 s and no fault. Compilers shared the load tool's cores in most runs, and writes got faster meanwhile. So only
+large differences mean anything. The paced group cannot drain in 25 s.
+
+| Step | Hot verdict in the storm, p99 | Hot visible, p99 | Returning servers' views, p99 | A node's memory |
+|---|---|---|---|---|
+| Start | never | never | never | 4,575 MiB |
+| 1. Views start at the head, and reads take turns | 6,369 ms | 3,533 ms | 4,241 of 7,978 had them | 1,916 MiB |
+| 2. Feeds get memory by their readers | 1,376 ms | 1,430 ms | 8.6 s | 2,402 MiB |
+| 3 and 4. The tool's slow lane, and less backlog in flight | 130 ms | 927 ms | 5.3 s | 1,995 MiB |
+| 5 and 6. Busy feeds share one pace, and backlog gives way | 133 ms | 495 ms | 8.9 s | 1,999 MiB |
+
+## 1. A first view cost the square of the load
+
+A view began at a checkpoint, up to four seconds old, and then took every entry since. In a storm both the number of views and the length of
+that tail grow with a group's size. By arithmetic, 75,000 views at 150,000 edits a second come to about 250 GB of tails. Each also opened a
+feed, probed it, and looked up 50 bodies by verdict. The threads for clients took 30% of all processes' time, and the apply threads 14%.
+
+| Option | Verdict |
+|---|---|
+| Encode the tail once, and share it | Saves the encoding but not the bytes, which readers must still take and apply. |
+| Checkpoint more often | Shortens the tail in proportion, and multiplies the cost of flushing. |
+| Send only the entries that touch the pages | The host signs sections, not single entries, so nothing would prove that a retraction was not left out. |
+| **The host signs the pages as they are now** | One call. Chosen. |
+
+Only the last was built. It gives up a Merkle proof for the first pages, but a proof leads only to the same host's signature. The reader
+still gets the log's peaks, and holds its root and its pages against later checkpoints. The reply was confirmed by a majority after the call
+arrived, so it is as good as a probe: a returning server needs no feed at all. Its bodies come from the pages just read, with no look-up.
+
+A view now costs a node about 0.4 ms. We had planned to cache replies for each group and channel, on relays too. At that price it would
+save a few seconds of one core in a storm, and add a place from which a retracted body must be erased. So there is no cache.
+
+The same call replaced reading the log to bring an old page up to date (see `partial-views.md`).
+
+Reads run on threads of low priority, three at a time from each of three lines: feeds, relays and clients. A client stands in line once.
+We did not measure this apart from the new call.
+
+## 2. The hot feed lost its buffer to the small ones
+
+Feeds share 128 MiB, and past that each was cut to 64 KiB. A storm fills that in five seconds. The hot group's readers, one frame behind,
+then turned to the nodes for the log, which a relay gets without bodies, and then for each body. Their sockets grew to megabytes each, and
+the kernel spent 19% of the machine's busy time on fresh pages. Memory now goes by readers, and a socket holds 128 KiB unsent.
+
+We had also meant to share reads of the log between readers who are behind. With views at the head and this mended, crowds no longer go there.
+
+## 3. The load tool delayed its own verdicts
+
+The median verdict took 1.3 s, while a timer in the gate showed 170 ms. A worker runs 13,000 personal servers on one thread, and hundreds that
+were checking views stood in its run queue. Its measure of lateness missed that, since the schedule is polled ahead of the queue. They now
+enter one at a time. All 8,000 check their views in full, where 200 did.
+
+## 4. Live edits waited behind backlog
+
+A live edit can pass other shards' backlog but not its own. In `storm.toml` one shard has live edits. Here all have, or have reads, so live
+edits were in flight for 130 to 190 ms, as long as backlog. With a target of 15 ms in place of 120 they took 15 to 25 ms, and the storm
+still ran at 150,000 to 200,000 edits a second. `overload.md` has the window that came of this.
+
+## 5. Small groups were paced as if they were alone
+
+Frames were paced by each group's own audience. A group of 130 readers, draining its backlog, could then send 21,000 messages a second, against
+the hot group's 54,000, and there are dozens of them. Each busy feed is now paced as if it had half of all busy feeds' readers. A crowd's
+backlog is also held to 10,000 entries a second, since a group with 130 readers had been allowed 115,000. These rates are by
+arithmetic. A relay's CPU time over the run did not change; the hot group's p99 late in the storm halved.
+
+## 6. The pace assumed the hardware
+
+Five thousand readers of 4,000 live and 6,000 queued entries a second take 13.6 GB a second. Two 3-core relays send that with about 2.3 cores
+each. When the readers were starved of processor time, the fixed pace left them ever further behind, until they fell out of the buffer
+and bodies never came. Now a crowd counts double for each second in which a quarter of its frames are taken late, up to eight times. That slows
+backlog and lengthens frames. With private groups and TLS, the hot group's median rose to 900 ms and was back at 200 ms two seconds later.
+
+The signal is late: sockets hide the first 400 ms or so. It prevents a collapse, and does not hold a limit.
+
+## 7. A few live edits joined the backlog
+
+The limit for the slowest hot edit is 1.5 s, and some took 20 s or more, because they waited in the paced backlog.
+
+- An edit written between `connect` and the server's greeting counted as written offline.
+- About a dozen in each run revise a post, or toggle a reaction, that a queued edit also changes. They must follow it. The outbox now sends
+  such a backlog as live, if it has at most 2,048 edits. Our first version moved it into the live queue, where it held up the member's other
+  edits, and a test said so.
