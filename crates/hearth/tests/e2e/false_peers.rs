@@ -113,6 +113,8 @@ fn a_server_that_cannot_confirm_its_members_gives_an_unchosen_peer_nothing_priva
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_private_with(&[&b]);
+    // The counts below cover every group that the two share.
+    b.texts("Fireside");
     dev.go_offline("home-b");
     a.post(group, "between us");
     a.ok(&["read", group]);
