@@ -3,6 +3,9 @@
 use std::io::{self, Write};
 use std::path::Path;
 
+/// How the name of a draft begins. One is left behind if the process is killed.
+pub(crate) const DRAFT: &str = "unfinished-";
+
 /// Makes or replaces a file, durably and in one step, for its owner's eyes only.
 pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = draft_of(path)?;
@@ -12,7 +15,7 @@ pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// A file beside `path` that is removed unless it is [kept](keep).
 pub(crate) fn draft_of(path: &Path) -> io::Result<tempfile::NamedTempFile> {
-    tempfile::NamedTempFile::new_in(folder_of(path)?)
+    tempfile::NamedTempFile::with_prefix_in(DRAFT, folder_of(path)?)
 }
 
 /// Puts a draft at `path`, durably.

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use data_encoding::HEXLOWER;
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Heritage;
@@ -65,7 +65,8 @@ impl Restored {
     }
 }
 
-/// Writes the cluster into `folder`, whole or not at all. Returns each node's configuration file.
+/// Writes the cluster into `folder`, which stays empty if that fails. Returns each
+/// node's configuration file.
 pub(crate) fn restore(
     backup: &Path,
     host_key: &Path,
@@ -84,9 +85,8 @@ pub(crate) fn restore(
         host_key.display()
     );
     ensure_empty(folder)?;
-    let parent = files::folder_of(folder)?;
-    fs::create_dir_all(&parent)?;
-    let draft = tempfile::tempdir_in(&parent)?;
+    fs::create_dir_all(folder)?;
+    let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
     layout.shards = shards;
     let paths = layout.write(draft.path())?;
     let configs = paths.iter().map(|path| Config::load(path));
@@ -102,11 +102,19 @@ pub(crate) fn restore(
     let restored = import(&mut reader, &store)?;
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
 
-    let placed = |path: &PathBuf| Ok(folder.join(path.strip_prefix(draft.path())?));
-    let paths = paths.iter().map(placed).collect::<Result<_>>()?;
-    fs::rename(draft.path(), folder)
-        .with_context(|| format!("cannot make {}", folder.display()))?;
-    File::open(parent)?.sync_all()?;
+    // Nothing is founded without the first node, so its folder goes last.
+    let mut paths = paths
+        .into_iter()
+        .map(|path| Ok(path.strip_prefix(draft.path())?.to_owned()))
+        .collect::<Result<Vec<_>>>()?;
+    let homes = paths.iter().rev().filter_map(|path| path.parent());
+    for name in [Path::new("authority")].into_iter().chain(homes) {
+        fs::rename(draft.path().join(name), folder.join(name))?;
+        File::open(folder)?.sync_all()?;
+    }
+    paths
+        .iter_mut()
+        .for_each(|path| *path = folder.join(&*path));
     Ok(paths)
 }
 

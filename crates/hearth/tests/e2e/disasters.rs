@@ -60,7 +60,8 @@ fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
         command.arg(format!("--node={client},{peer},{admin}"));
     }
     let output = command.output().unwrap();
-    assert_eq!(output.status.success(), dev.dir().join("restored").exists());
+    let written = fs::read_dir(dev.dir().join("restored")).map_or(0, Iterator::count);
+    assert_eq!(written, if output.status.success() { 4 } else { 0 });
     String::from_utf8(output.stderr).unwrap()
 }
 
