@@ -23,6 +23,12 @@ expects it to hold, so each source first confirms its shard with a majority and 
 one after another, 64 busy ones could take four minutes. The catalog is read last, since a snapshot with a group that the catalog lacks would
 let that group be founded again in another shard.
 
+Our first version asked each replica once. Under a trial that killed a node every two seconds, it used up a shard's three and failed. It now
+goes round them for 20 seconds, and begins a shard again if its source dies.
+
+The trial was 323,209 entries in 12 groups on five nodes, which made 66.7 MB. `hearth audit` gave the same roots for every group on the old
+cluster, on a restore to four nodes with the first then killed, and on a restore to one node from a backup whose source had died halfway.
+
 ## A restore founds a new cluster
 
 The first thought was to load a backup into a running, empty cluster. That needs a way to replace state under Raft, and the empty cluster
@@ -44,7 +50,7 @@ could not take each shard from its most advanced survivor. So `recover` uses the
 Two faults showed only when this was followed through:
 
 - The operator's word stayed on the node that was asked. With three nodes that one is in every shard. With six, a shard elsewhere never
-  resumed. It now goes to every node.
+  resumes. It now goes to every node.
 - The client library reloaded a view in a new epoch, but `hearth follow` ended with an error while it did. Had it gone on, it would have skipped
   each number that it had printed before. It now prints that the log was rewound.
 

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
@@ -9,10 +10,19 @@ use futures_util::future::try_join_all;
 use hearth_replica::catalog::Catalog;
 use hearth_replica::{NodeId, ShardId};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 use super::file::{Record, Writer};
 use super::source::{Next, Settle};
 use crate::node::Node;
+
+/// How long a shard gets to have a majority again, as after a failover.
+const SOURCE_WAIT: Duration = Duration::from_secs(20);
+/// The same for the catalog, which is asked first, so that a hopeless backup fails soon.
+const CATALOG_WAIT: Duration = Duration::from_secs(4);
+const PAUSE: Duration = Duration::from_millis(100);
+/// How often a shard's snapshot is begun again, after its source has failed.
+const RESTARTS: usize = 4;
 
 /// A backup of all that was saved before this call. It is read no faster than it is sent.
 pub(crate) fn take(node: Arc<Node>) -> Body {
@@ -90,10 +100,14 @@ impl Taking<'_> {
 }
 
 async fn current_catalog(node: &Node) -> Result<Arc<Catalog>> {
-    let confirmed = node.confirm(ShardId::CATALOG).await.ok();
-    let catalog = confirmed.map(|()| node.catalog());
-    (catalog.filter(|catalog| catalog.is_founded()))
-        .context("the catalog has no majority; bring nodes back, and try again")
+    let since = Instant::now();
+    while since.elapsed() < CATALOG_WAIT {
+        if node.confirm(ShardId::CATALOG).await.is_ok() && node.catalog().is_founded() {
+            return Ok(node.catalog());
+        }
+        sleep(PAUSE).await;
+    }
+    bail!("the catalog has no majority; bring nodes back, and try again")
 }
 
 fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
@@ -104,12 +118,16 @@ fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
 /// A replica that has stored all that `shard` has committed, and the index of that.
 async fn source(node: &Node, shard: ShardId, failed: &[NodeId]) -> Result<(NodeId, u64)> {
     let mut replicas = node.replicas(shard);
-    replicas.retain(|replica| !failed.contains(replica));
-    replicas.sort_by_key(|replica| *replica != node.id());
-    for replica in replicas {
+    replicas.sort_by_key(|replica| (failed.contains(replica), *replica != node.id()));
+    let since = Instant::now();
+    for replica in replicas.into_iter().cycle() {
+        if failed.len() > RESTARTS || since.elapsed() > SOURCE_WAIT {
+            break;
+        }
         if let Ok(Some(index)) = node.peers().ask(replica, &Settle(shard)).await {
             return Ok((replica, index));
         }
+        sleep(PAUSE).await;
     }
     bail!("no replica of shard {shard} gave a current copy; try again once /ready answers 200")
 }
