@@ -3,13 +3,15 @@
 //! Each entry is copied to every reader, so a backlog that the replicas could take in a second might
 //! leave thousands of readers a minute behind. Nodes tell each other which groups have a crowd, and
 //! each lets through its part of the backlog that the crowd can bear. The rest stays in its outbox,
-//! with a delay that spreads it out. Only edits that are saved use up the pace.
+//! with a delay that spreads it out. Only edits that are saved use up the pace. A node that is offered
+//! none of the backlog, as after a restart, leaves its part to the others.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
+use hearth_replica::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,8 @@ const CROWD_READERS: usize = 50;
 const NEWS_PERIOD: Duration = Duration::from_millis(250);
 /// A crowd is forgotten this long after the last news of it, which outlasts a failover.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
+/// A node counts as draining a group for this long after it was last offered its backlog.
+const DRAINING_LASTS: Duration = Duration::from_secs(1);
 /// How far ahead of its pace a group may get.
 const BURST: Duration = Duration::from_millis(20);
 /// The longest that a sender is told to wait.
@@ -38,14 +42,49 @@ impl Message for Crowds {
     const NAME: &str = "crowds";
 }
 
+/// The crowded groups whose backlog a node is being offered.
+#[derive(Serialize, Deserialize)]
+struct Draining(Vec<GroupId>);
+
+impl Message for Draining {
+    const NAME: &str = "draining";
+}
+
 struct Pace {
-    /// The time that one edit takes up.
-    edit: Duration,
+    /// The edits that the whole cluster may let through each second.
+    per_second: f64,
+    /// The nodes that could be draining the group.
+    nodes: u32,
+    /// Since when this node has been, and when it last was.
+    offered: Option<(Instant, Instant)>,
+    /// When each other node last said that it was.
+    others: HashMap<NodeId, Instant>,
     heard: Instant,
     /// The edits that were let through have taken up the time until this.
     spent_until: Instant,
     /// Those that were turned away will take up the time until this.
     promised_until: Instant,
+}
+
+impl Pace {
+    fn draining_since(&self, now: Instant) -> Option<Instant> {
+        let (since, last) = self.offered?;
+        (now - last < DRAINING_LASTS).then_some(since)
+    }
+
+    /// The time that `edits` take up on this node. When a storm begins, the others' news is still
+    /// on its way, so all are taken to be draining.
+    fn cost(&self, edits: usize, now: Instant) -> Duration {
+        let others = self
+            .others
+            .values()
+            .filter(|at| now - **at < DRAINING_LASTS);
+        let sharers = match self.draining_since(now) {
+            Some(since) if now - since > DRAINING_LASTS => 1 + others.count() as u32,
+            _ => self.nodes,
+        };
+        Duration::from_secs_f64(f64::from(sharers) * edits as f64 / self.per_second)
+    }
 }
 
 /// The pace of each crowded group on this node.
@@ -63,11 +102,20 @@ impl Pacer {
         node.peers().on_message(move |_, Crowds(crowds)| {
             this.hear(&crowds, peers.linked().len() + 1, Instant::now());
         });
+        let this = pacer.clone();
+        node.peers().on_message(move |from, Draining(groups)| {
+            this.hear_draining(from, &groups, Instant::now());
+        });
         let (this, node) = (pacer.clone(), node.clone());
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(NEWS_PERIOD).await;
                 this.forget(Instant::now());
+                let draining = this.draining(Instant::now());
+                if !draining.is_empty() {
+                    let peers = node.peers();
+                    peers.send_to_all(peers.linked(), &Draining(draining));
+                }
                 let mut crowds = audiences();
                 crowds.retain(|(_, readers)| *readers >= CROWD_READERS);
                 if !crowds.is_empty() {
@@ -84,17 +132,35 @@ impl Pacer {
         let mut paces = self.0.lock();
         for &(group, readers) in crowds {
             let per_second = (COPIES_PER_SECOND / readers as f64).min(ENTRIES_PER_SECOND);
-            let edit = Duration::from_secs_f64(nodes as f64 / per_second);
             let pace = paces.entry(group).or_insert(Pace {
-                edit,
+                per_second,
+                nodes: 0,
+                offered: None,
+                others: HashMap::default(),
                 heard: now,
                 spent_until: now,
                 promised_until: now,
             });
-            if edit >= pace.edit || now - pace.heard > NEWS_LASTS / 2 {
-                (pace.edit, pace.heard) = (edit, now);
+            pace.nodes = nodes as u32;
+            if per_second <= pace.per_second || now - pace.heard > NEWS_LASTS / 2 {
+                (pace.per_second, pace.heard) = (per_second, now);
             }
         }
+    }
+
+    fn hear_draining(&self, node: NodeId, groups: &[GroupId], now: Instant) {
+        let mut paces = self.0.lock();
+        for group in groups {
+            paces
+                .get_mut(group)
+                .map(|pace| pace.others.insert(node, now));
+        }
+    }
+
+    fn draining(&self, now: Instant) -> Vec<GroupId> {
+        let paces = self.0.lock();
+        let draining = paces.iter().filter(|it| it.1.draining_since(now).is_some());
+        draining.map(|(group, _)| *group).collect()
     }
 
     fn forget(&self, now: Instant) {
@@ -109,7 +175,8 @@ impl Pacer {
         let Some(pace) = paces.get_mut(&group) else {
             return Ok(());
         };
-        let needed = pace.edit * edits as u32;
+        pace.offered = Some((pace.draining_since(now).unwrap_or(now), now));
+        let needed = pace.cost(edits, now);
         if pace.spent_until <= now + BURST {
             pace.spent_until = pace.spent_until.max(now) + needed;
             return Ok(());
@@ -122,7 +189,9 @@ impl Pacer {
     /// Takes back the time of edits that were let through and made no entry.
     pub(super) fn refund(&self, group: GroupId, edits: usize) {
         if let Some(pace) = self.0.lock().get_mut(&group) {
-            let earlier = pace.spent_until.checked_sub(pace.edit * edits as u32);
+            let earlier = pace
+                .spent_until
+                .checked_sub(pace.cost(edits, Instant::now()));
             pace.spent_until = earlier.unwrap_or(pace.spent_until);
         }
     }
@@ -156,6 +225,20 @@ mod tests {
         assert_eq!(passed(&pacer, GroupId([2; 20]), start, false), 100_000);
         pacer.forget(start + NEWS_LASTS);
         assert_eq!(passed(&pacer, HOT, start + NEWS_LASTS, false), 100_000);
+    }
+
+    #[test]
+    fn a_node_that_is_offered_no_backlog_leaves_its_part_to_the_others() {
+        let (pacer, start) = (Pacer::default(), Instant::now());
+        pacer.hear(&[(HOT, 2500)], 3, start);
+        let rates = [0, 1, 2, 3].map(|second| {
+            let now = start + Duration::from_secs(second);
+            if second < 3 {
+                pacer.hear_draining(NodeId(2), &[HOT], now);
+            }
+            (passed(&pacer, HOT, now, false) + 500) / 1000
+        });
+        assert_eq!(rates, [2, 3, 3, 6]);
     }
 
     #[test]
