@@ -114,20 +114,36 @@ cut to 7 seconds and 10,000 members, it saved 60,400 and 59,500 edits/s, against
 in alternate runs. The p99 was over a second in all four. Saturated nodes batch by themselves, so I left it
 out. The gate does wait 3 ms between live rounds while backlog is queued.
 
-## What is still slow
+## Serving a storm in turns
 
-Neither speed limit was met on that VM. With all of the above, the short storm saved 36,000 and 37,000
-edits/s in two runs, had not drained when they ended (32 and 49 s), and left the hot p99 at 270 and 216 ms.
-So the changes that tripled the small storm's rate did not visibly help the large one, and I do not know the
-whole reason. What I saw:
+With all of the above the storm still took 25 s on a quiet machine, with a hot p99 of 329 and 730 ms. The figures from here on are single runs of the
+full storm beside 16 to 20 s of live traffic, on an AMD EPYC whose other cores were compiling. [Threads](threads.md) and [storage](storage.md) did
+most for the drain time. These changes were for the delay, and for the storm's first seconds.
 
-- The first five seconds went to the queued retractions: 1,300 to 5,400 runs a second on each node.
-- Later, a node's time went to applying (31 to 34%), clients and the body cache's upkeep (17 to 23%),
-  flushing (16 to 20%), consensus (11 to 12%), the gate (4 to 10%), and the write-ahead log (5 to 8%). No
-  function had over 4%. Applying now reads the tables, which hardly showed in the small storm.
-- Single commands took 75 to 224 ms to apply every few seconds. Each time the window fell to about a third,
-  and took two or three seconds to recover.
-- The node that I profiled used only 1.4 of its 2 cores, on cores that other work was also using.
+**A lobby.** Giving 8,000 senders a credit of 64 each let half a million edits in at once, cut nearly every run, and made each sender come back
+five times. Now a sender has 32, which only keeps its place, and is then given 2,048 for one turn. The protocol did not change. With a smaller
+window and short time slices in the same run, the hot p99 fell from 329 to 42 ms, and the first second's from 380 to 69. It did not shorten
+the drain, which I had expected: runs grew only from about 20 edits to 30, the size of one member's queue in one group.
+
+**A live edit can depend on its own backlog,** as when it revises a post whose last revision is queued. The slowest hot verdict was therefore
+22 s, the length of the storm. Putting a sender who writes live at the head of the lobby, once, took that to 1 to 4 s in most runs.
+
+**Turns can starve the lobby.** With every edit sent twice, a quarter of the storm stood still for seven seconds. Senders who had had their turn kept
+resending copies that waited for originals, and the originals were in the lobby behind them. A `waiting` answer now ends the turn: 23.9 s
+became 14.6.
+
+## What the window should watch
+
+| The window shrinks when | Drain | Hot p99 |
+|---|---|---|
+| Answers are 120 ms slower than the fastest | 12.9 s | 36 ms |
+| 30 ms | 12.1 | 31 |
+| 18 ms | 12.1 | 27 |
+| Commands wait 8 ms to be applied, by the leader's report | 12.3 | 34 |
+
+The deep queue had bought nothing once threads rested. It was also wrong for the worst day, where nearly every shard has a live edit or a read, so
+that nothing can pass: there the hot group's edits spent 130 to 190 ms past the gate. A bound of 18 ms does as well here as the report does. But it
+takes a disk that has become 5 ms slower for a queue, and would then close the window for nothing. With such a disk the report drained in 13.5 s.
 
 ## Choices that I reasoned about and did not measure
 
@@ -143,6 +159,9 @@ whole reason. What I saw:
 | Claim | Test in `hearth-server`, or workload |
 |---|---|
 | Credit | `senders_who_keep_to_their_credit_are_never_refused`, `credit_falls_as_senders_drain_…` |
+| Turns | `a_sender_passes_only_during_its_turn`, `one_groups_storm_does_not_hold_up_…` |
+| Jittered returns | `a_cluster_that_is_down_is_not_hammered_…` in `hearth-client` |
+| Three times capacity | `overload/thrice.toml` |
 | Classes | `retractions_and_live_edits_overtake_the_backlog`, `urgent_runs_get_the_larger_share_…`, `a_live_command_passes_other_shards_backlog_…` |
 | Allowances, before signatures | `what_is_past_an_allowance_is_refused_before_its_signature_is_checked` |
 | One member floods | `long_runs_buy_a_sender_no_larger_share`, `a_flooded_group_still_takes_a_run_from_each_other_sender` |
