@@ -7,11 +7,14 @@ each entry, 2 GiB of memory with 50 million entries, and a restart in 5 s. Earli
 24 µs, so writing behind was a given. The disk limit was the harder one: a post that is signed alone is 466 bytes as a run, and its entry, its
 wrapper and its verdict would add about 350 more.
 
-**About the figures.** They come from `examples/apply` in `hearth-replica`, on a 32-vCPU Intel Xeon VM whose load average was between 50 and
+Rows were first kept in `fjall`, and are now in sorted files of our own. [The second design](#the-second-design-layers) says why; the
+sections before it are the first.
+
+**About the first design's figures.** They come from `examples/apply` in `hearth-replica`, on a 32-vCPU Intel Xeon VM whose load average was between 50 and
 160 from other work, unless a line says otherwise. Cache misses cost several times more then. Runs that are compared ran side by side, or else
 their loads are given. CPU time covers applying, flushing and compaction.
 
-## What we chose
+## The first design: `fjall`
 
 - **The log holds runs, not entries.** An entry repeats its edit, and a run repeats its device. A block stores each field once, and the entry
   and the signed run are both made again from it. We pack an edit only after checking that encoding it again gives the signed bytes; an edit
@@ -26,7 +29,7 @@ their loads are given. CPU time covers applying, flushing and compaction.
 - **A chain of links in every table.** `fjall` drops the rest of a journal silently at the first damage. Losing the newest commits everywhere
   is harmless, but a gap is not, so each commit adds its number to each table and removes the one before.
 
-## How the cost came down
+### How the cost came down
 
 3,000 groups, runs of 64, a checkpoint every 300,000 edits, 3 million edits. The 515,000 joins before them are not counted.
 
@@ -42,7 +45,7 @@ no difference (8.3 and 8.7 µs); 6 hours was not run that way.
 The aim of 3 µs is missed. SHA-256 is about 0.55 µs of the last row. No other function has more than 6%: the rest is cache misses, fresh
 pages from the kernel (15% is kernel time in applying and flushing) and `fjall` (21%).
 
-### A row for each verdict, or leaves
+#### A row for each verdict, or leaves
 
 `experiments/storage/a-row-for-each-verdict.patch`, side by side, 3 million edits each:
 
@@ -57,7 +60,7 @@ Leaves have a weak case that we did not measure: a thin backlog whose times fall
 look-up needs a scan, which has no filter to help it. In a group of 15 million entries those scans were 20% of all CPU time. Ending the scan
 just past the expected leaf, so that it skips newer files, is in the code; our runs before and after it were too noisy to show a gain.
 
-## Fifty million entries
+### Fifty million entries
 
 One group, runs of 16, at low priority: 132 bytes of disk for each entry, a peak of 1,429 MiB, and 0.75 s to open again. With runs of one we
 stopped at about 18 million entries, with 3.02 GB of log and 0.99 GB of tables: about 218 bytes each. Those limits hold.
@@ -67,7 +70,7 @@ group outgrows the cache, an edit that names an old post reads its verdict and i
 cluster pays for signatures and consensus on top, which do not grow, so whether its last million run at 70% of its first is for the whole
 workload to show. Reading those rows on other threads ahead of applying is the next thing to try.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That rows were what made small groups dear.** With a checkpoint every 50,000 edits, flushing and compaction are half of the cost, and a
   third of a small group's rows are counts and top nodes. Storing those as one row changed nothing: 14.0 against 14.6 µs, and 13.2 against 13.1
@@ -83,7 +86,93 @@ workload to show. Reading those rows on other threads ahead of applying is the n
 - **That a node could stop on a bad row and be started again.** The row was met while a peer was being rebuilt from it, so the group stopped
   until an operator came. The node now starts over by itself. Our first mend missed damage that recovery meets, and the same test caught that.
 
-## What is left
+## The second design: layers
 
-A bad checksum in the tables costs all of a node's shards, since they share files. A discarded shard is swept row by row, because `fjall` has
-no range delete. A keyspace for each shard would mend both, at the price of 64 times the memtables; we did not try it.
+**About these figures.** They are from a 32-vCPU AMD EPYC VM, about twice as fast, with compilers running on a third of its cores. One build's
+CPU time varied by 15% from run to run. *The trace* is one node's commands from a real `storm.toml`, 2.5 million edits after the loading,
+applied again by a variant of `examples/apply` with a checkpoint every 800,000.
+
+In a storm node's profile, applying, flushing and compacting took 52%. Functions of `fjall` alone were 15%: 10 points of that were look-ups on
+the apply thread, since a verdict's leaf needs a range scan across every memtable and file. And it repeated our work. A checkpoint has
+already gathered and synced its changes; `fjall` then put each row through a journal, a skip list, a file and a block cache.
+
+| Option | What it would leave | |
+|---|---|---|
+| A cache large enough to read nothing back | everything on the write side | Tried: 6.9 µs against 4.6, and stalls of 199 ms. See below. |
+| One checkpoint for the whole storm | the look-ups; a restart replays it all | Tried with that cache: flushing fell from 2.5 to 1.2 µs, at 2.0 GiB. |
+| `fjall`'s bulk ingestion | the look-ups; it is not atomic across keyspaces | Not built. |
+| A copy-on-write B-tree | a page and its path rewritten for each cold row | Not built. |
+| **One sorted file for each checkpoint, merged in tiers** | merges | Chosen. |
+
+Rows are never removed and a shard has one writer, so the whole of it is 650 lines. It needs only the `Disk` trait, so the simulator now
+runs the real storage under power cuts. A verdict is a plain row again, found by a filter and one read. In memory, a group's verdicts between
+two checkpoints are appended to one *sheaf* that the flush shares, where they were in a map and a list; and a changed page is no longer behind
+an `Arc`, whose check for sharing is an atomic step that waits for every earlier store.
+
+| CPU for each edit, µs | `fjall` | Layers | Of which applying | Peak MiB |
+|---|---|---|---|---|
+| The trace, two pairs of runs | 4.8, 5.3 | 3.1, 2.9 | 3.3, 3.5 → 2.4, 2.2 | 1,360 → 990 |
+| `apply`, 3,000 groups, runs of 20 | 4.5 | 2.9 | 3.3 → 2.3 | 1,326 → 951 |
+| `apply`, one group, runs of one | 6.3 | 4.1 | 3.9 → 3.3 | 647 → 386 |
+
+The trace's slowest command went from 56–77 ms to 9–10 ms, which is now about what freezing the largest shard takes. In a real node the
+same work costs nearly twice what the trace does, because every other thread evicts its cache lines; the body cache adds a sixth.
+
+Files of one shard that never change also mended three things that we had left: damage costs one shard and no restart, a snapshot can
+[resume](snapshots.md#going-on-after-a-break), and a flush that finds the disk full can be run again.
+
+### Deciding on the leader alone
+
+The leader could send its rulings, so that followers only apply. `experiments/storage/decide-on-the-leader-alone.patch` runs the benchmark
+once keeping each ruling, and again following them. It charges nothing for encoding or sending them, so this is the most that could be won.
+
+| µs for each edit, flushing included | Decide and apply | Apply only | Saved on each follower |
+|---|---|---|---|
+| 3,000 groups, runs of 20 | 2.90 | 2.39 | 0.5 |
+| One group, runs of one | 4.12 | 3.43 | 0.7 |
+
+Deciding mostly pays for the cache misses that applying would meet next. A follower must still hash, change pages, and keep verdicts and
+authors for the day that it leads. That is about 6% of a storm node's time, averaged over three. For it the leader would have to decide on state
+that is not committed and undo that when it loses an election, and comparing digests would no longer check the rules. We kept deciding
+everywhere.
+
+### Two ways to hide the misses, both left out
+
+What remains is SHA-256 (15%) and about ten dependent cache misses for each edit.
+
+- **Warming.** Follow one pointer of 64 edits at a time before admitting them, so that misses overlap
+  (`experiments/storage/warm-the-cache-first.patch`). Applying the storm's trace took 2.41 µs against 2.45. A trace of `hot-ceiling.toml` took
+  1.90 and 2.00 against 2.26 and 2.21, which is 2% of that node: too little for a second copy of what the rules read.
+- **Reading ahead.** A thread decodes waiting commands and loads the cold posts that they name
+  (`experiments/storage/read-ahead-on-another-thread.patch`). The first design had named this as the next thing to try.
+
+Loading one group through three 4-core nodes, with no compiler running, in thousands of edits a second:
+
+| Million | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| As it is | 241 | 202 | 197 | 193 | 186 | 181 | 182 |
+| Reading ahead | 265 | 191 | 171 | 167 | 168 | 157 | 153 |
+| Warming, and checkpoints after 64 MiB instead of 32 | 286 | 229 | 208 | 206 | 209 | 198 | 190 |
+| All three | 301 | 241 | 209 | 204 | 193 | 193 | 184 |
+
+Reading ahead took a third of a core to decode everything a second time, on nodes that had little to spare. We did not run it at 50 million,
+where cold reads are a fifth of the apply thread and it has more to win. None of the four keeps the rate level.
+
+### Fifty million entries, on a cluster
+
+RESULTS
+
+### Wrong guesses
+
+- **That the storm thrashed the cache, so a larger one would help.** It was slower. Clearing fresh pages became the top of the profile,
+  and the same few commands stalled for 100 to 200 ms in each run, which we put down to large maps doubling. Using less memory was the cure.
+- **That a body cache may forget old bodies cheaply.** To bound its index we first let it keep four million. Old pages then came without
+  their bodies, because an idle personal server is online but not connected, and nobody dials it. The index now takes 18 bytes for each body
+  instead of up to 39, and the cache keeps them all.
+- **That the rate falls because of cold reads.** A sixth is lost in the second million, before anything is cold.
+
+### What is left
+
+The bottom layer is rewritten whole, verdicts and all, to reclaim hidden pages; keeping verdicts apart would spare most of that. A restart
+reads every file of the body cache before the shard's first checkpoint. The body cache could be addressed by a post's place in its channel,
+which needs no hashing and 8 bytes.
