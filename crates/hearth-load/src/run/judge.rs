@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::HashMap;
-use tokio::runtime::Runtime;
 
 use super::copy::Copy;
 use super::{Played, Run};
@@ -192,9 +191,24 @@ impl Run<'_> {
             clock_error_us: self.clock_error + drift,
             outages: played.faults.outages.clone(),
         };
-        let runtime = reading_runtime()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        let alone =
+            |node| Ok(Servers::new(std::slice::from_ref(node), self.roots.as_deref())?.direct());
+        let nodes: Vec<_> = self.nodes.iter().map(alone).collect::<Result<_>>()?;
         for (copy, history) in copies.iter().zip(&self.histories) {
-            let logs = self.logs(copy, &runtime)?;
+            let groups = copy.world.group_ids().unwrap_or_default();
+            let founder = |(group, id)| {
+                (
+                    id,
+                    keys::device(copy.workload.seed, copy.world.members(group)[0]),
+                )
+            };
+            let founders: HashMap<_, _> = (0..).zip(groups).map(founder).collect();
+            let member = move |group| founders.get(&group).cloned();
+            let logs = NodeLogs::new(runtime.handle().clone(), nodes.clone(), Box::new(member));
             self.report.promises.push(check::check(
                 &mut history.lock().expect("no holder panics"),
                 &logs,
@@ -203,44 +217,4 @@ impl Run<'_> {
         }
         Ok(())
     }
-
-    /// Waits until every node has applied each copy's largest group, since a replica may be seconds
-    /// behind the majority that answered the loading.
-    pub(super) fn await_replicas(&self, copies: &[Copy]) -> Result<()> {
-        let runtime = reading_runtime()?;
-        for copy in copies {
-            let (logs, groups) = (self.logs(copy, &runtime)?, copy.world.group_ids());
-            let (group, head) = (groups.unwrap_or_default()[0], copy.world.heads()[0]);
-            for node in 0..self.nodes.len() {
-                logs.current(node, group, head)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A way to read a copy's groups from each node by itself.
-    fn logs(&self, copy: &Copy, runtime: &Runtime) -> Result<NodeLogs> {
-        let alone =
-            |node| Ok(Servers::new(std::slice::from_ref(node), self.roots.as_deref())?.direct());
-        let nodes = self.nodes.iter().map(alone).collect::<Result<_>>()?;
-        let groups = copy.world.group_ids().unwrap_or_default();
-        let founder = |(group, id)| {
-            (
-                id,
-                keys::device(copy.workload.seed, copy.world.members(group)[0]),
-            )
-        };
-        let founders: HashMap<_, _> = (0..).zip(groups).map(founder).collect();
-        let member = move |group| founders.get(&group).cloned();
-        Ok(NodeLogs::new(
-            runtime.handle().clone(),
-            nodes,
-            Box::new(member),
-        ))
-    }
-}
-
-fn reading_runtime() -> std::io::Result<Runtime> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(1).enable_all().build()
 }

@@ -65,14 +65,11 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let groups = run
         .side_by_side(&mut copies, Copy::load, None)?
         .swap_remove(0);
-    let answered = Instant::now();
-    run.await_replicas(&copies)?;
-    let behind_s = answered.elapsed().as_secs_f64();
     // What loading left unwritten must not slow the nodes' syncs in the first seconds.
     rustix::fs::sync();
     run.report.loading_s = began.elapsed().as_secs_f64();
     eprintln!(
-        "loaded in {:.1} s, of which {behind_s:.1} waited for the slowest replica; running for {} s",
+        "loaded in {:.1} s; running for {} s",
         run.report.loading_s, run.workload.duration_s
     );
     let played = run.play(&mut copies, &groups)?;
