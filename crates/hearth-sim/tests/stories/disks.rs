@@ -208,6 +208,21 @@ fn full_disks_refuse_writes_and_recover_when_space_returns() {
 }
 
 #[test]
+fn a_node_that_needs_a_new_log_starts_on_a_full_disk_and_catches_up_when_space_returns() {
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        cluster.swap_disk(A, MemoryDisk::default());
+        cluster.set_free_bytes(A, Some(0));
+        cluster.start(A);
+        write_many(cluster, B, 20);
+        cluster.wait(3_000);
+        assert!(cluster.running().contains(&A));
+        cluster.heal();
+        converge(cluster);
+    });
+}
+
+#[test]
 fn a_checkpoint_waits_for_space_and_the_node_stays_up() {
     with_3_and_5(|cluster| {
         for id in cluster.ids() {

@@ -69,14 +69,17 @@ impl Wal {
     ) -> Result<(Self, Recovered), Error> {
         let (files, mut condition) = match recovery::recover(&*disk) {
             Ok(Some(files)) => (files, Condition::Intact),
-            Ok(None) => (recovery::create(&*disk, salt)?, Condition::Empty),
+            Ok(None) => (Files::new(salt), Condition::Empty),
             Err(Error::Damaged(what)) => {
                 recovery::set_aside(&*disk)?;
-                (recovery::create(&*disk, salt)?, Condition::Damaged(what))
+                (Files::new(salt), Condition::Damaged(what))
             }
             Err(error) => return Err(error),
         };
-        let fingerprint = files.mark_file.fingerprint()?;
+        let fingerprint = match &files.mark_file {
+            Some(file) => file.fingerprint()?,
+            None => files.mark.fingerprint,
+        };
         if fingerprint != files.mark.fingerprint {
             condition = Condition::Copied;
         }
@@ -164,20 +167,24 @@ impl Wal {
 
     /// Makes `changes` durable, or gives `false` if the disk is full.
     fn write(&mut self, changes: &[Change]) -> Result<bool, Error> {
+        if self.files.mark_file.is_none() {
+            if fitted(self.files.create(&*self.disk))?.is_none() {
+                return Ok(false);
+            }
+            self.fingerprint = self.files.mark.fingerprint;
+        }
         let last = self.files.segments.back();
         let has_room = last.is_some_and(|last| last.size_bytes < self.segment_bytes);
         if !(has_room || self.start_segment()?) || !self.append(changes)? {
             return Ok(false);
         }
-        let Files {
-            mark, mark_file, ..
-        } = &mut self.files;
+        let (mark, mark_file) = self.files.mark();
         if mark.fingerprint == self.fingerprint {
             // A copy-on-write file system may lack room even for this. The mark then lags.
-            fitted(mark.write(&**mark_file))?;
+            fitted(mark.write(mark_file))?;
         } else {
             mark.fingerprint = self.fingerprint;
-            mark.write_durably(&**mark_file)?;
+            mark.write_durably(mark_file)?;
         }
         Ok(true)
     }
@@ -266,8 +273,9 @@ impl Wal {
         if !rewrites.is_empty() && !self.write(&rewrites)? {
             return Ok(());
         }
-        self.files.mark.first_segment += 1;
-        self.files.mark.write_durably(&*self.files.mark_file)?;
+        let (mark, mark_file) = self.files.mark();
+        mark.first_segment += 1;
+        mark.write_durably(mark_file)?;
         self.files.segments.pop_front();
         self.disk.remove(&Segment::name(oldest))?;
         recovery::remove_set_aside(&*self.disk)

@@ -6,6 +6,7 @@
 //! not a later segment. Everything else is damage.
 
 use std::collections::VecDeque;
+use std::io;
 
 use super::contents::Contents;
 use super::frame::Frame;
@@ -18,31 +19,47 @@ const SET_ASIDE_PREFIX: &str = "damaged-";
 /// The files of a log, open and checked.
 pub(super) struct Files {
     pub(super) mark: Mark,
-    pub(super) mark_file: Box<dyn File>,
+    /// The first write makes it, so that a log can be opened on a full disk.
+    pub(super) mark_file: Option<Box<dyn File>>,
     /// Oldest first, and numbered without gaps from the mark's first.
     pub(super) segments: VecDeque<Segment>,
     pub(super) contents: Contents,
 }
 
-/// Starts an empty log.
-pub(super) fn create(disk: &dyn Disk, salt: u32) -> Result<Files, Error> {
-    let draft = format!("{}.new", mark::NAME);
-    let mark_file = disk.create(&draft)?;
-    let mark = Mark {
-        salt,
-        fingerprint: mark_file.fingerprint()?,
-        first_segment: 1,
-        frame: 0,
-    };
-    mark.write_durably(&*mark_file)?;
-    disk.rename(&draft, mark::NAME)?;
-    disk.sync()?;
-    Ok(Files {
-        mark,
-        mark_file,
-        segments: VecDeque::new(),
-        contents: Contents::default(),
-    })
+impl Files {
+    /// An empty log, which has no file yet.
+    pub(super) fn new(salt: u32) -> Self {
+        let mark = Mark {
+            salt,
+            fingerprint: 0,
+            first_segment: 1,
+            frame: 0,
+        };
+        Self {
+            mark,
+            mark_file: None,
+            segments: VecDeque::new(),
+            contents: Contents::default(),
+        }
+    }
+
+    /// Makes the mark's file, which must come before any segment.
+    pub(super) fn create(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let draft = format!("{}.new", mark::NAME);
+        let file = disk.create(&draft)?;
+        self.mark.fingerprint = file.fingerprint()?;
+        self.mark.write_durably(&*file)?;
+        disk.rename(&draft, mark::NAME)?;
+        disk.sync()?;
+        self.mark_file = Some(file);
+        Ok(())
+    }
+
+    /// The mark and its file, in a log that has segments.
+    pub(super) fn mark(&mut self) -> (&mut Mark, &dyn File) {
+        let file = self.mark_file.as_deref();
+        (&mut self.mark, file.expect("it is made before any segment"))
+    }
 }
 
 /// Opens the log on `disk`, if there is one, and makes all that it holds durable.
@@ -62,9 +79,7 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
     };
     let mut files = Files {
         mark,
-        mark_file,
-        segments: VecDeque::new(),
-        contents: Contents::default(),
+        ..Files::new(mark.salt)
     };
     let (reclaimed, live) = numbers.split_at(numbers.partition_point(|n| *n < mark.first_segment));
     let mut last_frame = None;
@@ -81,13 +96,14 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
         return damaged(format!("it ends at frame {last_frame} of {synced} synced"));
     }
     files.mark.frame = last_frame;
-    fitted(files.mark.write(&*files.mark_file))?;
+    fitted(files.mark.write(&*mark_file))?;
     for number in reclaimed {
         // The mark that gave this segment up may not have been synced.
-        files.mark.write_durably(&*files.mark_file)?;
+        files.mark.write_durably(&*mark_file)?;
         disk.remove(&Segment::name(*number))?;
     }
     disk.sync()?;
+    files.mark_file = Some(mark_file);
     Ok(Some(files))
 }
 

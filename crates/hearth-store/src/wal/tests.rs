@@ -174,7 +174,7 @@ fn a_later_frame_shows_damage_that_a_lagging_mark_would_miss() {
     for index in 1..=3 {
         wal.run(job([append(BUSY, index)])).unwrap();
     }
-    old_mark.write_durably(&*wal.files.mark_file).unwrap();
+    old_mark.write_durably(wal.files.mark().1).unwrap();
     flip(&disk, &Segment::name(1), 60);
     assert!(is_reported(&disk));
 }
