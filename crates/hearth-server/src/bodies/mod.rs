@@ -322,7 +322,10 @@ impl Observer for Bodies {
                     && let Some(body) = transit.take_cacheable(&entry.id)
                     && !catalog.orders().purged.contains_key(&post)
                 {
-                    shelf.put(&post, &body);
+                    match post == entry.id {
+                        true => shelf.put_first(&post, &body),
+                        false => shelf.put(&post, &body),
+                    }
                 }
             }
             Ok(())

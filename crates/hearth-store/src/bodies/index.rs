@@ -17,9 +17,11 @@ const NEAR_ROWS: usize = 8;
 pub(super) struct Index {
     parts: Vec<Part>,
     len: usize,
+    /// Places that [`Index::add`] replaced, and that have come to light since.
+    replaced: Vec<Place>,
 }
 
-/// No key is in both.
+/// A new row hides a sorted one of the same key.
 #[derive(Default)]
 struct Part {
     new: HashMap<u64, Place>,
@@ -29,7 +31,11 @@ struct Part {
 impl Default for Index {
     fn default() -> Self {
         let parts = (0..PARTS).map(|_| Part::default()).collect();
-        Self { parts, len: 0 }
+        Self {
+            parts,
+            len: 0,
+            replaced: Vec::new(),
+        }
     }
 }
 
@@ -47,16 +53,30 @@ impl Index {
     /// Sets or removes a key's place, and returns the one that it had.
     pub(super) fn set(&mut self, key: u64, place: Option<Place>) -> Option<Place> {
         let part = &mut self.parts[key as usize % PARTS];
-        let old = match (part.find(key), place) {
-            (Some(row), _) => std::mem::replace(&mut part.sorted[row].1, place),
-            (None, Some(place)) => part.new.insert(key, place),
-            (None, None) => part.new.remove(&key),
-        };
-        self.len = self.len + usize::from(place.is_some()) - usize::from(old.is_some());
-        if part.new.len() >= NEW_ROWS.max(part.sorted.len() / 16) {
-            part.sort_in();
+        let sorted = part.find(key).and_then(|row| part.sorted[row].1.take());
+        let new = part.new.remove(&key);
+        self.replaced.extend(new.and(sorted));
+        self.len -= usize::from(new.is_some()) + usize::from(sorted.is_some());
+        if let Some(place) = place {
+            self.add(key, place);
         }
-        old
+        new.or(sorted)
+    }
+
+    /// Sets the place of a key that is unlikely to have one, without searching the sorted rows. Any
+    /// that it had is among the [replaced](Index::take_replaced) by the time the key is next set.
+    pub(super) fn add(&mut self, key: u64, place: Place) {
+        let part = &mut self.parts[key as usize % PARTS];
+        let known = self.replaced.len();
+        self.replaced.extend(part.new.insert(key, place));
+        if part.new.len() >= NEW_ROWS.max(part.sorted.len() / 16) {
+            part.sort_in(&mut self.replaced);
+        }
+        self.len = self.len + 1 - (self.replaced.len() - known);
+    }
+
+    pub(super) fn take_replaced(&mut self) -> Vec<Place> {
+        std::mem::take(&mut self.replaced)
     }
 
     pub(super) fn remove_segment(&mut self, number: u32) {
@@ -88,14 +108,17 @@ impl Part {
         found.ok().map(|row| low + row)
     }
 
-    fn sort_in(&mut self) {
+    fn sort_in(&mut self, replaced: &mut Vec<Place>) {
         let mut new: Vec<_> = self.new.drain().map(|(key, it)| (key, Some(it))).collect();
         new.sort_unstable_by_key(|row| row.0);
         let mut all = Vec::with_capacity(self.sorted.len() + new.len());
         let mut new = new.into_iter().peekable();
         for &row in self.sorted.iter().filter(|row| row.1.is_some()) {
             all.extend(std::iter::from_fn(|| new.next_if(|new| new.0 < row.0)));
-            all.push(row);
+            match new.peek() {
+                Some(new) if new.0 == row.0 => replaced.extend(row.1),
+                _ => all.push(row),
+            }
         }
         all.extend(new);
         self.sorted = all;
@@ -131,5 +154,22 @@ mod tests {
             }
             assert!(index.parts[0].sorted.len() > 2 * NEW_ROWS);
         }
+    }
+
+    #[test]
+    fn every_place_that_was_added_comes_back_once_by_the_time_its_key_is_removed() {
+        let (mut index, mut back) = (Index::default(), Vec::new());
+        let mut rng = SmallRng::seed_from_u64(1);
+        let key = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) << 8;
+        for offset in 0..30_000 {
+            let (key, place) = (key(rng.random_range(0..10_000)), Place::new(0, offset, 40));
+            index.add(key, place);
+            assert_eq!(index.get(key), Some(place));
+        }
+        back.extend((0..10_000).filter_map(|number| index.set(key(number), None)));
+        back.extend(index.take_replaced());
+        back.sort_by_key(|place| place.offset());
+        assert!(back.iter().map(|place| place.offset()).eq(0..30_000));
+        assert_eq!(index.len(), 0);
     }
 }

@@ -111,6 +111,15 @@ impl Shelf {
         self.state.lock().put(post, body);
     }
 
+    /// The same for a post's first version, which is quicker on a large shelf. Only a replay makes
+    /// that replace a record, which is then zeroed no later than the post's next erasure.
+    pub fn put_first(&self, post: &EditId, body: &[u8]) {
+        let mut state = self.state.lock();
+        if let Some(place) = state.append(post, body) {
+            state.index.add(key(post), place);
+        }
+    }
+
     /// See [`Ticket`].
     pub fn ticket(&self) -> Ticket {
         Ticket(self.state.lock().erasures)
@@ -244,7 +253,7 @@ impl Shelf {
                 state.erased_unread = HashSet::default();
             }
         }
-        let erased = mem::take(&mut self.state.lock().erased);
+        let erased = self.state.lock().take_erased();
         for place in erased {
             let Some(file) = self.file(place.segment()) else {
                 continue;
@@ -346,13 +355,22 @@ fn walk(number: u32, file: &dyn File) -> io::Result<(Vec<(EditId, Place)>, usize
 
 impl State {
     fn put(&mut self, post: &EditId, body: &[u8]) {
+        if let Some(place) = self.append(post, body)
+            && let Some(old) = self.index.set(key(post), Some(place))
+        {
+            self.zero(old);
+        }
+    }
+
+    /// Adds a record, unless too many wait to be written.
+    fn append(&mut self, post: &EditId, body: &[u8]) -> Option<Place> {
         let unwritten = self
             .segments
             .values()
             .rev()
             .map(|segment| segment.unwritten.len());
         if unwritten.take_while(|&len| len > 0).sum::<usize>() > UNWRITTEN_BYTES {
-            return;
+            return None;
         }
         if self
             .segments
@@ -363,14 +381,16 @@ impl State {
         }
         let segment = self.segments.entry(self.newest).or_default();
         let offset = segment.len();
-        let place = Place::new(
-            self.newest,
-            offset,
-            segment::write(&mut segment.unwritten, post, body),
-        );
-        if let Some(old) = self.index.set(key(post), Some(place)) {
-            self.zero(old);
+        let length = segment::write(&mut segment.unwritten, post, body);
+        Some(Place::new(self.newest, offset, length))
+    }
+
+    /// Takes the records that are to be zeroed in their files.
+    fn take_erased(&mut self) -> Vec<Place> {
+        for place in self.index.take_replaced() {
+            self.zero(place);
         }
+        mem::take(&mut self.erased)
     }
 
     /// Zeroes a record in memory, or queues that if it is in its file or on its way there.
