@@ -1,0 +1,103 @@
+"""The command line."""
+
+import argparse
+import asyncio
+import logging
+import os
+import secrets
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .check import check
+from .history import History
+from .model.formats import Device
+from .run.session import Plan, run_against, run_own
+
+SHORT = (
+    "kill", "pause", "isolate", "kill-all", "pause-majority", "old-copy", "wipe-witness",
+    "replace-node", "kill-relay",
+)  # fmt: skip
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="checker/run.sh", description="Checks Hearth's promises.")
+    modes = top.add_subparsers(dest="mode", required=True)
+    short = modes.add_parser("short", help="nine faults, once each, on a cluster of its own")
+    long = modes.add_parser("long", help="rounds of every fault, on a cluster of its own")
+    against = modes.add_parser("against", help="load on a running cluster, with no faults")
+    judge = modes.add_parser("judge", help="check a history that was kept")
+    judge.add_argument("history", type=Path)
+    for mode, seed, rate in ((short, 1, 150), (long, None, 300), (against, None, 300)):
+        mode.add_argument("--seed", type=int, default=seed or secrets.randbelow(1_000_000))
+        mode.add_argument("--rate", type=float, default=rate, help="edits a second")
+        mode.add_argument("--keep", action="store_true", help="keep the files of a clean run too")
+    for mode, shards in ((short, 4), (long, 16)):
+        mode.add_argument(
+            "--hearth", type=Path, default=os.environ.get("HEARTH"), help="the binary"
+        )
+        mode.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+        mode.add_argument("--shards", type=int, default=shards)
+        mode.add_argument("--fault", action="append", default=[], help="only this one; repeatable")
+    long.add_argument("--seconds", type=float, default=300)
+    against.add_argument("--seconds", type=float, default=60)
+    against.add_argument("url", nargs="+", help="each node and relay, as ws://… or wss://…")
+    against.add_argument("--founder", type=Path, help="a file for the founder's key, made if new")
+    return top
+
+
+def founder_in(file: Path | None) -> Device:
+    if file is None:
+        return Device.root(secrets.token_bytes(32))
+    if not file.exists():
+        file.touch(mode=0o600)
+        file.write_bytes(secrets.token_bytes(32))
+    return Device.root(file.read_bytes())
+
+
+def make_history(options: argparse.Namespace, folder: Path) -> History:
+    seed, rate = options.seed, options.rate
+    if options.mode == "against":
+        founder = founder_in(options.founder)
+        print(f"The founder is {founder.author}", flush=True)
+        return asyncio.run(run_against(options.url, founder, seed, rate, options.seconds))
+    if options.mode == "short":
+        plan = Plan(seed, rate, options.fault or SHORT, lengths=(0.5, 1.5))
+    else:
+        plan = Plan(seed, rate, options.fault, (0.3, 1, 2, 3, 6, 12), options.seconds)
+    plan.replicas, plan.shards = options.replicas, options.shards
+    return asyncio.run(run_own(plan, options.hearth.resolve(), folder / "cluster"))
+
+
+def stamp(record: logging.LogRecord) -> bool:
+    """Adds the history's clock to a line of the log."""
+    record.clock = time.monotonic()
+    return True
+
+
+def main() -> int:
+    options = parser().parse_args()
+    if options.mode == "judge":
+        report = check(History.load(options.history))
+        print(report)
+        return int(bool(report.broken))
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(clock).3f %(message)s")
+    logging.root.handlers[0].addFilter(stamp)
+    folder = Path(tempfile.mkdtemp(prefix=f"hearthcheck-{options.seed}-"))
+    print(f"Seed {options.seed}, in {folder}", flush=True)
+    history = make_history(options, folder)
+    history.save(folder / "history.cbor")
+    report = check(history)
+    print(report)
+    if report.broken or options.keep:
+        print(f"Seed {options.seed}: the history, the nodes' logs and their data are in {folder}")
+    else:
+        shutil.rmtree(folder)
+    return int(bool(report.broken))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

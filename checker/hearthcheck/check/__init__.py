@@ -1,0 +1,39 @@
+"""Judges a history against each promise."""
+
+from ..history import History
+from . import logs, timing, verdicts
+from .access import Access
+from .bodies import Bodies, unerased
+from .decisions import Decisions
+from .facts import Facts
+from .replay import Replay
+from .report import Promise, Report
+from .views import Views
+
+__all__ = ["Promise", "Report", "check", "unerased"]
+
+
+def check(history: History) -> Report:
+    report = Report()
+    for observed in history.observations:
+        report.expect(Promise(observed.promise), observed.held, "{}", observed.what)
+    if not report.expect(Promise.RECOVERY, history.servers, "the run did not reach its end"):
+        return report
+    for group in dict.fromkeys(edit.group for edit in history.edits):
+        check_group(history, Facts(history, group, report))
+    report.checked[Promise.ERASURE] += sum(len(residue.edits) for residue in history.residues)
+    for what in unerased(history):
+        report.expect(Promise.ERASURE, False, "{}", what)
+    return report
+
+
+def check_group(history: History, facts: Facts) -> None:
+    verdicts.check(facts)
+    logs.check(facts, history.servers)
+    timing.check(facts, history.outages)
+    Access(facts).check()
+    replay = Replay(facts)
+    Decisions(facts, replay).plan()
+    Views(facts, replay).plan()
+    Bodies(facts, replay).plan()
+    replay.run()

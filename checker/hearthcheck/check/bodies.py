@@ -1,0 +1,107 @@
+"""No path serves a body that may not be shown, and no disk keeps one."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from functools import partial
+from itertools import accumulate
+
+from ..history import Call, History
+from ..model.formats import Map, choice, cid_of, decode, post_uri
+from ..model.state import At
+from .facts import Facts, describe, frames_of, header
+from .replay import Replay
+from .report import Promise
+
+
+class Bodies:
+    def __init__(self, facts: Facts, replay: Replay) -> None:
+        self.facts, self.replay = facts, replay
+        posts = [entry for entry in facts.log if "post" in entry.effect]
+        self.places: dict[str, At] = {post_uri(e.author, e.id): e.effect["post"][0] for e in posts}
+        self.retracted = {
+            retraction["post"]: entry.seq
+            for entry in facts.log
+            if (retraction := entry.effect.get("retract")) and retraction["at"]
+        }
+
+    def plan(self) -> None:
+        for call, output in self.facts.replies:
+            for body in output.get("bodies", []):
+                seq = output["seq"]
+                last = self.facts.at_most(call.received) if call.method == "getBodies" else seq
+                self.replay.at(seq, partial(self.check_served, call, body, seq, last))
+        self.check_feeds()
+
+    def check_served(self, call: Call, body: Map, seq: int, last: int) -> None:
+        """`getBodies` states the number at which it began, and may give what was saved since."""
+        state, at = self.replay.state, body.get("at") or self.places.get(body["uri"])
+        post = state.post(at) if at and at[1] < state.count(at[0]) else None
+        shown = post and post["status"] == "available" and post["cid"] == cid_of(body["bytes"])
+        if not shown and seq < last:
+            self.replay.at(seq + 1, partial(self.check_served, call, body, seq + 1, last))
+            return
+        what = "{} gave a body for {}"
+        self.facts.expect(Promise.RETRACTION, shown, what, describe(call), post or body["uri"])
+
+    def check_feeds(self) -> None:
+        """A server that has passed on a retraction gives no later follower the post's body."""
+        passed: dict[str, list[tuple[float, int]]] = defaultdict(list)
+        for feed in self.facts.feeds:
+            passed[feed.server] += [
+                (time, header(frame)["last"]) for time, frame in frames_of(feed)
+            ]
+        times = {server: sorted(time for time, _ in sent) for server, sent in passed.items()}
+        seqs = {
+            server: [0, *accumulate((seq for _, seq in sorted(sent)), max)]
+            for server, sent in passed.items()
+        }
+        for feed in self.facts.feeds:
+            before = seqs[feed.server][bisect_left(times[feed.server], feed.sent)]
+            sections = [section for _, frame in frames_of(feed) for section in frame["sections"]]
+            for section in sections:
+                for seq, body in decode(section["bodies"]) if "bodies" in section else []:
+                    self.check_fed(describe(feed), seq, body, before)
+
+    def check_fed(self, where: str, seq: int, body: bytes, before: int) -> None:
+        if seq > len(self.facts.log) or self.facts.log[seq - 1].id not in self.facts.edits:
+            return
+        edit = self.facts.edits[self.facts.log[seq - 1].id]
+        _, fields = choice(edit.action)
+        pinned = fields.get("content", {}).get("cid") == cid_of(body)
+        self.facts.expect(Promise.VIEWS, pinned, "{}: entry {} has another's body", where, seq)
+        if retracted := self.retracted.get(fields.get("post", edit.id)):
+            what = (
+                "{} has the body of entry {}, though that server had passed on its retraction, {}"
+            )
+            self.facts.expect(Promise.RETRACTION, retracted > before, what, where, seq, retracted)
+
+
+def forbidden_texts(history: History) -> dict[bytes, str]:
+    """The edits whose text no node may keep once all is settled, each with the reason."""
+    saved = {a.edit: a.answer["saved"] for a in history.answers if a.answer and "saved" in a.answer}
+    reasons = {edit.id: "rejected" for edit in history.edits if edit.id not in saved}
+    current: dict[bytes, bytes] = {}
+    hidden: set[bytes] = set()
+    owners = {edit.id: edit.author for edit in history.edits}
+    for edit in sorted((e for e in history.edits if e.id in saved), key=lambda e: saved[e.id]):
+        name, fields = choice(edit.action)
+        post = fields.get("post", edit.id)
+        if name == "revise":
+            reasons[current.get(post, post)] = "revised"
+            current[post] = edit.id
+        elif name == "retract" and owners[post] == edit.author:
+            reasons[current.get(post, post)] = "retracted"
+        elif name == "hide":
+            hidden.add(post) if fields["on"] else hidden.discard(post)
+    reasons |= {current.get(post, post): "hidden" for post in hidden}
+    return dict.fromkeys(history.uncached, "uncached") | reasons
+
+
+def unerased(history: History) -> list[str]:
+    reasons = forbidden_texts(history)
+    return [
+        f"{residue.server} has {edit.hex()} ({reasons.get(edit, 'shown')}) in {residue.file}"
+        for residue in history.residues
+        for edit in residue.edits
+        if edit in reasons or not residue.file.startswith("bodies/")
+    ]

@@ -1,0 +1,89 @@
+"""Every entry is what the rules make of a sent edit, and every rejection was true when given."""
+
+from collections.abc import Container, Iterator
+from functools import partial
+
+from ..model.formats import Map, choice, encode, present
+from ..model.rules import NEVER_WAIT, Edit, Rejected, Waiting
+from ..model.state import Entry
+from .facts import Facts
+from .replay import Replay
+from .report import Promise
+
+
+class Decisions:
+    def __init__(self, facts: Facts, replay: Replay) -> None:
+        self.facts, self.replay = facts, replay
+        self.rejections = {id: v["rejected"] for id, v in facts.verdicts.items() if "rejected" in v}
+        # A rejection has no number, so these bars were set at an unknown point in the log.
+        self.unnumbered_bars = {
+            bar_of(facts.edits[id])
+            for id, rejection in self.rejections.items()
+            if choice(facts.edits[id].action)[0] in NEVER_WAIT
+            and rejection["reason"] in ("nothing_to_retract", "not_member")
+        }
+
+    def plan(self) -> None:
+        for entry in self.facts.log[1:]:
+            self.replay.at(entry.seq - 1, partial(self.check_entry, entry))
+        for id in self.rejections:
+            first = max(1, self.facts.at_least(self.facts.first_sent[id]))
+            last = self.facts.at_most(self.facts.decided[id])
+            self.replay.at(first, partial(self.check_rejection, self.facts.edits[id], first, last))
+
+    def outcomes(self, edit: Edit, time: int) -> Iterator[Map]:
+        """What the rules may say now, for each order of the rejections that bear on the edit."""
+        name, _ = choice(edit.action)
+        bars = self.replay.group.bars
+        on_it = [(action, edit.author, edit.id) for action in ("retract", "abandon")]
+        certain = {bar for bar in on_it if bar in self.unnumbered_bars}
+        choices: list[tuple[set[tuple[str, str, bytes]], Container[bytes]]]
+        choices = [(certain, self.rejections)]
+        if name in NEVER_WAIT:
+            earlier = {bar_of(edit)} & self.unnumbered_bars
+            choices += [(set(), ()), (earlier, ()), (earlier, self.rejections)]
+        for extra, rejected in choices:
+            added = [bar for bar in extra if bar not in bars]
+            bars.update(dict.fromkeys(added))
+            try:
+                outcome: Map = {"effect": self.replay.group.decide(edit, time, rejected)}
+            except Rejected as rejection:
+                outcome = present(reason=rejection.reason, cause=rejection.cause)
+            except Waiting:
+                outcome = {"waiting": True}
+            for bar in added:
+                del bars[bar]
+            yield outcome
+
+    def check_entry(self, entry: Entry) -> None:
+        facts, edit = self.facts, self.facts.edits.get(entry.id)
+        what = "entry {} is no edit that {} sent"
+        sent = edit and edit.author == entry.author
+        if not facts.expect(Promise.RULES, sent, what, entry.seq, entry.author):
+            return
+        assert edit
+        outcomes = list(self.outcomes(edit, entry.time))
+        effects = [outcome["effect"] for outcome in outcomes if "effect" in outcome]
+        same = any(encode([*entry[:4], e]) == facts.encoded[entry.seq - 1] for e in effects)
+        what = "entry {} is {}, but the rules give {}"
+        facts.expect(Promise.RULES, same, what, entry.seq, entry.effect, outcomes[0])
+        rises = entry.time >= facts.log[entry.seq - 2].time
+        facts.expect(Promise.RULES, rises, "the time falls at entry {}", entry.seq)
+
+    def check_rejection(self, edit: Edit, seq: int, last: int) -> None:
+        """Tries each number from `seq` to `last`, at which the edit could have been decided."""
+        rejection, log = self.rejections[edit.id], self.facts.log
+        given = present(reason=rejection["reason"], cause=rejection.get("cause"))
+        times = [log[seq - 1].time, log[seq].time if seq < len(log) else 1 << 53]
+        outcomes = [outcome for time in times for outcome in self.outcomes(edit, time)]
+        if given not in outcomes and seq < last:
+            self.replay.at(seq + 1, partial(self.check_rejection, edit, seq + 1, last))
+            return
+        what = "{} was rejected as {}, but up to {} the rules give {}: {}"
+        about = (edit.id, given, last, outcomes[0], edit.action)
+        self.facts.expect(Promise.RULES, given in outcomes, what, *about)
+
+
+def bar_of(edit: Edit) -> tuple[str, str, bytes]:
+    name, fields = choice(edit.action)
+    return name, edit.author, choice(fields)[1]

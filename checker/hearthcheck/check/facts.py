@@ -1,0 +1,100 @@
+"""What the history says of one group: its log, its verdicts, and when each number was known."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from itertools import accumulate
+
+from ..history import Call, Feed, History, Request
+from ..model.formats import Map, decode, labelled, verifies
+from ..model.state import Entry
+from .report import Promise, Report
+
+
+def header(frame: Map) -> Map:
+    decoded: Map = decode(frame["header"]["bytes"])
+    return decoded
+
+
+def entries_in(frame: Map) -> Iterator[bytes]:
+    for section in frame["sections"]:
+        yield from decode(section["entries"])
+
+
+def frames_of(feed: Feed) -> list[tuple[float, Map]]:
+    return [(time, payload) for time, name, payload in feed.messages if name == "frame"]
+
+
+def describe(request: Request) -> str:
+    what = request.method if isinstance(request, Call) else "a feed"
+    return f"{what} of {request.group.hex()[:8]} from {request.server} at {request.sent:.3f}"
+
+
+class Facts:
+    def __init__(self, history: History, group: bytes, report: Report) -> None:
+        self.group, self.report, self.expect = group, report, report.expect
+        self.edits = {edit.id: edit for edit in history.edits if edit.group == group}
+        self.answers = [answer for answer in history.answers if answer.edit in self.edits]
+        self.calls = [call for call in history.calls if call.group == group]
+        self.feeds = [feed for feed in history.feeds if feed.group == group]
+        self.replies = [(call, call.output) for call in self.calls if call.output]
+        self.host: bytes = next(iter(self.edits.values())).action["found"]["host"]
+
+        self.first_sent: dict[bytes, float] = {}
+        self.verdicts: dict[bytes, Map] = {}
+        self.decided: dict[bytes, float] = {}
+        """When each edit's verdict was first received."""
+        for answer in sorted(self.answers, key=lambda answer: answer.received):
+            if not answer.damaged:
+                sent = self.first_sent.get(answer.edit, answer.sent)
+                self.first_sent[answer.edit] = min(sent, answer.sent)
+                if answer.answer and answer.answer.keys() & {"saved", "rejected"}:
+                    self.verdicts.setdefault(answer.edit, answer.answer)
+                    self.decided.setdefault(answer.edit, answer.received)
+
+        self.encoded = self._read_log()
+        self.log = [Entry(*decode(entry)) for entry in self.encoded]
+        self.seqs = {entry.id: entry.seq for entry in self.log}
+
+        known = sorted(self._sightings())
+        self._known_times = [time for time, _ in known]
+        self._known_seqs = list(accumulate((seq for _, seq in known), max))
+        sent_times = (self.first_sent.get(entry.id, 0) for entry in self.log)
+        self._earliest_times = list(accumulate(sent_times, max))
+
+    def at_least(self, time: float) -> int:
+        """The highest number that any client had been shown before `time`."""
+        place = bisect_left(self._known_times, time)
+        return self._known_seqs[place - 1] if place else 0
+
+    def at_most(self, time: float) -> int:
+        """The longest prefix of the log whose edits had all been sent by `time`."""
+        return bisect_right(self._earliest_times, time)
+
+    def open(self, label: str, signed: Map, request: Request) -> Map:
+        """Checks a signed object's signature and group, and decodes it."""
+        content: Map = decode(signed["bytes"])
+        sound = verifies(self.host, labelled(label, signed["bytes"]), signed["sig"])
+        sound = sound and content["group"] == self.group
+        self.expect(Promise.SIGNED, sound, "{}: a bad {} signature", describe(request), label)
+        return content
+
+    def _read_log(self) -> list[bytes]:
+        """The log as it was read at the end: the first copy of each entry, up to any gap."""
+        frames = [output["frame"] for c, output in self.replies if c.final and "frame" in output]
+        found: dict[int, bytes] = {}
+        for frame in frames:
+            for entry in entries_in(frame):
+                found.setdefault(decode(entry)[0], entry)
+        log: list[bytes] = []
+        while len(log) + 1 in found:
+            log.append(found[len(log) + 1])
+        return log
+
+    def _sightings(self) -> Iterator[tuple[float, int]]:
+        for id, verdict in self.verdicts.items():
+            yield self.decided[id], verdict.get("saved", 0)
+        for call, output in self.replies:
+            yield call.received, output["seq"]
+        for feed in self.feeds:
+            yield from ((time, header(frame)["last"]) for time, frame in frames_of(feed))
+            yield from ((time, seq) for _, time, seq in feed.heads)

@@ -1,0 +1,120 @@
+"""What clients sent and got, unjudged. Times are seconds on one monotonic clock."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from .model.formats import Map, decode, encode
+from .model.rules import Edit
+
+
+@dataclass
+class Answer:
+    """What one submission of an edit got. `answer` is None if it got nothing."""
+
+    edit: bytes
+    server: str
+    sent: float
+    received: float
+    answer: Map | None
+    damaged: bool = False
+    """The run's signature was spoiled on purpose."""
+
+
+@dataclass
+class Request:
+    """Who asked which server about a group. `author` and `key` are those of a sound pass."""
+
+    server: str
+    connection: int
+    group: bytes
+    author: str | None
+    key: bytes | None
+    sent: float
+
+
+@dataclass
+class Call(Request):
+    method: str
+    input: Map
+    received: float
+    output: Map | None
+    error: str | None
+    final: bool = False
+    """Made once every edit had a verdict and every fault had ended."""
+
+
+@dataclass
+class Feed(Request):
+    after: int
+    channels: list[int] | None
+    messages: list[tuple[float, str, Map]] = field(default_factory=list)
+    """Each frame, checkpoint and end, with its time of arrival."""
+    heads: list[tuple[float, float, int]] = field(default_factory=list)
+    """When a probe was sent, when it was answered, and with which number."""
+    final: bool = False
+
+
+@dataclass
+class Outage:
+    """A time in which these servers could reach no majority."""
+
+    servers: list[str]
+    start: float
+    end: float
+
+
+@dataclass
+class Residue:
+    """The edits whose text was in a node's file at the end."""
+
+    server: str
+    file: str
+    edits: list[bytes]
+
+
+@dataclass
+class Observation:
+    """What the run judged for itself, such as a process that died."""
+
+    promise: str
+    held: bool
+    what: str
+
+
+@dataclass
+class History:
+    servers: list[str] = field(default_factory=list)
+    """The nodes and relays that run at the end."""
+    uncached: list[bytes] = field(default_factory=list)
+    edits: list[Edit] = field(default_factory=list)
+    answers: list[Answer] = field(default_factory=list)
+    calls: list[Call] = field(default_factory=list)
+    feeds: list[Feed] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    residues: list[Residue] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+
+    def save(self, file: Path) -> None:
+        def plain(item: Any) -> Any:
+            return item if isinstance(item, str | bytes) else vars(item)
+
+        file.write_bytes(encode({name: list(map(plain, v)) for name, v in vars(self).items()}))
+
+    @staticmethod
+    def load(file: Path) -> "History":
+        lists = decode(file.read_bytes())
+        for name, kind in RECORDS.items():
+            lists[name] = [kind(**fields) for fields in lists[name]]
+        return History(**lists)
+
+
+RECORDS: dict[str, type] = {
+    "edits": Edit,
+    "answers": Answer,
+    "calls": Call,
+    "feeds": Feed,
+    "outages": Outage,
+    "residues": Residue,
+    "observations": Observation,
+}

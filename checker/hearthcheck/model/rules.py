@@ -1,0 +1,379 @@
+"""The verdict on an edit, and the effect of one that is saved (docs/protocol/rules.md).
+
+Of the limits on a group, only that on a post's different reactions is modelled.
+"""
+
+from collections.abc import Container
+from dataclasses import dataclass
+from typing import Any
+
+from .formats import Map, choice, did_of, labelled, verifies
+from .state import (
+    HIDDEN,
+    REACTIONS,
+    RETRACTED,
+    REVISION,
+    ROLES,
+    ROLES_CHANGED,
+    SINCE,
+    STANDING,
+    TIMEOUT,
+    At,
+    Entry,
+    Row,
+    State,
+    find,
+)
+
+LISTED_REACTORS = 32
+DIFFERENT_REACTIONS = 32
+OWNER_RANK = 1 << 16
+NAMING_FIELDS = ("channel", "role", "invite", "post", "parent", "below", "replaces")
+NEVER_WAIT = ("retract", "abandon", "revokeKey")
+PERMISSIONS = {
+    "profile": ("setProfile",),
+    "invite": ("createInvite", "revokeInvite"),
+    "channels": ("createChannel", "renameChannel", "closeChannel"),
+    "roles": ("createRole", "changeRole", "assignRole"),
+    "remove": ("remove", "timeout"),
+    "ban": ("ban",),
+    "hide": ("hide",),
+    "pin": ("pin", "movePin", "unpin"),
+}
+NEEDS = {action: name for name, actions in PERMISSIONS.items() for action in actions}
+
+
+@dataclass
+class Edit:
+    """An edit, with what its run says of it."""
+
+    id: bytes
+    group: bytes
+    author: str
+    key: bytes
+    after: bytes | None
+    action: Map
+
+    def names(self) -> list[bytes]:
+        """The edits that its action names."""
+        _, fields = choice(self.action)
+        named = [fields[field] for field in NAMING_FIELDS if field in fields]
+        return named + ([fields["invitation"]["invite"]] if "invitation" in fields else [])
+
+
+@dataclass
+class Rejected(Exception):
+    reason: str
+    cause: int | None = None
+
+
+class Waiting(Exception):
+    """The edit names one that has no verdict yet."""
+
+
+def refuse_if(condition: object, reason: str, cause: int | None = None) -> None:
+    if condition:
+        raise Rejected(reason, cause)
+
+
+class Group:
+    """The pages, and what else the rules need to know of the log."""
+
+    def __init__(self) -> None:
+        self.state = State()
+        self.saved: dict[bytes, Entry] = {}
+        self.numbers: dict[str, int] = {}
+        self.bars: dict[tuple[str, str, bytes], int | None] = {}
+        """By action, author and target: the entry that set the bar, if it was saved."""
+
+    def apply(self, entry: Entry) -> None:
+        self.state.apply(entry)
+        self.saved[entry.id] = entry
+        match choice(entry.effect):
+            case "found", _:
+                self.numbers[entry.author] = 0
+            case "standing", effect:
+                self.numbers[effect["did"]] = effect["member"]
+            case name, {"post": target} | {"edit": target} | {"key": target} if name in NEVER_WAIT:
+                self.bars[name, entry.author, target] = entry.seq
+
+    def member(self, did: str) -> Row:
+        """Their row, which for a stranger has no standing."""
+        if did in self.numbers:
+            return self.state.member(self.numbers[did])
+        return [did, None, None, [], None, None]
+
+    def is_member(self, did: str) -> bool:
+        return bool(self.member(did)[STANDING] == "active")
+
+    def decide(self, edit: Edit, time: int, rejected: Container[bytes]) -> Map:
+        """The edit's effect now. Raises `Rejected` or `Waiting` if it has none."""
+        return Decision(self, edit, time, rejected).effect()
+
+
+class Decision:
+    """The checks on one edit, in the order of the rules' page."""
+
+    def __init__(self, group: Group, edit: Edit, time: int, rejected: Container[bytes]) -> None:
+        self.group, self.edit, self.time, self.rejected = group, edit, time, rejected
+        self.state, self.core = group.state, group.state.core
+        self.me = group.member(edit.author)
+        self.name, self.fields = choice(edit.action)
+
+    def effect(self) -> Map:
+        edit, name = self.edit, self.name
+        if name == "found":
+            return edit.action
+        self.barred("revokeKey", edit.key, "key_revoked")
+        if name == "post":
+            self.barred("retract", edit.id, "retracted")
+        if name in NEVER_WAIT:
+            return self.taking_back()
+        self.barred("abandon", edit.id, "abandoned")
+        if not all(self.decided(named) for named in [edit.after, *edit.names()] if named):
+            raise Waiting
+        refuse_if(self.me[STANDING] == "banned", "banned", self.me[SINCE])
+        if name == "join":
+            refuse_if(self.me[STANDING] == "active", "no_change", self.me[SINCE])
+        else:
+            refuse_if(self.me[STANDING] != "active", "not_member", self.me[SINCE])
+            until, cause = self.me[TIMEOUT] or (0, None)
+            refuse_if(until > self.time and name != "leave", "timed_out", cause)
+        refuse_if(any(named in self.rejected for named in edit.names()), "dependency_rejected")
+        if name in NEEDS:
+            refuse_if(
+                NEEDS[name] not in self.permissions(), "not_permitted", self.me[ROLES_CHANGED]
+            )
+        match NEEDS.get(name):
+            case "channels":
+                return self.on_channels()
+            case "roles":
+                return self.on_roles()
+            case "remove" | "ban":
+                return self.on_members()
+            case "pin":
+                return self.on_lists()
+            case _ if name in ("post", "revise", "react", "hide"):
+                return self.on_posts()
+            case _:
+                return self.on_group()
+
+    def decided(self, edit: bytes) -> bool:
+        return edit in self.group.saved or edit in self.rejected
+
+    def barred(self, action: str, target: bytes, reason: str) -> None:
+        bar = (action, self.edit.author, target)
+        refuse_if(bar in self.group.bars, reason, self.group.bars.get(bar))
+
+    def is_owner(self, did: str) -> bool:
+        return bool(self.group.numbers.get(did) == self.core["owner"])
+
+    def specs(self, did: str) -> list[Map]:
+        return [self.core["roles"][role]["spec"] for role in self.group.member(did)[ROLES]]
+
+    def permissions(self) -> set[str]:
+        if self.is_owner(self.edit.author):
+            return set(PERMISSIONS)
+        return {name for spec in self.specs(self.edit.author) for name in spec["permissions"]}
+
+    def rank(self, did: str) -> int:
+        ranks = [spec["rank"] for spec in self.specs(did)]
+        return OWNER_RANK if self.is_owner(did) else max(ranks, default=0)
+
+    def outrank(self, rank: int) -> None:
+        refuse_if(rank >= self.rank(self.edit.author), "not_permitted")
+
+    def may_give(self, spec: Map) -> None:
+        self.outrank(spec["rank"])
+        refuse_if(not self.permissions() >= set(spec["permissions"]), "not_permitted")
+
+    def current_member(self) -> int:
+        did = self.fields["member"]
+        refuse_if(not self.group.is_member(did), "no_such_member", self.group.member(did)[SINCE])
+        return self.group.numbers[did]
+
+    def numbered(self, field: str) -> tuple[int, Map]:
+        """The channel or role that the action names."""
+        things = self.core[f"{field}s"]
+        thing = find(things, "id", self.fields[field])
+        refuse_if(thing is None, "wrong_target")
+        return things.index(thing), thing
+
+    def open_channel(self) -> tuple[int, Map]:
+        number, channel = self.numbered("channel")
+        refuse_if(channel["closed"], "channel_closed", channel["closed"])
+        return number, channel
+
+    def at(self, field: str = "post") -> At:
+        effect = self.group.saved[self.fields[field]].effect
+        refuse_if("post" not in effect, "wrong_target")
+        at: At = effect["post"][0]
+        return at
+
+    def shown_mark(self, at: At) -> Row:
+        mark = self.state.mark(at)
+        refuse_if(mark[RETRACTED], "retracted", mark[RETRACTED])
+        refuse_if(mark[HIDDEN], "hidden", mark[HIDDEN])
+        return mark
+
+    def replacing(self, version: Map) -> None:
+        refuse_if(version["id"] != self.fields["replaces"], "conflict", version["seq"])
+
+    def standing(self, did: str, to: str, invite: bytes | None = None) -> Map:
+        number = self.group.numbers.get(did, self.core["known"])
+        was = self.group.member(did)[STANDING]
+        return {"standing": {"member": number, "did": did, "from": was, "to": to, "invite": invite}}
+
+    def taking_back(self) -> Map:
+        author, fields = self.edit.author, self.fields
+        is_member = self.group.is_member(author)
+        if self.name == "revokeKey":
+            refuse_if(did_of(self.edit.key) != author, "not_permitted")
+            self.barred("revokeKey", fields["key"], "no_change")
+            refuse_if(author not in self.group.numbers, "not_member")
+            return self.edit.action
+        if self.name == "abandon":
+            refuse_if(self.decided(fields["edit"]), "no_change")
+            self.barred("abandon", fields["edit"], "no_change")
+            refuse_if(not is_member, "not_member", self.me[SINCE])
+            return self.edit.action
+        post, at = fields["post"], None
+        if post in self.group.saved:
+            at = self.at()
+            refuse_if(self.group.saved[post].author != author, "not_owner")
+        self.barred("retract", post, "already_retracted")
+        refuse_if(post in self.rejected, "dependency_rejected")
+        refuse_if(at is None and not is_member, "nothing_to_retract")
+        return {"retract": {"post": post, "at": at}}
+
+    def on_group(self) -> Map:
+        author, fields = self.edit.author, self.fields
+        match self.name:
+            case "setProfile":
+                self.replacing(self.core["profileVersion"])
+                return {"profile": {"profile": fields["profile"]}}
+            case "handOver":
+                refuse_if(not self.is_owner(author), "not_permitted")
+                member = self.current_member()
+                refuse_if(fields["member"] == author, "no_change")
+                return {"owner": {"member": member}}
+            case "join" if self.core["profile"]["open"]:
+                return self.standing(author, "active")
+            case "join":
+                refuse_if("invitation" not in fields, "invite_required")
+                shown = fields["invitation"]
+                invite = find(self.core["invites"], "id", shown["invite"])
+                refuse_if(not invite or invite["expires"] <= self.time, "invite_invalid")
+                signed = labelled("invite", self.edit.group, author.encode())
+                refuse_if(not verifies(invite["key"], signed, shown["sig"]), "invite_invalid")
+                return self.standing(author, "active", invite["id"])
+            case "leave":
+                refuse_if(self.is_owner(author), "not_permitted")
+                return self.standing(author, "left")
+            case "revokeInvite":
+                refuse_if(not find(self.core["invites"], "id", fields["invite"]), "invite_invalid")
+        return self.edit.action
+
+    def on_channels(self) -> Map:
+        channels = self.core["channels"]
+        number, channel = len(channels), None
+        if self.name != "createChannel":
+            number, channel = self.open_channel()
+            if self.name == "closeChannel":
+                return {"closeChannel": {"channel": number}}
+            self.replacing(channel["version"])
+        for other in channels:
+            taken = other["name"] == self.fields["name"] and not other["closed"]
+            refuse_if(taken and other is not channel, "name_taken", other["version"]["seq"])
+        return {"channel": {"channel": number, "name": self.fields["name"]}}
+
+    def on_roles(self) -> Map:
+        fields, roles = self.fields, self.core["roles"]
+        if self.name == "assignRole":
+            number, assigned = self.numbered("role")
+            self.may_give(assigned["spec"]) if fields["on"] else self.outrank(
+                assigned["spec"]["rank"]
+            )
+            member = self.current_member()
+            if fields["member"] != self.edit.author:
+                self.outrank(self.rank(fields["member"]))
+            row = self.state.member(member)
+            refuse_if((number in row[ROLES]) == fields["on"], "no_change")
+            return {"assignRole": {"member": member, "role": number, "on": fields["on"]}}
+        number, role = self.numbered("role") if self.name == "changeRole" else (len(roles), None)
+        self.may_give(fields["spec"])
+        if role:
+            self.outrank(role["spec"]["rank"])
+            self.replacing(role["version"])
+        for other in roles:
+            taken = other["spec"]["name"] == fields["spec"]["name"]
+            refuse_if(taken and other is not role, "name_taken", other["version"]["seq"])
+        return {"role": {"role": number, "spec": fields["spec"]}}
+
+    def on_members(self) -> Map:
+        did = self.fields["member"]
+        if self.name == "ban":
+            self.outrank(self.rank(did))
+            row = self.group.member(did)
+            banned = row[STANDING] == "banned"
+            refuse_if(banned == self.fields["on"], "no_change", row[SINCE] if banned else None)
+            return self.standing(did, "banned" if self.fields["on"] else "left")
+        member = self.current_member()
+        self.outrank(self.rank(did))
+        if self.name == "remove":
+            return self.standing(did, "removed")
+        return {"timeout": {"member": member, "until": self.fields["until"]}}
+
+    def on_lists(self) -> Map:
+        fields, at = self.fields, self.at()
+        if "below" in fields:
+            self.at("below")
+        pins = find(self.core["lists"], "name", fields["list"])
+        place = find(pins["places"], "post", fields["post"]) if pins else None
+        pinned = place and not place["unpinned"]
+        if self.name == "pin":
+            self.shown_mark(at)
+            refuse_if(pinned, "no_change")
+        else:
+            refuse_if(not pinned, "not_pinned", place["unpinned"] if place else None)
+        if self.name == "unpin":
+            return self.edit.action
+        return {"pin": {"below": None, **fields, "at": at}}
+
+    def on_posts(self) -> Map:
+        fields = self.fields
+        content: Any = fields.get("content")
+        if self.name == "post":
+            channel, _ = self.open_channel()
+            parent = self.at("parent") if "parent" in fields else [channel, None]
+            refuse_if(parent[0] != channel, "wrong_target")
+            place = [channel, self.state.count(channel)]
+            return {"post": [place, content["cid"], content["size"], parent[1]]}
+        at = self.at()
+        if self.name == "hide":
+            mark = self.state.mark(at)
+            refuse_if(mark[RETRACTED], "retracted", mark[RETRACTED])
+            refuse_if(bool(mark[HIDDEN]) == fields["on"], "no_change", mark[HIDDEN])
+            return {"hide": {**fields, "at": at}}
+        if self.name == "react":
+            return self.reacting(at)
+        post = self.group.saved[fields["post"]]
+        refuse_if(post.author != self.edit.author, "not_owner")
+        current, _, _, history = self.shown_mark(at)[REVISION] or (post.id, None, None, [])
+        if fields["replaces"] != current:
+            versions, replaced = [post.seq, *history], self.group.saved[fields["replaces"]].seq
+            refuse_if(replaced not in versions, "wrong_target")
+            raise Rejected("conflict", versions[versions.index(replaced) + 1])
+        return {"revise": [at, post.id, content["cid"], content["size"]]}
+
+    def reacting(self, at: At) -> Map:
+        emoji, on = self.fields["emoji"], self.fields["on"]
+        member = self.group.numbers[self.edit.author]
+        reactions = self.shown_mark(at)[REACTIONS]
+        reaction = find(reactions, 0, emoji)
+        refuse_if(on and not reaction and len(reactions) >= DIFFERENT_REACTIONS, "limit_reached")
+        listed = reaction[2] if reaction else []
+        overflowed = [member, emoji] in self.state.reactors(at, member)
+        refuse_if((member in listed or overflowed) == on, "no_change")
+        overflow = len(listed) >= LISTED_REACTORS if on else overflowed
+        return {"react": [at, member, emoji, on, overflow]}

@@ -1,0 +1,1 @@
+"""Makes a history: real processes, faults, writers and readers."""

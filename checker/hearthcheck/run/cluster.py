@@ -1,0 +1,248 @@
+"""Real `hearth` processes on loopback, set up as the operator's manual says."""
+
+import asyncio
+import logging
+import os
+import secrets
+import signal
+import socket
+import subprocess
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
+
+from .connection import LOST, World
+from .links import Links
+
+RECOVERY_S = 90.0
+
+log = logging.getLogger(__name__)
+
+
+class Stuck(Exception):
+    """The cluster did not do what its manual says that it will."""
+
+
+async def until(condition: Callable[[], Awaitable[bool]], what: str) -> None:
+    try:
+        async with asyncio.timeout(RECOVERY_S):
+            while not await condition():
+                await asyncio.sleep(0.1)
+    except TimeoutError:
+        raise Stuck(f"waited {RECOVERY_S:.0f} s for {what}") from None
+
+
+def free_ports(ip: str, wanted: int) -> list[int]:
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server((ip, 0))) for _ in range(wanted)]
+        return [bound.getsockname()[1] for bound in sockets]
+
+
+@dataclass(eq=False)
+class Process:
+    name: str
+    command: list[str]
+    log_file: Path
+    running: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        log.info("  start %s", self.name)
+        with self.log_file.open("ab") as out:
+            self.running = subprocess.Popen(self.command, stdout=out, stderr=out)
+
+    def check_alive(self) -> None:
+        if self.running and (code := self.running.poll()) is not None:
+            self.running = None
+            raise Stuck(f"{self.name} exited by itself with {code}; see {self.log_file}")
+
+    async def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+        self.check_alive()
+        if running := self.running:
+            log.info("  %s %s", how.name, self.name)
+            running.send_signal(how)
+            await asyncio.to_thread(running.wait)
+            self.running = None
+
+    def pause(self) -> None:
+        """Returns once the process has stopped."""
+        assert self.running
+        log.info("  pause %s", self.name)
+        self.running.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.running.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self) -> None:
+        assert self.running
+        self.running.send_signal(signal.SIGCONT)
+
+
+@dataclass(eq=False)
+class Node:
+    number: int
+    ip: str
+    folder: Path
+    addresses: str
+    """As `--node` takes them."""
+    url: str
+    admin: str
+    process: Process
+
+    @property
+    def name(self) -> str:
+        return self.process.name
+
+    @property
+    def config(self) -> Path:
+        return self.folder / "config.toml"
+
+    @property
+    def token_file(self) -> Path:
+        return self.folder / "credentials/admin.token"
+
+    @property
+    def data(self) -> Path:
+        return self.folder / "data"
+
+
+class Cluster:
+    """Its addresses are in a random 127.x.y.0/24, so runs at the same time cannot meet."""
+
+    def __init__(self, world: World, hearth: Path, folder: Path, flags: list[str]) -> None:
+        self.world, self.hearth, self.folder, self.flags = world, str(hearth), folder, flags
+        self.links = Links()
+        self.nodes: list[Node] = []
+        self.relays: list[Process] = []
+        self.replicas = 0
+        self._network = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
+        self._numbers = count(1)
+        self._relay_ports = free_ports(f"{self._network}.254", 2)
+
+    async def found(self, replicas: int, shards: int, founder: str) -> None:
+        self.replicas = replicas
+        self.nodes = [await self._plan_node() for _ in range(replicas)]
+        nodes = [f"--node={node.addresses}" for node in self.nodes]
+        sizes = [f"--replicas={replicas}", f"--shards={shards}"]
+        await self.run(
+            "cluster", "init", f"--dir={self.folder}", f"--founder={founder}", *sizes, *nodes
+        )
+        for node in self.nodes:
+            self._start_node(node)
+        await self.settle()
+        credentials = self.folder / "relay.toml"
+        await self.run(
+            "relay", "credentials", f"--node={self.nodes[0].config}", f"--out={credentials}"
+        )
+        await self.restart_relays()
+
+    async def restart_relays(self) -> None:
+        """Starts a relay on the nodes that there are now, and a second one behind it."""
+        for relay in self.relays:
+            await relay.stop()
+        self.relays = []
+        upstreams = [node.url for node in self.nodes]
+        for number, port in enumerate(self._relay_ports, 1):
+            name, address = f"relay-{number}", f"{self._network}.254:{port}"
+            command = [self.hearth, "relay", "run", f"--credentials={self.folder}/relay.toml"]
+            command += [f"--listen={address}", *(f"--upstream={url}" for url in upstreams)]
+            self.relays.append(Process(name, command, self.folder / f"{name}.log"))
+            self.relays[-1].start()
+            self.world.urls[name] = f"ws://{address}"
+            upstreams = [f"ws://{address}"]
+
+    async def add_node(self) -> Node:
+        node = await self._plan_node()
+        token = await self.operate("token", f"--authority={self.folder}/authority")
+        await self.run(
+            "cluster",
+            "join",
+            f"--token={token}",
+            f"--dir={node.folder}",
+            f"--node={node.addresses}",
+        )
+        self.nodes.append(node)
+        self._start_node(node)
+        return node
+
+    async def remove_node(self, node: Node) -> None:
+        """Drains and removes a node, which then stops by itself."""
+        self.nodes.remove(node)
+        running, node.process.running = node.process.running, None
+        assert running
+        try:
+            await self.operate("drain", str(node.number))
+            await self.operate("remove", str(node.number))
+
+            async def stopped() -> bool:
+                return running.poll() is not None
+
+            await until(stopped, f"the removed {node.name} to stop")
+        finally:
+            running.kill()
+            running.wait()
+        del self.world.urls[node.name]
+
+    async def settle(self) -> None:
+        """Waits until every node is ready and nothing moves."""
+        await until(self._at_rest, "every node to be ready, and the cluster at rest")
+
+    async def operate(self, *arguments: str) -> str:
+        return await self.run("cluster", *arguments, f"--config={self.nodes[0].config}")
+
+    async def run(self, *arguments: str) -> str:
+        command = [self.hearth, *arguments]
+        what = " ".join(["hearth", *arguments[:2]])
+        try:
+            done = await asyncio.to_thread(
+                subprocess.run, command, capture_output=True, text=True, timeout=RECOVERY_S
+            )
+        except subprocess.TimeoutExpired:
+            raise Stuck(f"`{what}` did not end in {RECOVERY_S:.0f} s") from None
+        if done.returncode:
+            raise Stuck(f"`{what}` failed: {done.stderr.strip()}")
+        return done.stdout.strip()
+
+    def processes(self) -> list[Process]:
+        return [node.process for node in self.nodes] + self.relays
+
+    def close(self) -> None:
+        self.links.close()
+        for process in self.processes():
+            if process.running:
+                process.running.kill()
+                process.running.wait()
+
+    async def _plan_node(self) -> Node:
+        number = next(self._numbers)
+        name, ip = f"node-{number}", f"{self._network}.{number}"
+        client, peer, admin = ports = free_ports(ip, 3)
+        while (proxy := await self.links.listen(ip, peer)) in ports:
+            client, peer, admin = ports = free_ports(ip, 3)
+        addresses = ",".join(f"{ip}:{port}" for port in (*ports, proxy))
+        folder = self.folder / name
+        command = [self.hearth, "server", f"--config={folder}/config.toml", *self.flags]
+        process = Process(name, command, self.folder / f"{name}.log")
+        urls = f"ws://{ip}:{client}", f"http://{ip}:{admin}"
+        return Node(number, ip, folder, addresses, *urls, process)
+
+    def _start_node(self, node: Node) -> None:
+        node.process.start()
+        self.world.urls[node.name] = node.url
+
+    async def _at_rest(self) -> bool:
+        for process in self.processes():
+            process.check_alive()
+        with suppress(*LOST):
+            for node in self.nodes:
+                async with self.world.session.get(f"{node.admin}/ready") as ready:
+                    if not ready.ok:
+                        return False
+                token = node.token_file.read_text().strip()
+                headers = {"Authorization": f"Bearer {token}"}
+                async with self.world.session.get(
+                    f"{node.admin}/cluster", headers=headers
+                ) as state:
+                    if not state.ok or not (await state.json())["atRest"]:
+                        return False
+            return True
+        return False

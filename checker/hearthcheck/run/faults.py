@@ -1,0 +1,225 @@
+"""The faults. Each stays within what docs/guarantees.md assumes, and undoes itself."""
+
+import asyncio
+import logging
+import shutil
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager
+from functools import partial
+from itertools import permutations
+from pathlib import Path
+from random import Random
+from time import monotonic
+
+from ..history import Outage
+from .cluster import Cluster, Node
+
+log = logging.getLogger(__name__)
+
+Harm = Callable[[Node], None]
+
+
+def image(node: Node) -> Path:
+    return node.folder / "image"
+
+
+def wipe(node: Node) -> None:
+    shutil.rmtree(node.data)
+    node.data.mkdir()
+
+
+def restore_copy(node: Node) -> None:
+    shutil.rmtree(node.data)
+    image(node).rename(node.data)
+
+
+def roll_back(node: Node) -> None:
+    """Writes the image over the same files, as a disk's snapshot would."""
+    for file in list(node.data.rglob("*")):
+        if file.is_file() and not (image(node) / file.relative_to(node.data)).exists():
+            file.unlink()
+    shutil.copytree(image(node), node.data, dirs_exist_ok=True)
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, random: Random, lengths: Sequence[float]) -> None:
+        self.cluster, self.random, self.lengths = cluster, random, lengths
+        self.by_name: dict[str, Callable[[], Awaitable[None]]] = {
+            "kill": partial(self.stop, signal.SIGKILL),
+            "restart": partial(self.stop, signal.SIGTERM),
+            "pause": self.pause,
+            "isolate": self.isolate,
+            "cut-some": self.cut_some,
+            "flap": self.flap,
+            "kill-all": self.kill_all,
+            "kill-majority": self.kill_majority,
+            "pause-majority": self.pause_majority,
+            "cut-all": self.cut_all,
+            "wipe": partial(self.forget, wipe),
+            "old-copy": partial(self.forget, restore_copy),
+            "roll-back": partial(self.forget, roll_back),
+            "wipe-witness": partial(self.forget_as_witness, wipe),
+            "old-copy-witness": partial(self.forget_as_witness, restore_copy),
+            "move-all": self.move_all,
+            "replace-node": self.replace_node,
+            "kill-relay": self.kill_relay,
+            "pause-relay": self.pause_relay,
+        }
+
+    async def strike(self, name: str) -> None:
+        log.info("%s", name)
+        await self.by_name[name]()
+        await self.cluster.settle()
+
+    async def hold(self) -> None:
+        await asyncio.sleep(self.random.choice(self.lengths))
+
+    def minority(self) -> list[Node]:
+        return self.random.sample(self.cluster.nodes, self.cluster.replicas // 2)
+
+    def others(self, nodes: Sequence[Node]) -> list[Node]:
+        return [node for node in self.cluster.nodes if node not in nodes]
+
+    def cut_off(self, nodes: Sequence[Node]) -> None:
+        log.info("  cut off %s", [node.name for node in nodes])
+        pairs = permutations(self.cluster.nodes, 2)
+        self.cluster.links.cut((a.ip, b.ip) for a, b in pairs if (a in nodes) != (b in nodes))
+
+    async def outage(self, nodes: Sequence[Node] | None = None) -> None:
+        """Holds, and records that these nodes, or else all servers, had no majority."""
+        names = [node.name for node in nodes] if nodes else list(self.cluster.world.urls)
+        start = monotonic()
+        await asyncio.sleep(1.5)
+        await self.hold()
+        self.cluster.world.history.outages.append(Outage(names, start, monotonic()))
+
+    @asynccontextmanager
+    async def down(
+        self, nodes: Sequence[Node], how: signal.Signals = signal.SIGKILL
+    ) -> AsyncIterator[None]:
+        await asyncio.gather(*(node.process.stop(how) for node in nodes))
+        yield
+        for node in nodes:
+            node.process.start()
+
+    @asynccontextmanager
+    async def paused(self, nodes: Sequence[Node]) -> AsyncIterator[None]:
+        for node in nodes:
+            node.process.pause()
+        yield
+        for node in nodes:
+            node.process.resume()
+
+    async def take_images(self, nodes: Sequence[Node]) -> None:
+        async with self.paused(nodes):
+            for node in nodes:
+                shutil.rmtree(image(node), ignore_errors=True)
+                await asyncio.to_thread(shutil.copytree, node.data, image(node))
+        await self.cluster.settle()
+
+    async def stop(self, how: signal.Signals) -> None:
+        async with self.down(self.minority(), how):
+            await self.hold()
+
+    async def pause(self) -> None:
+        async with self.paused(self.minority()):
+            await self.hold()
+
+    async def isolate(self) -> None:
+        nodes = self.minority()
+        self.cut_off(nodes)
+        await self.outage(nodes)
+        self.cut_off([])
+
+    async def cut_some(self) -> None:
+        """Cuts random directions, so that links are one-way and sides overlap."""
+        directions = [(a.ip, b.ip) for a, b in permutations(self.cluster.nodes, 2)]
+        cut = self.random.sample(directions, self.random.randint(1, len(directions) // 2))
+        log.info("  cut %s", cut)
+        self.cluster.links.cut(cut)
+        await self.hold()
+        self.cut_off([])
+
+    async def flap(self) -> None:
+        """Strikes again before the cluster has recovered."""
+        for _ in range(6):
+            self.cut_off(self.minority())
+            async with self.down(self.minority() if self.random.random() < 0.5 else []):
+                await asyncio.sleep(self.random.uniform(0, 0.5))
+            await asyncio.sleep(self.random.uniform(0, 1.5))
+        self.cut_off([])
+
+    async def kill_all(self) -> None:
+        async with self.down(self.cluster.nodes):
+            pass
+
+    async def kill_majority(self) -> None:
+        async with self.down(self.others(self.minority())):
+            await self.outage()
+
+    async def pause_majority(self) -> None:
+        async with self.paused(self.others(self.minority())):
+            await self.outage()
+
+    async def cut_all(self) -> None:
+        self.cluster.links.cut((a.ip, b.ip) for a, b in permutations(self.cluster.nodes, 2))
+        await self.outage()
+        self.cut_off([])
+
+    async def forget(self, harm: Harm) -> None:
+        nodes = self.minority()
+        if harm is not wipe:
+            await self.take_images(nodes)
+            await self.hold()
+        async with self.down(nodes):
+            for node in nodes:
+                harm(node)
+
+    async def forget_as_witness(self, harm: Harm) -> None:
+        """A bare majority saves edits. One of it forgets them, and meets those who never knew."""
+        lagging = self.minority()
+        witness, *rest = self.others(lagging)
+        await self.take_images([witness])
+        self.cut_off(lagging)
+        await self.outage(lagging)
+        async with self.down(rest):
+            async with self.down([witness]):
+                harm(witness)
+            self.cut_off([])
+            await self.outage()
+
+    async def move_all(self) -> None:
+        """Every folder becomes a copy of itself, while a minority lags."""
+        lagging = self.minority()
+        self.cut_off(lagging)
+        await self.outage(lagging)
+        async with self.down(self.cluster.nodes):
+            self.cut_off([])
+            for node in self.cluster.nodes:
+                shutil.rmtree(image(node), ignore_errors=True)
+                await asyncio.to_thread(shutil.copytree, node.data, image(node))
+                restore_copy(node)
+
+    async def replace_node(self) -> None:
+        """A node joins, one is killed while shards move to it, and an old one is drained."""
+        old = self.random.choice(self.cluster.nodes)
+        await self.cluster.add_node()
+        await asyncio.sleep(self.random.uniform(0.5, 2))
+        async with self.down([self.random.choice(self.cluster.nodes)]):
+            pass
+        await self.cluster.settle()
+        await self.cluster.remove_node(old)
+        await self.cluster.restart_relays()
+
+    async def kill_relay(self) -> None:
+        relay = self.random.choice(self.cluster.relays)
+        await relay.stop()
+        await self.hold()
+        relay.start()
+
+    async def pause_relay(self) -> None:
+        relay = self.random.choice(self.cluster.relays)
+        relay.pause()
+        await self.hold()
+        relay.resume()

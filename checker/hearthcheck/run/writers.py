@@ -1,0 +1,127 @@
+"""Carries edits to random servers until each has a verdict."""
+
+import asyncio
+from collections.abc import Coroutine, Sequence
+from contextlib import suppress
+from random import Random
+from time import monotonic
+
+from ..model.formats import NO_GROUP, decode, encode
+from .community import Community, Draft
+from .connection import LOST, Connection, World
+
+TICK_S = 0.02
+UNANSWERED_RUNS = 1500
+"""With this many on their way, members stop writing."""
+
+
+class Writers:
+    def __init__(self, world: World, random: Random, tasks: asyncio.TaskGroup) -> None:
+        self.world, self.random, self.tasks = world, random, tasks
+        self.communities: list[Community] = []
+        self.written: list[tuple[Community, Sequence[Draft]]] = []
+        self.carrying: set[asyncio.Task[None]] = set()
+        self._lines: dict[str, Connection] = {}
+
+    async def keep_connected(self) -> None:
+        """Keeps one connection to each server, on which the members offer their bodies."""
+        dialled: set[str] = set()
+        async with asyncio.TaskGroup() as lines:
+            while True:
+                for server in self.world.urls.keys() - dialled:
+                    dialled.add(server)
+                    lines.create_task(self._keep_line(server))
+                await asyncio.sleep(0.1)
+
+    async def _keep_line(self, server: str) -> None:
+        while server in self.world.urls:
+            with suppress(*LOST):
+                async with self.world.connect(server) as line:
+                    host, challenge = line.hello["host"], line.hello["challenge"]
+                    holders = [m.root for c in self.communities for m in c.members[::2]]
+                    passes = [holder.pass_for(host, challenge) for holder in holders]
+                    await line.send("hold", {"passes": passes})
+                    self._lines[server] = line
+                    await line.closed.wait()
+            self._lines.pop(server, None)
+            await asyncio.sleep(0.1)
+
+    async def connected(self) -> bool:
+        return bool(self._lines)
+
+    async def line(self) -> Connection:
+        while not self._lines:
+            await asyncio.sleep(0.1)
+        return self._lines[self.random.choice(sorted(self._lines))]
+
+    async def write(self, rate: float) -> None:
+        """Writes about `rate` edits a second, a third of them offline, until cancelled."""
+        random, due, last = self.random, 0.0, monotonic()
+        while True:
+            await asyncio.sleep(TICK_S)
+            now = monotonic()
+            due, last = min(due + (now - last) * rate, rate), now
+            while due > 0 and len(self.carrying) < UNANSWERED_RUNS:
+                community = random.choice(self.communities)
+                if random.random() < 0.96:
+                    due -= 1
+                    self.send(community, [community.next_edit()])
+                    continue
+                chain = community.offline_chain()
+                due -= len(chain)
+                away_s, split = random.uniform(0, 3), random.randrange(len(chain))
+                for part in filter(None, (chain[split:], chain[:split])):
+                    self.send(community, part, away_s + random.uniform(0, 0.3))
+
+    def send(self, community: Community, drafts: Sequence[Draft], away_s: float = 0) -> None:
+        """Some runs get a second carrier, or are preceded by a damaged copy."""
+        self.written.append((community, drafts))
+        luck = self.random.random()
+        if luck < 0.02:
+            self._start(self._send_damaged(drafts))
+        self._start(self.carry(community, drafts, away_s))
+        if luck > 0.85:
+            part = drafts[self.random.randrange(len(drafts)) :]
+            self._start(self.carry(community, part, away_s + self.random.choice([0, 0, 0.05, 2])))
+
+    def send_again(self, runs: int) -> None:
+        for community, drafts in self.random.sample(self.written, min(runs, len(self.written))):
+            self._start(self.carry(community, drafts))
+
+    async def drained(self) -> bool:
+        return not self.carrying
+
+    async def carry(self, community: Community, drafts: Sequence[Draft], away_s: float = 0) -> None:
+        await asyncio.sleep(away_s)
+        while drafts:
+            bodies = [{"edit": n, **draft.body} for n, draft in enumerate(drafts) if draft.body]
+            run = {"run": seal(drafts), "bodies": bodies, "backlog": away_s > 0}
+            try:
+                answers = await (await self.line()).submit([d.edit.id for d in drafts], run)
+            except LOST:
+                await asyncio.sleep(0.1)
+                continue
+            for draft, answer in zip(drafts, answers, strict=True):
+                if "saved" in answer:
+                    community.learn(draft.edit, answer["saved"])
+            drafts = [d for d, answer in zip(drafts, answers, strict=True) if "retry" in answer]
+            delays = [answer["retry"]["delayMs"] for answer in answers if "retry" in answer]
+            await asyncio.sleep(min(delays, default=0) / 1000)
+
+    async def _send_damaged(self, drafts: Sequence[Draft]) -> None:
+        run = decode(seal(drafts))
+        run["sig"] = drafts[0].device.sign("run", b"another run")
+        with suppress(*LOST):
+            ids = [draft.edit.id for draft in drafts]
+            await (await self.line()).submit(ids, {"run": encode(run)}, damaged=True)
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = self.tasks.create_task(work)
+        self.carrying.add(task)
+        task.add_done_callback(self.carrying.discard)
+
+
+def seal(drafts: Sequence[Draft]) -> bytes:
+    first = drafts[0]
+    group = NO_GROUP if "found" in first.edit.action else first.edit.group
+    return first.device.seal(group, [draft.encoded for draft in drafts])

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# With no arguments: lints the checker, tests it, and makes the short run. Otherwise passes them on.
+set -euo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+venv=$here/.venv
+
+if ! cmp -s "$here/requirements.txt" "$venv/requirements.txt"; then
+  python3 -m venv --clear "$venv"
+  "$venv/bin/pip" install --quiet --requirement "$here/requirements.txt"
+  cp "$here/requirements.txt" "$venv"
+fi
+
+if [[ -z ${HEARTH:-} && ${1:-short} =~ ^(short|long)$ ]]; then
+  (cd "$here/.." && cargo build --package hearth)
+  HEARTH=${CARGO_TARGET_DIR:-$here/../target}/debug/hearth
+fi
+HEARTH=$(realpath "${HEARTH:-.}")
+export HEARTH PYTHONPATH=$here
+
+if (($# == 0)); then
+  cd "$here"
+  "$venv/bin/ruff" format --check
+  "$venv/bin/ruff" check
+  "$venv/bin/mypy"
+  "$venv/bin/pytest" --quiet
+  set -- short
+fi
+exec "$venv/bin/python" -m hearthcheck "$@"

@@ -1,0 +1,262 @@
+"""The checker passes a true history, and fails it, for the right promise, once it is bent."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import pytest
+
+from hearthcheck.check import Promise, check
+from hearthcheck.check.bodies import forbidden_texts
+from hearthcheck.check.facts import frames_of, header
+from hearthcheck.history import Answer, Call, Feed, History, Outage, Residue
+from hearthcheck.model.formats import Map, decode, encode
+
+Doctor = Callable[[History], None]
+DOCTORS: dict[str, tuple[Promise, Doctor]] = {}
+
+
+def breaks(promise: Promise) -> Callable[[Doctor], Doctor]:
+    def register(doctor: Doctor) -> Doctor:
+        DOCTORS[doctor.__name__] = (promise, doctor)
+        return doctor
+
+    return register
+
+
+def groups(history: History) -> list[bytes]:
+    """The public group, the private one, and the one that changes."""
+    return list(dict.fromkeys(edit.group for edit in history.edits))
+
+
+def last_read(history: History, method: str, group: int = 0) -> tuple[Call, Map]:
+    wanted = (True, method, groups(history)[group])
+    call = next(call for call in history.calls if (call.final, call.method, call.group) == wanted)
+    assert call.output
+    return call, call.output
+
+
+def last_feed(history: History, group: int = 0) -> Feed:
+    return next(f for f in history.feeds if f.final and f.group == groups(history)[group])
+
+
+def verdicts(history: History, kind: str) -> list[tuple[Answer, Map]]:
+    return [(one, one.answer) for one in history.answers if one.answer and kind in one.answer]
+
+
+def retell(history: History, edit: bytes, verdict: Map) -> None:
+    """Changes an edit's verdict for every carrier."""
+    for answer in history.answers:
+        if answer.edit == edit and answer.answer and not answer.damaged:
+            answer.answer = verdict
+
+
+def retracted_post(history: History) -> Map:
+    posts: list[Map] = last_read(history, "getPosts")[1]["posts"]
+    return next(post for post in posts if post["status"] == "retracted")
+
+
+def flipped(data: bytes) -> bytes:
+    return data[:-1] + bytes([data[-1] ^ 1])
+
+
+@breaks(Promise.SAVED)
+def an_acknowledged_edit_is_lost(history: History) -> None:
+    retell(history, verdicts(history, "rejected")[-1][0].edit, {"saved": 100_000})
+
+
+@breaks(Promise.SAVED)
+def an_edit_is_renumbered(history: History) -> None:
+    answer, verdict = verdicts(history, "saved")[-1]
+    retell(history, answer.edit, {"saved": verdict["saved"] + 1})
+
+
+@breaks(Promise.SAVED)
+def an_edit_is_numbered_before_one_that_was_known_when_it_was_sent(history: History) -> None:
+    early = next(
+        answer.edit for answer, verdict in verdicts(history, "saved") if verdict["saved"] == 2
+    )
+    for answer in history.answers:
+        if answer.edit == early:
+            answer.sent += 1000
+
+
+@breaks(Promise.ONE_VERDICT)
+def a_retry_gets_another_verdict(history: History) -> None:
+    answer, _ = verdicts(history, "rejected")[0]
+    history.answers.append(replace(answer, received=answer.received + 1, answer={"saved": 5}))
+
+
+@breaks(Promise.ONE_VERDICT)
+def an_edit_is_dropped_in_silence(history: History) -> None:
+    retell(history, verdicts(history, "rejected")[0][0].edit, {"retry": {"why": "busy"}})
+
+
+@breaks(Promise.ONE_VERDICT)
+def a_rejected_edit_is_in_the_log(history: History) -> None:
+    retell(history, verdicts(history, "saved")[-1][0].edit, verdicts(history, "rejected")[0][1])
+
+
+@breaks(Promise.ONE_VERDICT)
+def a_damaged_copy_is_saved(history: History) -> None:
+    history.answers.append(replace(verdicts(history, "saved")[0][0], damaged=True))
+
+
+@breaks(Promise.ONE_VERDICT)
+def a_node_forgets_a_verdict(history: History) -> None:
+    last_read(history, "getVerdicts")[1]["verdicts"].pop()
+
+
+@breaks(Promise.ONE_LOG)
+def a_feed_skips_entries(history: History) -> None:
+    next(feed for feed in history.feeds if frames_of(feed) and feed.after > 20).after = 0
+
+
+@breaks(Promise.ONE_LOG)
+def a_feed_lacks_an_entry(history: History) -> None:
+    section = frames_of(last_feed(history))[0][1]["sections"][0]
+    section["entries"] = encode(decode(section["entries"])[:-1])
+
+
+@breaks(Promise.ONE_LOG)
+def a_relay_never_reaches_the_end(history: History) -> None:
+    for feed in history.feeds:
+        if feed.final and feed.server == "relay-2":
+            feed.messages.clear()
+
+
+@breaks(Promise.SIGNED)
+def a_frame_has_a_bad_signature(history: History) -> None:
+    signed = frames_of(last_feed(history))[0][1]["header"]
+    signed["sig"] = flipped(signed["sig"])
+
+
+@breaks(Promise.SIGNED)
+def a_proof_is_cut_short(history: History) -> None:
+    for call in history.calls:
+        if call.final and call.output and "proof" in call.output:
+            call.output["proof"].pop()
+
+
+@breaks(Promise.SIGNED)
+def an_entry_has_no_signed_run(history: History) -> None:
+    last_read(history, "getLog")[1]["evidence"].clear()
+
+
+@breaks(Promise.RULES)
+def a_rejection_gives_a_false_reason(history: History) -> None:
+    answer, _ = verdicts(history, "rejected")[0]
+    retell(history, answer.edit, {"rejected": {"reason": "limit_reached", "message": "Full."}})
+
+
+@breaks(Promise.RULES)
+def an_entry_is_not_what_was_sent(history: History) -> None:
+    saved = {answer.edit for answer, _ in verdicts(history, "saved")}
+    edit = next(edit for edit in history.edits if "post" in edit.action and edit.id in saved)
+    edit.action["post"]["content"]["size"] += 1
+
+
+@breaks(Promise.RULES)
+def an_edit_overtakes_its_after(history: History) -> None:
+    saved = {answer.edit: verdict["saved"] for answer, verdict in verdicts(history, "saved")}
+    edits = [e for e in history.edits if e.id in saved and e.group == groups(history)[0]]
+    edits.sort(key=lambda edit: saved[edit.id])
+    edits[1].after = edits[-1].id
+
+
+@breaks(Promise.VIEWS)
+def a_reply_count_is_wrong(history: History) -> None:
+    last_read(history, "getPosts")[1]["posts"][0]["replies"] += 1
+
+
+@breaks(Promise.VIEWS)
+def a_member_is_refused(history: History) -> None:
+    call, _ = last_read(history, "getGroup")
+    call.output, call.error = None, "Forbidden"
+
+
+@breaks(Promise.RETRACTION)
+def a_retracted_post_is_listed(history: History) -> None:
+    retracted_post(history)["status"] = "unavailable"
+
+
+@breaks(Promise.RETRACTION)
+def a_retracted_body_is_fetched(history: History) -> None:
+    body = {"uri": retracted_post(history)["uri"], "bytes": b"text"}
+    last_read(history, "getBodies")[1]["bodies"].append(body)
+
+
+@breaks(Promise.RETRACTION)
+def a_retracted_body_is_fed_to_a_later_reader(history: History) -> None:
+    first = last_feed(history)
+    _, frame = frames_of(first)[0]
+    bodies = encode([[retracted_post(history)["seq"], b"text"]])
+    frame = {**frame, "sections": [{**section, "bodies": bodies} for section in frame["sections"]]}
+    later = first.sent + 1000
+    history.feeds.append(replace(first, sent=later, messages=[(later, "frame", frame)]))
+
+
+@breaks(Promise.ERASURE)
+def a_retracted_text_stays_in_a_cache(history: History) -> None:
+    edit = next(edit for edit, why in forbidden_texts(history).items() if why == "retracted")
+    history.residues.append(Residue("node-1", "bodies/0", [edit]))
+
+
+@breaks(Promise.ERASURE)
+def a_text_is_in_the_write_ahead_log(history: History) -> None:
+    history.residues[0].file = "wal/0"
+
+
+@breaks(Promise.FRESHNESS)
+def an_old_reply_is_not_marked_stale(history: History) -> None:
+    last_read(history, "getVerdicts")[1]["seq"] -= 1
+
+
+@breaks(Promise.FRESHNESS)
+def a_probe_gets_an_old_head(history: History) -> None:
+    feed = last_feed(history)
+    feed.heads.append((feed.sent, feed.sent + 1, header(frames_of(feed)[-1][1])["last"] - 1))
+
+
+@breaks(Promise.FRESHNESS)
+def a_reply_is_fresh_without_a_majority(history: History) -> None:
+    call, _ = last_read(history, "getGroup")
+    history.outages.append(Outage([call.server], call.sent - 0.001, call.received + 0.001))
+
+
+@breaks(Promise.MAJORITY)
+def an_edit_is_saved_without_a_majority(history: History) -> None:
+    history.outages[0].end += 1000
+
+
+@breaks(Promise.PRIVACY)
+def a_stranger_calls_a_private_group(history: History) -> None:
+    last_read(history, "getPosts", group=1)[0].author = "did:key:stranger"
+
+
+@breaks(Promise.PRIVACY)
+def a_private_group_is_followed_without_a_pass(history: History) -> None:
+    last_feed(history, group=1).author = None
+
+
+@breaks(Promise.RECOVERY)
+def the_cluster_never_comes_back(history: History) -> None:
+    history.servers.clear()
+
+
+def test_the_true_history_keeps_every_promise(history: History) -> None:
+    report = check(history)
+    assert not report.broken, report
+    assert all(report.checked[promise] for promise in Promise), report
+
+
+@pytest.mark.parametrize("name", DOCTORS)
+def test_a_doctored_history_fails(history: History, name: str) -> None:
+    promise, doctor = DOCTORS[name]
+    doctor(history)
+    assert promise in check(history).broken
+
+
+def test_roots_that_the_host_signed_must_be_the_logs(history: History) -> None:
+    for section in last_read(history, "getLog")[1]["frame"]["sections"]:
+        section["entries"] = section["entries"].replace(b"Checked", b"Changed")
+    assert any("checkpoint" in what for what in check(history).broken[Promise.SIGNED])
