@@ -20,6 +20,12 @@ pub const CALL_ITEMS: usize = 1000;
 pub const NAME_BYTES: usize = 200;
 /// Bytes in a group's description.
 pub const ABOUT_BYTES: usize = 3000;
+/// Bytes in a member's display name.
+pub const DISPLAY_NAME_BYTES: usize = 64;
+/// The highest limit that a group can set on joins a minute.
+pub const JOINS_PER_MINUTE: usize = 1000;
+/// The longest wait that slow mode can set.
+pub const SLOW_SECONDS: usize = 6 * 3600;
 /// Bytes in a reaction.
 pub const EMOJI_BYTES: usize = 40;
 /// The largest time, so that JavaScript holds every time exactly.
@@ -31,6 +37,12 @@ pub const CHANNELS: usize = 4000;
 pub const ROLES: usize = 250;
 /// Invites in force in a group.
 pub const INVITES: usize = 1000;
+/// Requests to join that wait for an answer.
+pub const REQUESTS: usize = 1000;
+/// Bans in force that hide all of someone's posts.
+pub const HIDING_BANS: usize = 4000;
+/// Display names in one of a group's 1,024 pages of them.
+pub const PAGE_NAMES: usize = 1024;
 /// People who ever joined or were banned from a group.
 pub const MEMBERS: u32 = 1 << 24;
 /// Posts in a channel.

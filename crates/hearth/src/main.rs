@@ -6,10 +6,10 @@ mod dev;
 mod member;
 mod output;
 
-use std::io::{ErrorKind, IsTerminal};
+use std::io::{ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::member::Options;
@@ -43,6 +43,8 @@ enum Command {
     Cluster(hearth_server::cli::ClusterArgs),
     /// Run a relay, which takes readers off the nodes
     Relay(hearth_server::relay::RelayArgs),
+    /// Print the script that completes commands in a shell
+    Completions { shell: clap_complete::Shell },
     #[command(flatten)]
     Member(member::Command),
     #[command(flatten)]
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
         Command::Server(args) => args.run().map(done),
         Command::Cluster(args) => args.run().map(done),
         Command::Relay(args) => args.run().map(done),
+        Command::Completions { shell } => complete(shell).map(done),
         Command::Member(command) => command.run(&options),
         Command::Log(command) => command.run(&options),
     };
@@ -69,6 +72,12 @@ fn main() -> ExitCode {
         }
         ExitCode::FAILURE
     })
+}
+
+fn complete(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "hearth", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }
 
 fn log_to_stderr() {
@@ -85,5 +94,5 @@ fn log_to_stderr() {
 
 #[test]
 fn the_commands_are_well_formed() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
+    Cli::command().debug_assert();
 }

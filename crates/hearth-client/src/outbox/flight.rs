@@ -268,8 +268,9 @@ impl Outbox {
         }
     }
 
-    /// Sets when a queue's parked edits are sent again. Waiting for another edit holds up only
-    /// those edits; any other retry halts the queue, since more of it would fare no better.
+    /// Sets when a queue's parked edits are sent again. Waiting for another edit, or for a turn in
+    /// a slow channel, holds up only those edits;
+    /// any other retry halts the queue, since more of it would fare no better.
     fn park(&mut self, now_ms: u64, id: QueueId, retry: Retry) {
         self.cut_off |= retry.why == Wait::NoMajority;
         let queue = self.lanes.get_mut(&id.0).expect("answered").queue(id.1);
@@ -284,8 +285,14 @@ impl Outbox {
         {
             queue.waits_for.push(edit);
         }
-        let halts = retry.why != Wait::Waiting && !queue.halted;
-        if halts || queue.resume_ms.is_none() {
+        queue.slowed |= retry.why == Wait::SlowMode;
+        let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode) && !queue.halted;
+        let sooner = |at_ms| retry.why == Wait::SlowMode && now_ms + delay_ms < at_ms;
+        if halts
+            || queue
+                .resume_ms
+                .is_none_or(|at_ms| !queue.halted && sooner(at_ms))
+        {
             if let Some(old_ms) = queue.resume_ms.replace(now_ms + delay_ms) {
                 self.parked.remove(&(old_ms, id));
             }
@@ -302,7 +309,7 @@ impl Outbox {
         for edit in queue.waits_for.drain(..) {
             self.waiting.remove(&(edit, id));
         }
-        queue.halted = false;
+        (queue.halted, queue.slowed) = (false, false);
         queue.release(State::Parked);
         self.list(id);
     }

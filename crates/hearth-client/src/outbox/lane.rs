@@ -77,6 +77,8 @@ pub(super) struct Queue {
     pub(super) resume_ms: Option<u64>,
     /// Whether nothing at all may be sent until then.
     pub(super) halted: bool,
+    /// Whether a parked post waits for its turn in a slow channel.
+    pub(super) slowed: bool,
     /// Whether the queue is listed as having something to send.
     pub(super) listed: bool,
     /// How often it has waited for another edit since its last verdict.
@@ -116,6 +118,14 @@ impl Queue {
     /// The newest edit without a verdict.
     fn tail(&self) -> Option<EditId> {
         self.open().next().map(|edit| edit.draft.id)
+    }
+
+    /// The newest edit that slow mode does not hold up.
+    fn moving_tail(&self) -> Option<EditId> {
+        let moving = self
+            .open()
+            .find(|edit| !self.slowed || edit.state != State::Parked);
+        moving.map(|edit| edit.draft.id)
     }
 
     fn newest(&self, topic: Topic) -> Option<EditId> {
@@ -170,7 +180,10 @@ impl Lane {
             return (Some(tail), offline || is_patient || is_long);
         }
         let stuck = live.waits > 0 && live.moved_ms < stuck_ms;
-        (live.tail().filter(|_| !stuck).or_else(standing), false)
+        (
+            live.moving_tail().filter(|_| !stuck).or_else(standing),
+            false,
+        )
     }
 
     fn backlog_tail(&self) -> Option<EditId> {

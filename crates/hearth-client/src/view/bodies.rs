@@ -77,6 +77,12 @@ impl Bodies {
         }
     }
 
+    pub(crate) fn retain(&mut self, keep: impl Fn(&EditId) -> bool) {
+        for (_, held) in self.by_post.extract_if(|post, _| !keep(post)) {
+            self.bytes -= Self::cost(held.bytes.len());
+        }
+    }
+
     pub(crate) fn trim(&mut self, max_bytes: usize) {
         while self.bytes > max_bytes
             && let Some((arrival, oldest)) = self.by_arrival.pop_front()

@@ -14,8 +14,8 @@ use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::wire::call::PlacedBody;
 use hearth_core::{
-    Blob, ChannelNo, Effect, FrameHeader, GroupId, Hash, Page, PageKey, PostAt, PublicKey, Seq,
-    Signed, limits,
+    Blob, ChannelNo, Did, Effect, FrameHeader, GroupId, Hash, Page, PageKey, PostAt, PublicKey,
+    Seq, Signed, limits,
 };
 
 pub(crate) use self::bodies::Bodies;
@@ -97,7 +97,7 @@ impl View {
     pub fn post(&self, at: PostAt) -> Option<PostView> {
         let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
         let mark = self.page(PageKey::marks(at))?.mark(at);
-        let mut post = PostView::new(at, wrapper, mark);
+        let mut post = PostView::new(at, wrapper, mark, self.core()?);
         if let Some(body) = self.bodies.get(&wrapper.id) {
             post.fill(body.clone());
         }
@@ -168,7 +168,8 @@ impl View {
     ) {
         let post = || {
             let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
-            let content = wrapper.showable(self.page(PageKey::marks(at))?.mark(at))?;
+            let content =
+                wrapper.showable(self.page(PageKey::marks(at))?.mark(at), self.core()?)?;
             content.matches(&bytes).then_some(wrapper.id)
         };
         if let Some(post) = post() {
@@ -201,7 +202,21 @@ impl View {
             (Effect::Found { host, .. }, ..) => self.host = Some(*host),
             _ => {}
         }
+        if let Some(owner) = entry.hides_all() {
+            self.drop_bodies_of(owner);
+        }
         Applied { entry, body }
+    }
+
+    /// A body whose wrapper is not held may be anyone's, so it goes too.
+    fn drop_bodies_of(&mut self, owner: &Did) {
+        let wrappers = self.pages.iter().flat_map(|(_, page)| match page {
+            Page::Timeline(rows) => &rows[..],
+            _ => &[],
+        });
+        let others = wrappers.filter(|wrapper| wrapper.owner != *owner);
+        let kept: foldhash::HashSet<_> = others.map(|wrapper| wrapper.id).collect();
+        self.bodies.retain(|post| kept.contains(post));
     }
 }
 

@@ -162,7 +162,8 @@ impl Host {
     pub(crate) fn shown(&self, at: PostAt) -> PostView {
         let wrapper = self.ledger.pages[&PageKey::timeline(at)].wrapper(at);
         let marks = self.ledger.pages.get(&PageKey::marks(at));
-        let mut post = PostView::new(at, wrapper.unwrap(), marks.and_then(|it| it.mark(at)));
+        let core = self.ledger.pages[&PageKey::Core].core().unwrap();
+        let mut post = PostView::new(at, wrapper.unwrap(), marks.and_then(|it| it.mark(at)), core);
         if let Some(body) = self.bodies.get(&post.cid) {
             post.fill(body.clone());
         }

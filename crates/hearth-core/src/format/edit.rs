@@ -41,8 +41,23 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         invitation: Option<Box<Invitation>>,
     },
-    /// Leaves the group.
+    /// Asks to be let into a group that needs approval.
+    RequestJoin {},
+    /// Lets in someone who asked, or turns them away.
+    Approve { member: Did, on: bool },
+    /// Changes whether joining needs approval, and how many may join or ask in a minute (0: any
+    /// number). What is left out stays as it is.
+    SetDoor {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        approval: Option<bool>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[serde(rename = "joinsPerMinute")]
+        joins_per_minute: Option<u16>,
+    },
+    /// Leaves the group, or takes back a request to join it.
     Leave {},
+    /// Sets what the author is called in this group. An empty name clears it.
+    SetName { name: String },
     /// Lets up to `uses` holders of `key`'s secret join, until `expires` (milliseconds since 1970).
     CreateInvite {
         key: PublicKey,
@@ -61,6 +76,16 @@ pub enum Action {
     },
     /// Closes a channel to new posts, for good.
     CloseChannel { channel: EditId },
+    /// Changes whether a channel is read-only, and how many seconds must pass between one member's
+    /// posts there. What is left out stays as it is.
+    LimitChannel {
+        channel: EditId,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[serde(rename = "readOnly")]
+        read_only: Option<bool>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        slow: Option<u16>,
+    },
     /// Defines a role.
     CreateRole { spec: RoleSpec },
     /// Changes a role.
@@ -93,6 +118,8 @@ pub enum Action {
     Remove { member: Did },
     /// Bans someone, member or not, or lifts the ban.
     Ban { member: Did, on: bool },
+    /// Bans someone and hides all their posts, until the ban is lifted.
+    BanAndHide { member: Did },
     /// Silences a member until `until` (milliseconds since 1970). A past time lifts it.
     Timeout { member: Did, until: u64 },
     /// Posts a record, as a reply if it has a `parent` (in the same channel).
@@ -177,13 +204,13 @@ pub struct RoleSpec {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Permission {
-    /// Change the profile.
+    /// Change the profile and the door.
     Profile,
-    /// Create, rename and close channels.
+    /// Create, rename, limit and close channels.
     Channels,
     /// Create, change and assign roles.
     Roles,
-    /// Create and revoke invites.
+    /// Create and revoke invites, and answer requests to join.
     Invite,
     /// Change pinned lists.
     Pin,
@@ -193,11 +220,13 @@ pub enum Permission {
     Remove,
     /// Ban and lift bans.
     Ban,
+    /// Post in read-only channels, and without waiting in slow ones.
+    Announce,
 }
 
 impl Permission {
     /// Every permission.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Profile,
         Self::Channels,
         Self::Roles,
@@ -206,6 +235,7 @@ impl Permission {
         Self::Hide,
         Self::Remove,
         Self::Ban,
+        Self::Announce,
     ];
 }
 
@@ -265,7 +295,10 @@ impl Action {
             Self::Hide { .. }
             | Self::Remove { .. }
             | Self::Ban { .. }
+            | Self::BanAndHide { .. }
             | Self::Timeout { .. }
+            | Self::SetDoor { .. }
+            | Self::LimitChannel { .. }
             | Self::RevokeInvite { .. } => Class::Moderation,
             _ => Class::Ordinary,
         }
@@ -285,6 +318,7 @@ impl Action {
             Self::SetProfile { replaces: a, .. }
             | Self::RevokeInvite { invite: a }
             | Self::CloseChannel { channel: a }
+            | Self::LimitChannel { channel: a, .. }
             | Self::AssignRole { role: a, .. }
             | Self::Unpin { post: a, .. }
             | Self::Hide { post: a, .. }
@@ -367,6 +401,22 @@ impl Edit {
                 )?;
                 name(emoji)
             }
+            Action::SetName { name: text } if !text.is_empty() => {
+                Invalid::within(
+                    "a display name's length in bytes",
+                    text.len(),
+                    limits::DISPLAY_NAME_BYTES,
+                )?;
+                name(text)
+            }
+            &Action::SetDoor {
+                joins_per_minute: Some(joins),
+                ..
+            } => Invalid::within("joins a minute", joins.into(), limits::JOINS_PER_MINUTE),
+            &Action::LimitChannel {
+                slow: Some(seconds),
+                ..
+            } => Invalid::within("slow mode in seconds", seconds.into(), limits::SLOW_SECONDS),
             Action::CreateInvite { uses: 0, .. } => {
                 Err(Invalid::Shape("an invite needs at least one use"))
             }

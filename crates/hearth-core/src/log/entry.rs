@@ -48,6 +48,8 @@ pub enum Standing {
     Removed,
     /// Barred from joining.
     Banned,
+    /// Waiting for an answer to their request to join.
+    Requested,
 }
 
 /// What an entry changes.
@@ -61,15 +63,25 @@ pub enum Effect {
     Profile { profile: Profile },
     /// The group has a new owner.
     Owner { member: MemberNo },
-    /// Someone joins, leaves, is removed, is banned or has their ban lifted. `from` is null for a
-    /// newcomer, and a join may use up one use of `invite`.
+    /// The door is replaced.
+    Door {
+        approval: bool,
+        #[serde(rename = "joinsPerMinute")]
+        joins_per_minute: u16,
+    },
+    /// Someone's standing changes. `from` is null for a newcomer, and a join may use up one use of
+    /// `invite`. If `hides`, all their posts are hidden until their standing next changes.
     Standing {
         member: MemberNo,
         did: Did,
         from: Option<Standing>,
         to: Standing,
         invite: Option<EditId>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        hides: bool,
     },
+    /// The author's display name is set, or cleared if it is empty.
+    Name { name: String },
     /// An invite begins, named by the entry's id.
     CreateInvite {
         key: PublicKey,
@@ -82,6 +94,13 @@ pub enum Effect {
     Channel { channel: ChannelNo, name: String },
     /// A channel is closed.
     CloseChannel { channel: ChannelNo },
+    /// A channel's limits are replaced. `slow` is in seconds.
+    LimitChannel {
+        channel: ChannelNo,
+        #[serde(rename = "readOnly")]
+        read_only: bool,
+        slow: u16,
+    },
     /// A role is created, if the number is new, or changed.
     Role { role: RoleNo, spec: RoleSpec },
     /// A member gains or loses a role.
@@ -167,6 +186,16 @@ impl Entry {
             Effect::Post(Posted { at, .. })
             | Effect::Revise(Revised { at, .. })
             | Effect::React(Reacted { at, .. }) => Some(at.channel),
+            _ => None,
+        }
+    }
+
+    /// The member all of whose posts this entry hides.
+    pub fn hides_all(&self) -> Option<&Did> {
+        match &self.effect {
+            Effect::Standing {
+                did, hides: true, ..
+            } => Some(did),
             _ => None,
         }
     }

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{PinList, pins, put};
+use super::{Door, PinList, pins, put};
 use crate::{
-    ChannelNo, EditId, Effect, Entry, MemberNo, Profile, PublicKey, RoleNo, RoleSpec, Seq, Standing,
+    ChannelNo, Did, EditId, Effect, Entry, MemberNo, Permission, Profile, PublicKey, RoleNo,
+    RoleSpec, Seq, Standing,
 };
 
 /// Everything about a group but its members and its posts.
@@ -31,6 +32,20 @@ pub struct Core {
     pub invites: Vec<Invite>,
     /// The pinned lists, oldest first.
     pub lists: Vec<PinList>,
+    /// Who is let in, and how fast.
+    pub door: Door,
+    /// Those whose ban hides all their posts, sorted by DID. Every reader holds the core, so no page
+    /// of posts has to change, however old it is and whenever it is loaded.
+    pub hidden: Vec<HiddenAuthor>,
+}
+
+/// Someone all of whose posts are hidden.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HiddenAuthor {
+    /// Who they are.
+    pub did: Did,
+    /// The ban.
+    pub seq: Seq,
 }
 
 /// The entry that last set an object. A change must name its id.
@@ -44,6 +59,7 @@ pub struct Version {
 
 /// A channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Channel {
     /// The edit that created it.
     pub id: EditId,
@@ -53,6 +69,10 @@ pub struct Channel {
     pub version: Version,
     /// The entry that closed it.
     pub closed: Option<Seq>,
+    /// The entry that last limited it, while it is read-only.
+    pub read_only: Option<Seq>,
+    /// How many seconds must pass between one member's posts.
+    pub slow: u16,
 }
 
 /// A role.
@@ -105,11 +125,41 @@ impl Core {
         self.lists.iter().find(|list| list.name == name)
     }
 
+    /// The ban that hides all of `owner`'s posts.
+    pub fn hides(&self, owner: &Did) -> Option<Seq> {
+        let place = self.hidden_place(owner).ok()?;
+        Some(self.hidden[place].seq)
+    }
+
+    fn hidden_place(&self, did: &Did) -> Result<usize, usize> {
+        (self.hidden).binary_search_by(|held| held.did.as_str().cmp(did.as_str()))
+    }
+
+    /// The rank of the member with this number and these roles. The owner outranks every role.
+    pub fn rank(&self, number: MemberNo, roles: &[RoleNo]) -> u32 {
+        if number == self.owner {
+            return u32::MAX;
+        }
+        let ranks = self.specs(roles).map(|spec| spec.rank);
+        ranks.max().unwrap_or(0).into()
+    }
+
+    /// Whether the member with this number and these roles holds `permission`.
+    pub fn permits(&self, number: MemberNo, roles: &[RoleNo], permission: Permission) -> bool {
+        let mut specs = self.specs(roles);
+        number == self.owner || specs.any(|spec| spec.permissions.contains(&permission))
+    }
+
+    fn specs(&self, roles: &[RoleNo]) -> impl Iterator<Item = &RoleSpec> {
+        (roles.iter()).filter_map(|&role| Some(&self.roles.get(usize::from(role))?.spec))
+    }
+
     pub(super) fn apply(&mut self, entry: &Entry) {
         let version = Version {
             id: entry.id,
             seq: entry.seq,
         };
+        self.door.apply(entry);
         match &entry.effect {
             Effect::Found { host, profile } => {
                 (self.host, self.known, self.active) = (Some(*host), 1, 1);
@@ -120,8 +170,19 @@ impl Core {
             }
             Effect::Owner { member } => self.owner = *member,
             Effect::Standing {
-                from, to, invite, ..
+                did,
+                from,
+                to,
+                invite,
+                hides,
+                ..
             } => {
+                let (did, seq) = (*did, entry.seq);
+                match (self.hidden_place(&did), hides) {
+                    (Err(place), true) => self.hidden.insert(place, HiddenAuthor { did, seq }),
+                    (Ok(place), false) => _ = self.hidden.remove(place),
+                    _ => {}
+                }
                 self.known = self.known.saturating_add(from.is_none().into());
                 let change =
                     i32::from(*to == Standing::Active) - i32::from(*from == Some(Standing::Active));
@@ -151,7 +212,18 @@ impl Core {
                     name: name.clone(),
                     version,
                     closed: None,
+                    read_only: old.and_then(|old| old.read_only),
+                    slow: old.map_or(0, |old| old.slow),
                 })
+            }
+            &Effect::LimitChannel {
+                channel,
+                read_only,
+                slow,
+            } => {
+                if let Some(channel) = self.channels.get_mut(usize::from(channel)) {
+                    (channel.read_only, channel.slow) = (read_only.then_some(entry.seq), slow);
+                }
             }
             Effect::CloseChannel { channel } => {
                 if let Some(channel) = self.channels.get_mut(usize::from(*channel)) {

@@ -4,12 +4,18 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{ChannelNo, Invalid, MemberNo, PostAt, limits};
+use crate::{ChannelNo, Did, Hash, Invalid, MemberNo, PostAt, Seq, limits};
 
 /// Members or posts in a page.
 pub const PAGE_ROWS: u32 = 64;
 /// Member numbers in a reactors page.
 const REACTOR_ROWS: u32 = 1024;
+/// Pages of display names in a group.
+const NAME_PAGES: u16 = 1024;
+/// Entry numbers that an audit page covers.
+const AUDIT_SEQS: u64 = 256;
+/// Audit pages that an index covers.
+const INDEXED_AUDITS: u32 = 4096;
 const NOT_A_KEY: Invalid = Invalid::Syntax("the path of a page");
 
 /// Names one page of a group. It is written as its [path](PageKey::path): 8 bytes, big-endian, or
@@ -28,6 +34,12 @@ pub enum PageKey {
     Marks(ChannelNo, u32),
     /// The n-th page of reactors to a post.
     Reactors(PostAt, u16),
+    /// The n-th page of display names.
+    Names(u16),
+    /// The acts of moderation among the n-th 256 entry numbers.
+    Audit(u32),
+    /// Which of the n-th 4,096 audit pages are not empty.
+    AuditIndex(u32),
 }
 
 impl PageKey {
@@ -51,10 +63,26 @@ impl PageKey {
         Self::Reactors(at, (member / REACTOR_ROWS) as u16)
     }
 
+    /// The page that holds a member's display name.
+    pub fn names(did: &Did) -> Self {
+        let Hash([high, low, ..]) = Hash::of(&[did.as_str().as_bytes()]);
+        Self::Names(u16::from_be_bytes([high, low]) % NAME_PAGES)
+    }
+
+    /// The number of the audit page that covers an entry, and that of the index which covers it.
+    pub fn audit_numbers(seq: Seq) -> (u32, u32) {
+        let page = (seq / AUDIT_SEQS) as u32;
+        (page, page / INDEXED_AUDITS)
+    }
+
     /// The channel that this page belongs to, if any.
     pub fn channel(self) -> Option<ChannelNo> {
         match self {
-            Self::Core | Self::Members(_) => None,
+            Self::Core
+            | Self::Members(_)
+            | Self::Names(_)
+            | Self::Audit(_)
+            | Self::AuditIndex(_) => None,
             Self::Count(channel) | Self::Timeline(channel, _) | Self::Marks(channel, _) => {
                 Some(channel)
             }
@@ -79,6 +107,9 @@ impl PageKey {
             Self::Timeline(_, page) => (3, page, 0),
             Self::Marks(_, page) => (4, page, 0),
             Self::Reactors(at, page) => (5, at.index, page),
+            Self::Names(page) => (6, page.into(), 0),
+            Self::Audit(page) => (7, page, 0),
+            Self::AuditIndex(page) => (8, page, 0),
         };
         let channel = u64::from(self.channel().unwrap_or(0) & 0xfff);
         kind << 60 | channel << 48 | u64::from(row) << 16 | u64::from(part)
@@ -93,6 +124,9 @@ impl PageKey {
             2 => Self::Count(channel),
             3 => Self::Timeline(channel, row),
             4 => Self::Marks(channel, row),
+            6 => Self::Names(row as u16),
+            7 => Self::Audit(row),
+            8 => Self::AuditIndex(row),
             _ => Self::Reactors(
                 PostAt {
                     channel,

@@ -5,21 +5,25 @@
 //! every page and a reader that holds five run the same code, and a page from an older checkpoint
 //! is brought up to date by applying the entries since.
 
+mod door;
 mod group;
 mod key;
 mod members;
+mod names;
 mod pins;
 mod posts;
 
 use arrayvec::ArrayVec;
 
-pub use self::group::{Channel, Core, Invite, Role, Version};
+pub use self::door::{Door, JoinRequest};
+pub use self::group::{Channel, Core, HiddenAuthor, Invite, Role, Version};
 pub use self::key::{PAGE_ROWS, PageKey};
 pub use self::members::{Member, Timeout};
+pub use self::names::DisplayName;
 pub use self::pins::{Pin, PinList};
 pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
 use crate::log::entry::{Posted, Revised};
-use crate::{Effect, Entry, Invalid, PostAt, cbor, direct};
+use crate::{Did, Effect, Entry, Invalid, PostAt, cbor, direct};
 
 /// One page. A page that no entry has touched is [`Page::empty`], and is not in the state's tree.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +41,12 @@ pub enum Page {
     Marks(Vec<Mark>),
     /// Who reacted to a popular post, for 1,024 member numbers, sorted.
     Reactors(Vec<Reactor>),
+    /// Display names, sorted by DID.
+    Names(Vec<DisplayName>),
+    /// The [acts of moderation](Entry::is_audited) among 256 entry numbers, in order.
+    Audit(Vec<Entry>),
+    /// The numbers of audit pages that are not empty, in order.
+    AuditIndex(Vec<u32>),
 }
 
 impl Page {
@@ -49,6 +59,9 @@ impl Page {
             PageKey::Timeline(..) => Self::Timeline(Vec::new()),
             PageKey::Marks(..) => Self::Marks(Vec::new()),
             PageKey::Reactors(..) => Self::Reactors(Vec::new()),
+            PageKey::Names(_) => Self::Names(Vec::new()),
+            PageKey::Audit(_) => Self::Audit(Vec::new()),
+            PageKey::AuditIndex(_) => Self::AuditIndex(Vec::new()),
         }
     }
 
@@ -68,6 +81,9 @@ impl Page {
             Self::Timeline(rows) => direct::write_timeline(out, rows),
             Self::Marks(rows) => direct::write_marks(out, rows),
             Self::Reactors(rows) => cbor::encode_into(out, rows),
+            Self::Names(rows) => cbor::encode_into(out, rows),
+            Self::Audit(rows) => cbor::encode_into(out, rows),
+            Self::AuditIndex(rows) => cbor::encode_into(out, rows),
         }
     }
 
@@ -82,6 +98,9 @@ impl Page {
                 .map_or_else(|| cbor::decode(bytes), Ok)
                 .map(Self::Marks),
             PageKey::Reactors(..) => cbor::decode(bytes).map(Self::Reactors),
+            PageKey::Names(_) => cbor::decode(bytes).map(Self::Names),
+            PageKey::Audit(_) => cbor::decode(bytes).map(Self::Audit),
+            PageKey::AuditIndex(_) => cbor::decode(bytes).map(Self::AuditIndex),
         }
     }
 
@@ -95,6 +114,9 @@ impl Page {
             (Self::Timeline(rows), Effect::Post(post)) => rows.push(Wrapper::new(entry, post)),
             (Self::Marks(rows), _) => posts::apply_to_marks(rows, key, entry),
             (Self::Reactors(rows), Effect::React(change)) => posts::apply_to_reactors(rows, change),
+            (Self::Names(rows), Effect::Name { name }) => names::apply(rows, entry.author, name),
+            (Self::Audit(rows), _) => rows.push(entry.clone()),
+            (Self::AuditIndex(rows), _) => toggle(rows, PageKey::audit_numbers(entry.seq).0, true),
             _ => {}
         }
     }
@@ -146,12 +168,46 @@ impl Page {
             _ => &[],
         }
     }
+
+    /// The display names, if this is such a page.
+    pub fn names(&self) -> &[DisplayName] {
+        match self {
+            Self::Names(rows) => rows,
+            _ => &[],
+        }
+    }
+
+    /// A member's display name, if this is [its page](PageKey::names) and they have one.
+    pub fn name(&self, did: &Did) -> Option<&str> {
+        let rows = self.names();
+        Some(&rows[names::find(rows, did).ok()?].name)
+    }
 }
 
 impl Entry {
+    /// Whether this entry is in the audit log: it took a permission, and is not about a pin.
+    pub fn is_audited(&self) -> bool {
+        match self.effect {
+            Effect::Standing { did, .. } => did != self.author,
+            Effect::Profile { .. }
+            | Effect::Owner { .. }
+            | Effect::Door { .. }
+            | Effect::CreateInvite { .. }
+            | Effect::RevokeInvite { .. }
+            | Effect::Channel { .. }
+            | Effect::CloseChannel { .. }
+            | Effect::LimitChannel { .. }
+            | Effect::Role { .. }
+            | Effect::AssignRole { .. }
+            | Effect::Timeout { .. }
+            | Effect::Hide { .. } => true,
+            _ => false,
+        }
+    }
+
     /// The pages that this entry changes. A channel's pages are touched only from that channel's
     /// section and the common one, and all other pages only from the common one.
-    pub fn touches(&self) -> ArrayVec<PageKey, 3> {
+    pub fn touches(&self) -> ArrayVec<PageKey, 4> {
         let keys = match self.effect {
             Effect::Found { .. } => [Some(PageKey::Core), Some(PageKey::member(0)), None],
             Effect::Standing { member, .. } => {
@@ -177,17 +233,25 @@ impl Entry {
             }
             Effect::Retract { at, .. } => [at.map(PageKey::marks), None, None],
             Effect::Abandon { .. } | Effect::RevokeKey { .. } => [None; 3],
+            Effect::Name { .. } => [Some(PageKey::names(&self.author)), None, None],
             Effect::Profile { .. }
             | Effect::Owner { .. }
             | Effect::CreateInvite { .. }
             | Effect::RevokeInvite { .. }
             | Effect::Channel { .. }
             | Effect::CloseChannel { .. }
+            | Effect::LimitChannel { .. }
+            | Effect::Door { .. }
             | Effect::Role { .. }
             | Effect::Pin { .. }
             | Effect::Unpin { .. } => [Some(PageKey::Core), None, None],
         };
-        keys.into_iter().flatten().collect()
+        let mut keys: ArrayVec<_, 4> = keys.into_iter().flatten().collect();
+        if self.is_audited() {
+            let (page, index) = PageKey::audit_numbers(self.seq);
+            keys.extend([PageKey::Audit(page), PageKey::AuditIndex(index)]);
+        }
+        keys
     }
 
     /// The pages that are known to be empty just before this entry, because it is the first row of

@@ -4,7 +4,7 @@ use arrayvec::ArrayString;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use smallvec::SmallVec;
 
-use super::{PAGE_ROWS, PageKey, toggle};
+use super::{Core, PAGE_ROWS, PageKey, toggle};
 use crate::log::entry::{Posted, Reacted, Revised};
 use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq, limits};
 
@@ -118,9 +118,9 @@ impl Wrapper {
     }
 
     /// What pins the only body that may be shown or served: none, if the post is retracted or hidden.
-    pub fn showable(&self, mark: Option<&Mark>) -> Option<Content> {
+    pub fn showable(&self, mark: Option<&Mark>, core: &Core) -> Option<Content> {
         let barred = mark.is_some_and(|mark| mark.retracted.or(mark.hidden).is_some());
-        (!barred).then(|| self.current(mark).1)
+        (!barred && core.hides(&self.owner).is_none()).then(|| self.current(mark).1)
     }
 }
 

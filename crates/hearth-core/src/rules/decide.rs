@@ -6,12 +6,13 @@
 //! 4. The edits that it names were saved.
 //! 5. The action's own rules: permission, then the state of its object.
 //!
-//! Withdrawals skip 2 to 4, and a join skips 3.
+//! Withdrawals skip 2 to 4, and a join or a request to join skips 3.
 
 use super::{Barred, Decided, Ledger, Made, Signer, Tombstone};
 use crate::page::{Core, Member};
 use crate::{
-    Action, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq, Standing,
+    Action, ChannelNo, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq,
+    Standing, Wait,
 };
 
 /// Why an edit gets no entry.
@@ -19,6 +20,8 @@ pub(super) enum Halt<E> {
     Rejected(Rejection),
     /// It waits for this edit, or else for the group's founding.
     Waiting(Option<EditId>),
+    /// It is too early, and may be decided after this many milliseconds.
+    Early(Wait, u64),
     Storage(E),
 }
 
@@ -64,6 +67,8 @@ pub(super) struct Case<'a, L> {
     pub(super) now_ms: u64,
     /// The tombstone that this edit sets, whether it is saved or rejected.
     pub(super) bars: Option<Barred>,
+    /// The slow channel in which this edit, if it is saved, uses the author's turn.
+    pub(super) paces: Option<ChannelNo>,
 }
 
 impl<L: Ledger> Case<'_, L> {
@@ -96,8 +101,10 @@ impl<L: Ledger> Case<'_, L> {
             self.verdict_on(after)?;
         }
         let names = self.names(&edit.action)?;
-        if let Action::Join { invitation } = &edit.action {
-            return self.join(invitation.as_deref(), names);
+        match &edit.action {
+            Action::Join { invitation } => return self.join(invitation.as_deref(), names),
+            Action::RequestJoin {} => return self.request_join(),
+            _ => {}
         }
         let actor = self.actor(&edit.action)?;
         let names = names?;
@@ -105,7 +112,7 @@ impl<L: Ledger> Case<'_, L> {
         match &edit.action {
             Action::Post {
                 channel, content, ..
-            } => self.post(channel, content, names),
+            } => self.post(actor, channel, content, names),
             Action::Revise {
                 post,
                 replaces,
@@ -121,6 +128,18 @@ impl<L: Ledger> Case<'_, L> {
             Action::Leave {} => self.leave(actor),
             Action::Remove { member } => self.remove(actor, member),
             Action::Ban { member, on } => self.ban(actor, member, *on),
+            Action::BanAndHide { member } => self.ban_and_hide(actor, member),
+            Action::Approve { member, on } => self.approve(actor, member, *on),
+            &Action::SetDoor {
+                approval,
+                joins_per_minute,
+            } => self.set_door(actor, approval, joins_per_minute),
+            Action::SetName { name } => self.set_name(name),
+            Action::LimitChannel {
+                channel,
+                read_only,
+                slow,
+            } => self.limit_channel(actor, channel, *read_only, *slow),
             Action::Timeout { member, until } => self.timeout(actor, member, *until),
             Action::HandOver { member } => self.hand_over(actor, member),
             Action::AssignRole { role, member, on } => self.assign_role(actor, role, member, *on),
@@ -144,6 +163,7 @@ impl<L: Ledger> Case<'_, L> {
             } => self.set_role(actor, Some((role, replaces)), spec),
             Action::Found { .. } => Err(Reason::NoChange.by(1).into()),
             Action::Join { .. }
+            | Action::RequestJoin {}
             | Action::Retract { .. }
             | Action::Abandon { .. }
             | Action::RevokeKey { .. } => {
@@ -178,7 +198,8 @@ impl<L: Ledger> Case<'_, L> {
         self.decided(&id)?.ok_or(Halt::Waiting(Some(id)))
     }
 
-    /// The author's number, if they may act now. A member who is timed out may still leave.
+    /// The author's number, if they may act now. One who is timed out, or has only asked to
+    /// join, may still leave.
     fn actor(&mut self, action: &Action) -> Ruling<MemberNo, L> {
         let number = self.signer.known.member.ok_or(Reason::NotMember)?;
         let now_ms = self.now_ms;
@@ -188,16 +209,16 @@ impl<L: Ledger> Case<'_, L> {
             (Standing::Left | Standing::Removed, _) => {
                 Err(Reason::NotMember.by(member.since).into())
             }
-            (_, Some(timeout))
-                if timeout.until_ms > now_ms && !matches!(action, Action::Leave {}) =>
-            {
+            _ if matches!(action, Action::Leave {}) => Ok(number),
+            (Standing::Requested, _) => Err(Reason::AwaitingApproval.by(member.since).into()),
+            (_, Some(timeout)) if timeout.until_ms > now_ms => {
                 Err(Reason::TimedOut.by(timeout.seq).into())
             }
             _ => Ok(number),
         }
     }
 
-    /// A member's rank and whether they hold `permission`. The owner outranks every role.
+    /// A member's rank and whether they hold `permission`.
     pub(super) fn power(
         &mut self,
         member: MemberNo,
@@ -205,18 +226,9 @@ impl<L: Ledger> Case<'_, L> {
     ) -> Ruling<(u32, bool), L> {
         let roles = self.member(member)?.roles.clone();
         let core = self.core()?;
-        if core.owner == member {
-            return Ok((u32::MAX, true));
-        }
-        let specs = || {
-            roles
-                .iter()
-                .map(|&role| &core.roles[usize::from(role)].spec)
-        };
-        let rank = specs().map(|spec| spec.rank).max().unwrap_or(0);
         Ok((
-            rank.into(),
-            specs().any(|spec| spec.permissions.contains(&permission)),
+            core.rank(member, &roles),
+            core.permits(member, &roles, permission),
         ))
     }
 

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::spans::Spans;
 use crate::{
-    Did, EditId, Entry, MemberNo, Page, PageKey, PostAt, PublicKey, Rejection, Seq, Verdict,
+    ChannelNo, Did, EditId, Entry, MemberNo, Page, PageKey, PostAt, PublicKey, Rejection, Seq,
+    Verdict, limits,
 };
 
 /// Storage for one group. Reads take `&mut self` so that they may fill a cache.
@@ -98,6 +99,24 @@ pub struct Author {
     pub(super) barred: Spans,
     /// Whether they have revoked any key.
     pub(super) has_revoked: bool,
+    /// When they last posted in each channel that was in slow mode then.
+    pub(super) paced: Vec<(ChannelNo, u64)>,
+}
+
+impl Author {
+    /// From when they may post again in a channel where `slow` seconds must pass between posts.
+    pub(super) fn next_turn_ms(&self, channel: ChannelNo, slow: u16) -> u64 {
+        let last = self.paced.iter().find(|(held, _)| *held == channel);
+        last.map_or(0, |(_, then_ms)| then_ms + u64::from(slow) * 1000)
+    }
+
+    /// Notes a post in a slow channel, and forgets those that can delay nothing any more.
+    pub(super) fn take_turn(&mut self, channel: ChannelNo, now_ms: u64) {
+        let matters = |then_ms| then_ms + limits::SLOW_SECONDS as u64 * 1000 > now_ms;
+        self.paced
+            .retain(|&(held, then_ms)| held != channel && matters(then_ms));
+        self.paced.push((channel, now_ms));
+    }
 }
 
 /// Something of an author's own that they have barred from the group.

@@ -92,6 +92,26 @@ impl<L: Ledger> Case<'_, L> {
         Ok(Effect::CloseChannel { channel })
     }
 
+    pub(super) fn limit_channel(
+        &mut self,
+        actor: MemberNo,
+        id: &EditId,
+        read_only: Option<bool>,
+        slow: Option<u16>,
+    ) -> Ruling<Effect, L> {
+        self.permitted(actor, Permission::Channels)?;
+        let (channel, found) = self.core()?.channel(id).ok_or(Reason::WrongTarget)?;
+        unless(found.closed, Reason::ChannelClosed)?;
+        let old = (found.read_only.is_some(), found.slow);
+        let (read_only, slow) = (read_only.unwrap_or(old.0), slow.unwrap_or(old.1));
+        ensure((read_only, slow) != old, Reason::NoChange)?;
+        Ok(Effect::LimitChannel {
+            channel,
+            read_only,
+            slow,
+        })
+    }
+
     pub(super) fn set_role(
         &mut self,
         actor: MemberNo,

@@ -1,40 +1,10 @@
-//! Who is in a group: joining, leaving, and what moderators do to members.
+//! Members: leaving, names, and what moderators do to them.
 
 use super::Ledger;
-use super::decide::{Case, Halt, Names, Ruling, ensure};
-use crate::{Did, EditId, Effect, Invitation, MemberNo, Permission, Reason, Standing, limits};
+use super::decide::{Case, Halt, Ruling, ensure, unless};
+use crate::{Did, EditId, Effect, MemberNo, PageKey, Permission, Reason, Seq, Standing, limits};
 
 impl<L: Ledger> Case<'_, L> {
-    pub(super) fn join(
-        &mut self,
-        invitation: Option<&Invitation>,
-        names: Result<Names, Reason>,
-    ) -> Ruling<Effect, L> {
-        if let Some(number) = self.signer.known.member {
-            let member = self.member(number)?;
-            match member.standing {
-                Standing::Banned => return Err(Reason::Banned.by(member.since).into()),
-                Standing::Active => return Err(Reason::NoChange.by(member.since).into()),
-                Standing::Left | Standing::Removed => {}
-            }
-        }
-        names?;
-        let now_ms = self.now_ms;
-        let core = self.core()?;
-        let mut invite = None;
-        if !core.profile.open {
-            let given = invitation.ok_or(Reason::InviteRequired)?;
-            let held = core.invites.iter().find(|held| held.id == given.invite);
-            ensure(
-                held.is_some_and(|held| held.key == given.key && held.expires > now_ms),
-                Reason::InviteInvalid,
-            )?;
-            invite = Some(given.invite);
-        }
-        let did = self.signer.did;
-        self.stand(&did, Standing::Active, invite)
-    }
-
     pub(super) fn leave(&mut self, actor: MemberNo) -> Ruling<Effect, L> {
         ensure(self.core()?.owner != actor, Reason::NotPermitted)?;
         let did = self.signer.did;
@@ -54,16 +24,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     pub(super) fn ban(&mut self, actor: MemberNo, did: &Did, on: bool) -> Ruling<Effect, L> {
-        let rank = self.permitted(actor, Permission::Ban)?;
-        let mut banned = None;
-        if let Some(number) = self.number_of(did)? {
-            ensure(
-                self.power(number, Permission::Ban)?.0 < rank,
-                Reason::NotPermitted,
-            )?;
-            let member = self.member(number)?;
-            banned = (member.standing == Standing::Banned).then_some(member.since);
-        }
+        let banned = self.ban_on(actor, did)?;
         if banned.is_some() == on {
             return Err(Reason::NoChange.by(banned).into());
         }
@@ -72,6 +33,46 @@ impl<L: Ledger> Case<'_, L> {
             if on { Standing::Banned } else { Standing::Left },
             None,
         )
+    }
+
+    pub(super) fn ban_and_hide(&mut self, actor: MemberNo, did: &Did) -> Ruling<Effect, L> {
+        self.permitted(actor, Permission::Hide)?;
+        self.ban_on(actor, did)?;
+        let core = self.core()?;
+        unless(core.hides(did), Reason::NoChange)?;
+        ensure(
+            core.hidden.len() < limits::HIDING_BANS,
+            Reason::LimitReached,
+        )?;
+        let mut effect = self.stand(did, Standing::Banned, None)?;
+        if let Effect::Standing { hides, .. } = &mut effect {
+            *hides = true;
+        }
+        Ok(effect)
+    }
+
+    /// The ban that `did` is under, if any, provided that the actor may ban them.
+    fn ban_on(&mut self, actor: MemberNo, did: &Did) -> Ruling<Option<Seq>, L> {
+        let rank = self.permitted(actor, Permission::Ban)?;
+        let Some(number) = self.number_of(did)? else {
+            return Ok(None);
+        };
+        ensure(
+            self.power(number, Permission::Ban)?.0 < rank,
+            Reason::NotPermitted,
+        )?;
+        let member = self.member(number)?;
+        Ok((member.standing == Standing::Banned).then_some(member.since))
+    }
+
+    pub(super) fn set_name(&mut self, name: &str) -> Ruling<Effect, L> {
+        let did = self.signer.did;
+        let page = self.page(PageKey::names(&did))?;
+        let old = page.name(&did);
+        ensure(old.unwrap_or_default() != name, Reason::NoChange)?;
+        let has_room = old.is_some() || page.names().len() < limits::PAGE_NAMES;
+        ensure(has_room, Reason::LimitReached)?;
+        Ok(Effect::Name { name: name.into() })
     }
 
     pub(super) fn hand_over(&mut self, actor: MemberNo, did: &Did) -> Ruling<Effect, L> {
@@ -121,9 +122,14 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     fn active(&mut self, did: &Did) -> Ruling<MemberNo, L> {
+        self.standing_as(did, Standing::Active)
+    }
+
+    /// The number of `did`, who must stand so.
+    pub(super) fn standing_as(&mut self, did: &Did, standing: Standing) -> Ruling<MemberNo, L> {
         let number = self.number_of(did)?.ok_or(Reason::NoSuchMember)?;
         let member = self.member(number)?;
-        if member.standing != Standing::Active {
+        if member.standing != standing {
             return Err(Reason::NoSuchMember.by(member.since).into());
         }
         Ok(number)
@@ -137,7 +143,12 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Gives `did` a new standing, and a number if they have none.
-    fn stand(&mut self, did: &Did, to: Standing, invite: Option<EditId>) -> Ruling<Effect, L> {
+    pub(super) fn stand(
+        &mut self,
+        did: &Did,
+        to: Standing,
+        invite: Option<EditId>,
+    ) -> Ruling<Effect, L> {
         let (member, from) = match self.number_of(did)? {
             Some(number) => (number, Some(self.member(number)?.standing)),
             None => (self.core()?.known, None),
@@ -149,6 +160,7 @@ impl<L: Ledger> Case<'_, L> {
             from,
             to,
             invite,
+            hides: false,
         })
     }
 }

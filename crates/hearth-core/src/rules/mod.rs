@@ -5,6 +5,7 @@
 //! writing. Permission is judged here and now, never at the time that an edit claims.
 
 mod decide;
+mod door;
 mod ledger;
 mod manage;
 mod membership;
@@ -102,9 +103,10 @@ fn admit_edit<L: Ledger>(
         id,
         now_ms,
         bars: None,
+        paces: None,
     };
     let outcome = case.decide(edit);
-    let bars = case.bars;
+    let (bars, paces) = (case.bars, case.paces);
     let decided = match outcome {
         Ok(effect) => {
             let entry = Entry {
@@ -114,6 +116,9 @@ fn admit_edit<L: Ledger>(
                 author: signer.did,
                 effect,
             };
+            if let Some(channel) = paces {
+                signer.known.take_turn(channel, now_ms);
+            }
             save(ledger, signer, entry)?
         }
         Err(Halt::Rejected(_))
@@ -136,6 +141,13 @@ fn admit_edit<L: Ledger>(
                 why,
                 delay_ms: WAITING_DELAY_MS,
                 edit,
+            }));
+        }
+        Err(Halt::Early(why, delay_ms)) => {
+            return Ok(Answer::Retry(Retry {
+                why,
+                delay_ms: delay_ms.try_into().unwrap_or(u32::MAX),
+                edit: None,
             }));
         }
         Err(Halt::Storage(error)) => return Err(error),

@@ -17,7 +17,7 @@ impl<L: Ledger> Case<'_, L> {
         [named, anchor]: Names,
     ) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Pin)?;
-        let (at, _) = as_post(named)?;
+        let (at, owner) = as_post(named)?;
         ensure(
             anchor.is_none() || as_post(anchor).is_ok(),
             Reason::WrongTarget,
@@ -25,7 +25,7 @@ impl<L: Ledger> Case<'_, L> {
         if moving {
             is_pinned(self.core()?.list(name), &post)?;
         } else {
-            self.shown_mark(at)?;
+            self.shown_mark(at, owner)?;
             let core = self.core()?;
             let list = core.list(name);
             ensure(is_pinned(list, &post).is_err(), Reason::NoChange)?;

@@ -1,10 +1,10 @@
 //! Posts, revisions, reactions and hiding.
 
-use super::decide::{Case, Named, Names, Ruling, ensure, unless};
+use super::decide::{Case, Halt, Named, Names, Ruling, ensure, unless};
 use super::{Ledger, Made};
 use crate::log::entry::{Posted, Reacted, Revised};
 use crate::page::{Mark, Reaction};
-use crate::{Content, EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, limits};
+use crate::{Content, EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, Wait, limits};
 
 /// The place and owner of a named edit that must be a post.
 pub(super) fn as_post(named: Option<Named>) -> Result<(PostAt, MemberNo), Reason> {
@@ -20,12 +20,17 @@ pub(super) fn as_post(named: Option<Named>) -> Result<(PostAt, MemberNo), Reason
 impl<L: Ledger> Case<'_, L> {
     pub(super) fn post(
         &mut self,
+        actor: MemberNo,
         channel: &EditId,
         content: &Content,
         [_, parent]: Names,
     ) -> Ruling<Effect, L> {
         let (channel, found) = self.core()?.channel(channel).ok_or(Reason::WrongTarget)?;
         unless(found.closed, Reason::ChannelClosed)?;
+        let (read_only, slow) = (found.read_only, found.slow);
+        let limited =
+            (read_only.is_some() || slow > 0) && !self.power(actor, Permission::Announce)?.1;
+        unless(read_only.filter(|_| limited), Reason::ReadOnly)?;
         let parent = parent
             .is_some()
             .then(|| as_post(parent))
@@ -40,6 +45,14 @@ impl<L: Ledger> Case<'_, L> {
             .count()
             .expect("a count's key holds a count");
         ensure(index < limits::POSTS, Reason::LimitReached)?;
+        // Last, so that a post which will be rejected does not wait to hear it.
+        if limited {
+            let turn_ms = self.signer.known.next_turn_ms(channel, slow);
+            if turn_ms > self.now_ms {
+                return Err(Halt::Early(Wait::SlowMode, turn_ms - self.now_ms));
+            }
+            self.paces = Some(channel);
+        }
         let (at, parent) = (PostAt { channel, index }, parent.map(|at| at.index));
         Ok(Effect::Post(Posted {
             at,
@@ -62,7 +75,9 @@ impl<L: Ledger> Case<'_, L> {
         let version =
             version.filter(|version| *replaces == post || version.made == Made::Revision(at));
         let version = version.ok_or(Reason::WrongTarget)?;
-        let revision = self.shown_mark(at)?.and_then(|mark| mark.revision.as_ref());
+        let revision = self
+            .shown_mark(at, owner)?
+            .and_then(|mark| mark.revision.as_ref());
         let history = revision.map_or(&[][..], |revision| &revision.history);
         unless(
             history.iter().copied().find(|&seq| seq > version.seq),
@@ -84,8 +99,10 @@ impl<L: Ledger> Case<'_, L> {
         on: bool,
         [named, _]: Names,
     ) -> Ruling<Effect, L> {
-        let (at, _) = as_post(named)?;
-        let reactions = self.shown_mark(at)?.map_or(&[][..], |mark| &mark.reactions);
+        let (at, owner) = as_post(named)?;
+        let reactions = self
+            .shown_mark(at, owner)?
+            .map_or(&[][..], |mark| &mark.reactions);
         let reaction = reactions.iter().find(|reaction| reaction.emoji == *emoji);
         ensure(
             !on || reaction.is_some() || reactions.len() < limits::EMOJIS,
@@ -134,12 +151,18 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// The mark of a post that must be neither retracted nor hidden.
-    pub(super) fn shown_mark(&mut self, at: PostAt) -> Ruling<Option<&Mark>, L> {
+    pub(super) fn shown_mark(&mut self, at: PostAt, owner: MemberNo) -> Ruling<Option<&Mark>, L> {
+        let mut ban = None;
+        if !self.core()?.hidden.is_empty() {
+            let owner = self.member(owner)?.did;
+            ban = self.core()?.hides(&owner);
+        }
         let mark = self.mark(at)?;
         if let Some(mark) = mark {
             unless(mark.retracted, Reason::Retracted)?;
             unless(mark.hidden, Reason::Hidden)?;
         }
+        unless(ban, Reason::Hidden)?;
         Ok(mark)
     }
 

@@ -128,6 +128,9 @@ reasons! {
     NoChange "no_change" "This is already so.",
     NameTaken "name_taken" "That name is in use; choose another.",
     LimitReached "limit_reached" "The group, list or post has as many of these as it can hold.",
+    ReadOnly "read_only" "The channel is read-only.",
+    ApprovalRequired "approval_required" "Joining this group needs approval; ask to join, or use an invite.",
+    AwaitingApproval "awaiting_approval" "Your request to join has no answer yet; send this again when you are let in.",
 }
 
 impl Reason {
@@ -166,4 +169,9 @@ pub enum Wait {
     Waiting,
     /// The operator has suspended the group. It takes only withdrawals and moderation.
     Suspended,
+    /// The channel is in slow mode, and the author posted there too recently.
+    SlowMode,
+    /// As many have joined in the last minute as the group allows, or as many wait for approval as
+    /// it can hold.
+    JoinLimit,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::page::{Mark, Wrapper};
+use crate::page::{Core, Mark, Wrapper};
 use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq};
 
 /// Whether a post's body can be shown.
@@ -15,7 +15,7 @@ pub enum PostStatus {
     Unavailable,
     /// The owner retracted it, for good.
     Retracted,
-    /// A moderator hid it.
+    /// A moderator hid it, or all its owner's posts.
     Hidden,
 }
 
@@ -59,7 +59,7 @@ pub struct PostView {
 
 impl PostView {
     /// The post without its body, so `Unavailable` at best.
-    pub fn new(at: PostAt, wrapper: &Wrapper, mark: Option<&Mark>) -> Self {
+    pub fn new(at: PostAt, wrapper: &Wrapper, mark: Option<&Mark>, core: &Core) -> Self {
         let (version, content) = wrapper.current(mark);
         let status = match mark {
             Some(Mark {
@@ -68,6 +68,7 @@ impl PostView {
             Some(Mark {
                 hidden: Some(_), ..
             }) => PostStatus::Hidden,
+            _ if core.hides(&wrapper.owner).is_some() => PostStatus::Hidden,
             _ => PostStatus::Unavailable,
         };
         let reactions = mark.iter().flat_map(|mark| &mark.reactions);

@@ -2,5 +2,6 @@
 
 mod late_edits;
 mod managing;
+mod moderating;
 mod stage;
 mod waiting;

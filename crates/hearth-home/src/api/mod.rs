@@ -7,6 +7,7 @@
 mod client;
 mod identity;
 mod log;
+mod moderation;
 mod peers;
 mod reading;
 pub(crate) mod routes;
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 pub use self::client::Client;
 pub use self::identity::*;
 pub use self::log::*;
+pub use self::moderation::*;
 pub use self::peers::*;
 pub use self::reading::*;
 pub use self::writing::*;
@@ -79,6 +81,8 @@ methods! {
     "show-group" ShowGroup -> GroupInfo,
     "forget-group" ForgetGroup -> Groups,
     "list-members" ListMembers -> Members,
+    "list-requests" ListRequests -> Requests,
+    "list-audit" ListAudit -> Audit,
     "list-pins" ListPins -> Pins,
     "locate-log" LocateLog -> LogLocation,
     "read" Read -> Timeline,

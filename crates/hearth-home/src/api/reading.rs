@@ -99,6 +99,12 @@ pub struct GroupInfo {
     pub profile: Profile,
     /// How many members it has.
     pub members: u32,
+    /// Whether someone without an invite must ask to join, and be approved.
+    pub approval: bool,
+    /// How many may join or ask in a minute; 0 means any number.
+    pub joins_per_minute: u16,
+    /// How many requests to join wait for an answer.
+    pub requests: usize,
     /// Its channels, oldest first.
     pub channels: Vec<ChannelInfo>,
     /// Its roles, oldest first.
@@ -116,6 +122,10 @@ pub struct ChannelInfo {
     pub name: String,
     /// Whether it is closed to new posts.
     pub closed: bool,
+    /// Whether only those who may announce can post.
+    pub read_only: bool,
+    /// How long others wait between their posts.
+    pub slow_seconds: u16,
 }
 
 /// A role.
@@ -167,6 +177,8 @@ pub struct Members {
 pub struct MemberInfo {
     /// Who they are.
     pub did: Did,
+    /// Their display name.
+    pub name: Option<String>,
     /// Where they stand.
     pub standing: Standing,
     /// Whether they own the group.
@@ -247,6 +259,8 @@ pub struct Post {
     pub text: Option<String>,
     /// Its owner.
     pub author: Did,
+    /// Its owner's display name.
+    pub name: Option<String>,
     /// The hash of its current version.
     pub cid: Cid,
     /// Its place in its channel.
@@ -322,12 +336,14 @@ pub struct NewEntry {
     pub uri: Option<PostUri>,
     /// The text that it brings.
     pub text: Option<String>,
+    /// What its author did, in words.
+    pub summary: String,
     /// What it changes.
     pub effect: hearth_core::Effect,
 }
 
 impl NewEntry {
-    /// The entry, without its channel's name or its text.
+    /// The entry, without what it takes a view to tell.
     pub(crate) fn of(entry: &Entry) -> Self {
         let post = match entry.effect {
             hearth_core::Effect::Retract { post, .. } => Some(post),
@@ -341,6 +357,7 @@ impl NewEntry {
             channel: None,
             uri: post.map(|post| PostUri { owner, post }),
             text: None,
+            summary: String::new(),
             effect: entry.effect.clone(),
         }
     }

@@ -64,6 +64,8 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
                 |home, me, it: ForgetGroup| async move { home.forget_group(&me, &it.group).await },
             )
             .member(|home, me, it: ListMembers| async move { home.list_members(&me, it).await })
+            .member(|home, me, it: ListRequests| async move { home.requests(&me, it).await })
+            .member(|home, me, it: ListAudit| async move { home.audit(&me, it).await })
             .member(|home, me, it: ListPins| async move { home.pins(&me, it).await })
             .member(|home, me, it: Read| async move { home.read(&me, it).await });
     let unknown = async || Error::NotFound("there is no such method; use a matching hearth".into());

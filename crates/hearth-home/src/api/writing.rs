@@ -34,8 +34,20 @@ pub enum Change {
     },
     /// Makes another member the owner.
     HandOver { member: Did },
-    /// Joins. The group may be given as an invite code.
+    /// Joins, or asks to if the group is seen to need approval. The group may be given as an invite's
+    /// code or link.
     Join {},
+    /// Asks to be let in.
+    RequestJoin {},
+    /// Lets in someone who asked, or turns them away.
+    Approve { member: Did, on: bool },
+    /// Changes the given parts of who is let in, and how fast. Zero lifts the limit.
+    SetDoor {
+        approval: Option<bool>,
+        joins_per_minute: Option<u16>,
+    },
+    /// Sets one's display name in the group. An empty one clears it.
+    SetName { name: String },
     /// Leaves.
     Leave {},
     /// Makes an invite code.
@@ -48,6 +60,12 @@ pub enum Change {
     RenameChannel { channel: String, name: String },
     /// Closes a channel for good.
     CloseChannel { channel: String },
+    /// Changes the given limits of a channel. Zero ends slow mode.
+    LimitChannel {
+        channel: String,
+        read_only: Option<bool>,
+        slow_seconds: Option<u16>,
+    },
     /// Defines a role.
     CreateRole { spec: RoleSpec },
     /// Changes the given parts of a role.
@@ -79,6 +97,8 @@ pub enum Change {
     Remove { member: Did },
     /// Bans someone, or lifts the ban.
     Ban { member: Did, on: bool },
+    /// Bans someone, and hides all their posts until the ban is lifted.
+    BanAndHide { member: Did },
     /// Silences a member. Zero lifts a timeout.
     Timeout { member: Did, lasts_ms: u64 },
     /// Posts. `uncached` forbids other servers to keep the text.
@@ -112,6 +132,18 @@ pub struct Written {
     pub edits: Vec<EditState>,
     /// The code of a new invite. The server does not keep it.
     pub code: Option<String>,
+    /// The same as a link.
+    pub link: Option<String>,
+}
+
+impl From<Vec<EditState>> for Written {
+    fn from(edits: Vec<EditState>) -> Self {
+        Self {
+            edits,
+            code: None,
+            link: None,
+        }
+    }
 }
 
 /// Where an edit stands.

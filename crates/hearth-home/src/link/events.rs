@@ -242,7 +242,8 @@ impl Link {
                 to,
             ) => match (reason, to) {
                 (Reason::Banned, _) => (Standing::Banned, seq),
-                (Reason::NoChange, Some(to)) => (to, seq),
+                // A request changes nothing for one who has asked, and for one who is in.
+                (Reason::NoChange, Some(to)) if to != Standing::Requested => (to, seq),
                 _ => return,
             },
             _ => return,

@@ -18,6 +18,8 @@ use crate::store::groups::Membership;
 
 /// Bytes of bodies that a view holds.
 pub(crate) const VIEW_BODY_BYTES: usize = 8 << 20;
+/// Pages that a view holds. Up to 1,024 of them are small ones, of display names.
+const VIEW_PAGES: usize = 2048;
 /// Bytes of the newest frames that a view holds for peers.
 const VIEW_FRAME_BYTES: usize = 512 << 10;
 /// How many channels' newest posts are fetched unasked, so that they can be read offline.
@@ -296,6 +298,7 @@ impl Link {
         let following = Following {
             start: saved.map_or(Start::Head, |view| Start::Saved(Box::new(view))),
             member,
+            max_pages: VIEW_PAGES,
             max_body_bytes: VIEW_BODY_BYTES,
             max_frame_bytes: VIEW_FRAME_BYTES,
             ..Following::default()

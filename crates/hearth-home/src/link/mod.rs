@@ -213,6 +213,7 @@ impl Link {
             Action::Found { .. } | Action::Join { .. } => {
                 self.moves.insert(stored.id(), Standing::Active)
             }
+            Action::RequestJoin {} => self.moves.insert(stored.id(), Standing::Requested),
             Action::Leave {} => self.moves.insert(stored.id(), Standing::Left),
             _ => None,
         };

@@ -13,6 +13,7 @@ use hearth_core::{ChannelNo, Effect, GroupId, PostAt};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 
+use super::deeds::deed;
 use super::{CONFIRM_PATIENCE, Visit, text_of};
 use crate::Error;
 use crate::api::{AsOf, Follow, NewEntry, Update};
@@ -162,11 +163,13 @@ fn shown(view: &View, Applied { entry, body }: &Applied) -> NewEntry {
     let channel = at.and_then(|at| view.core()?.channels.get(usize::from(at.channel)));
     let text = body.as_deref().and_then(text_of).filter(|_| {
         let status = at.and_then(|at| view.post(at)).map(|post| post.status);
-        !matches!(status, Some(PostStatus::Retracted | PostStatus::Hidden))
+        let banned = view.core().and_then(|core| core.hides(&entry.author));
+        banned.is_none() && !matches!(status, Some(PostStatus::Retracted | PostStatus::Hidden))
     });
     NewEntry {
         channel: channel.map(|channel| channel.name.clone()),
         text,
+        summary: deed(view, entry),
         ..NewEntry::of(entry)
     }
 }

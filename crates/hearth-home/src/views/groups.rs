@@ -137,7 +137,7 @@ impl Home {
         self.load(visit, &pages.map(PageKey::Members).collect::<Vec<_>>())
             .await;
 
-        let page = {
+        let mut page = {
             let mut link = self.link.lock();
             let now_ms = link.host_time_ms();
             let (view, mut as_of) = visit.view(&mut link)?;
@@ -151,6 +151,7 @@ impl Home {
                     .filter_map(|&role| core.roles.get(usize::from(role)));
                 Some(MemberInfo {
                     did: found.did,
+                    name: None,
                     standing: found.standing,
                     owner: number == core.owner,
                     roles: roles.map(|role| role.spec.name.clone()).collect(),
@@ -167,6 +168,11 @@ impl Home {
                 next,
             }
         };
+        let listed: Vec<_> = page.members.iter().map(|listed| listed.did).collect();
+        let mut names = self.names(visit, &listed).await;
+        for listed in &mut page.members {
+            listed.name = names.remove(&listed.did);
+        }
         self.save_view(group).await;
         Ok(page)
     }
@@ -222,6 +228,8 @@ fn describe(group: GroupId, as_of: AsOf, core: &Core, now_ms: u64) -> GroupInfo 
         id: channel.id,
         name: channel.name.clone(),
         closed: channel.closed.is_some(),
+        read_only: channel.read_only.is_some(),
+        slow_seconds: channel.slow,
     });
     let roles = core.roles.iter().map(|role| RoleInfo {
         id: role.id,
@@ -238,6 +246,9 @@ fn describe(group: GroupId, as_of: AsOf, core: &Core, now_ms: u64) -> GroupInfo 
         as_of,
         profile: core.profile.clone(),
         members: core.active,
+        approval: core.door.approval,
+        joins_per_minute: core.door.joins_per_minute,
+        requests: core.door.requests.len(),
         channels: channels.collect(),
         roles: roles.collect(),
         invites: invites.collect(),

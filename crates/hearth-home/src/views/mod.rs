@@ -4,9 +4,12 @@
 //! was acknowledged before it. If no confirmation comes in time it answers from what is held, and
 //! says that this is stale.
 
+pub(crate) mod deeds;
 mod follow;
 mod groups;
 mod locate;
+mod moderation;
+pub(crate) mod names;
 mod posts;
 
 use std::sync::Arc;

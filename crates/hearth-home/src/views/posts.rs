@@ -9,6 +9,7 @@ use hearth_core::{Action, ChannelNo, Did, GroupId, PostAt, Record, cbor, limits}
 use rusqlite::Connection;
 
 use super::CONFIRM_PATIENCE;
+use super::names::{NAME_PAGES, Names, held_names};
 use crate::Error;
 use crate::api::{AsOf, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline};
 use crate::home::Home;
@@ -55,11 +56,16 @@ impl Home {
         );
         if let Some(number) = number {
             let settled = |link: &mut Link| {
-                window(link, group, number, before, limit)
-                    .settled
-                    .then_some(())
+                let Window { posts, settled } = window(link, group, number, before, limit);
+                let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
+                // The names are fetched beside the bodies.
+                held_names(link, group, &authors);
+                settled.then_some(authors)
             };
-            self.until(self.fetch_deadline(visit), settled).await;
+            if let Some(authors) = self.until(self.fetch_deadline(visit), settled).await {
+                self.names(visit, &authors[authors.len().saturating_sub(NAME_PAGES)..])
+                    .await;
+            }
         }
         {
             let mut link = self.link.lock();
@@ -157,6 +163,8 @@ impl Home {
     /// Posts as they are shown. Those of the members here are filled in from their records; and if
     /// one turns out to be retracted, by an entry that the view skipped, its records are erased.
     async fn shown(&self, group: GroupId, mut posts: Vec<PostView>) -> Result<Vec<Post>, Error> {
+        let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
+        let names = held_names(&mut self.link.lock(), group, &authors).0;
         let own: Vec<_> = {
             let link = self.link.lock();
             posts
@@ -187,7 +195,7 @@ impl Home {
         for uri in missed {
             self.link.lock().note(Note::Retracted(group, uri));
         }
-        Ok(posts.into_iter().map(post).collect())
+        Ok(posts.into_iter().map(|view| post(view, &names)).collect())
     }
 }
 
@@ -254,13 +262,14 @@ fn window(
     }
 }
 
-fn post(view: PostView) -> Post {
+fn post(view: PostView, names: &Names) -> Post {
     Post {
         uri: view.uri,
         seq: view.seq,
         status: view.status,
         text: view.body.as_deref().and_then(text_of),
         author: view.uri.owner,
+        name: names.get(&view.uri.owner).cloned(),
         cid: view.cid,
         index: view.index,
         time: view.time,

@@ -3,6 +3,7 @@
 //! No rule is checked here: whether the member may do it is for the group to decide.
 
 use hearth_client::peer::Card;
+use hearth_client::{View, Writing};
 use hearth_core::page::Core;
 use hearth_core::{Action, GroupId, PostUri, Profile, Record, RoleSpec, Salt};
 
@@ -11,7 +12,7 @@ use super::outlook::{channel_in, role_in};
 use super::texts::{with_body, with_record};
 use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{Change, Write, Written};
+use crate::api::{Change, EditState, Write, Written};
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
@@ -68,6 +69,9 @@ impl Home {
                     parent: None,
                 })?
             }
+            Change::Join {} if invitation.is_none() && self.needs_approval(member, group) => {
+                writing(Action::RequestJoin {})
+            }
             Change::Join {} => writing(Action::Join { invitation }),
             Change::CreateInvite { uses, lasts_ms } => {
                 let key = secret.insert(Seed::random()).key().public();
@@ -79,23 +83,41 @@ impl Home {
             }
             change => writing(self.action(member, group, change).await?),
         };
-        let joins = matches!(writing.action, Action::Join { .. });
+        let edits = self.submit(member, group, writing).await?;
+        let invite = edits[0].id;
+        let code = secret.map(|secret| InviteCode {
+            group,
+            invite,
+            secret,
+        });
+        Ok(Written {
+            edits,
+            link: code.as_ref().map(InviteCode::link),
+            code: code.map(|code| code.to_string()),
+        })
+    }
+
+    /// Accepts one edit. The member's revocations follow them into a group.
+    pub(super) async fn submit(
+        &self,
+        member: &Member,
+        group: GroupId,
+        writing: Writing,
+    ) -> Result<Vec<EditState>, Error> {
+        let joins = matches!(writing.action, Action::Join { .. } | Action::RequestJoin {});
         let mut prepared = vec![self.prepare(&member.device, Some(group), writing)?];
         if joins {
             prepared.extend(self.revocations_for(member, group).await?);
         }
         let mut edits = self.accept(prepared).await?;
         edits.truncate(1);
-        let invite = edits[0].id;
-        let code = secret.map(|secret| {
-            InviteCode {
-                group,
-                invite,
-                secret,
-            }
-            .to_string()
-        });
-        Ok(Written { edits, code })
+        Ok(edits)
+    }
+
+    fn needs_approval(&self, member: &Member, group: GroupId) -> bool {
+        let mut link = self.link.lock();
+        let core = link.view_for(group, &member.did).and_then(View::core);
+        core.is_some_and(|core| core.door.approval)
     }
 
     pub(super) async fn found(&self, member: &Member, profile: Profile) -> Result<Written, Error> {
@@ -124,7 +146,7 @@ impl Home {
         prepared.extend(self.revocations_for(member, group).await?);
         let mut edits = self.accept(prepared).await?;
         edits.truncate(2);
-        Ok(Written { edits, code: None })
+        Ok(edits.into())
     }
 
     /// The group of the post or edit that a change names.
@@ -224,6 +246,26 @@ impl Home {
                 Action::Timeout { member, until }
             }
             Change::HandOver { member } => Action::HandOver { member },
+            Change::RequestJoin {} => Action::RequestJoin {},
+            Change::Approve { member, on } => Action::Approve { member, on },
+            Change::SetDoor {
+                approval,
+                joins_per_minute,
+            } => Action::SetDoor {
+                approval,
+                joins_per_minute,
+            },
+            Change::SetName { name } => Action::SetName { name },
+            Change::BanAndHide { member } => Action::BanAndHide { member },
+            Change::LimitChannel {
+                channel,
+                read_only,
+                slow_seconds,
+            } => Action::LimitChannel {
+                channel: channel_in(&core().await?, &channel)?.id,
+                read_only,
+                slow: slow_seconds,
+            },
             Change::Leave {} => Action::Leave {},
             Change::CreateChannel { name } => Action::CreateChannel { name },
             Change::CreateRole { spec } => Action::CreateRole { spec },

@@ -15,13 +15,19 @@ pub(super) struct InviteCode {
 }
 
 impl InviteCode {
+    /// Reads a code, or a link that ends in one.
     pub(super) fn parse(text: &str) -> Option<Self> {
+        let text = text.rsplit(['/', '#']).next()?;
         let mut parts = text.splitn(3, '-');
         Some(Self {
             group: parts.next()?.parse().ok()?,
             invite: parts.next()?.parse().ok()?,
             secret: Seed::from_text(parts.next()?)?,
         })
+    }
+
+    pub(super) fn link(&self) -> String {
+        format!("web+hearth://join/{self}")
     }
 
     /// What lets `member`, and nobody else, join.

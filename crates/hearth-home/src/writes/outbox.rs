@@ -143,6 +143,14 @@ impl Link {
                     "no_majority",
                     "Too few of the group's nodes are up; it is saved when enough are back.",
                 ),
+                Wait::SlowMode => (
+                    "slow_mode",
+                    "The channel is in slow mode; it is saved when its turn comes.",
+                ),
+                Wait::JoinLimit => (
+                    "join_limit",
+                    "The group lets in only so many at a time; it is saved when there is room.",
+                ),
                 Wait::Suspended => (
                     "suspended",
                     "The host's operator has suspended the group; it is saved if that ends.",

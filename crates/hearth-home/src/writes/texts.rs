@@ -2,7 +2,9 @@
 
 use hearth_client::Writing;
 use hearth_core::page::Core;
-use hearth_core::{Action, Blob, Content, EditId, GroupId, Invalid, PostUri, Record, Salt, limits};
+use hearth_core::{
+    Action, Blob, Content, EditId, GroupId, Invalid, PostUri, Reason, Record, Salt, Verdict, limits,
+};
 
 use super::outlook::channel_in;
 use super::{REFRESH_PATIENCE, writing};
@@ -29,6 +31,7 @@ impl Home {
         let uncached = record.as_ref().is_some_and(|record| record.uncached);
         let text = record.and_then(|record| text_of(&record.bytes));
         let text = text.ok_or_else(retracted);
+        let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
         let writing = match stored.edit.action {
             Action::Post {
                 channel, parent, ..
@@ -56,13 +59,10 @@ impl Home {
                     "this kind of edit cannot be sent again; repeat its command instead".into(),
                 ));
             }
+            Action::Join { .. } if needs_approval => writing(Action::RequestJoin {}),
             action => writing(action),
         };
-        let prepared = self.prepare(&member.device, Some(group), writing)?;
-        Ok(Written {
-            edits: self.accept(vec![prepared]).await?,
-            code: None,
-        })
+        Ok(self.submit(member, group, writing).await?.into())
     }
 
     /// A post does not wait for the host if its channel is known to be open.

@@ -21,10 +21,10 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hearth_core::page::{Mark, Wrapper};
+use hearth_core::page::{Core, Mark, Wrapper};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId};
+use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Page, PageKey};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Post};
 use hearth_store::bodies::{BodyCache, Shelf};
@@ -72,8 +72,8 @@ pub(crate) struct Shown {
 
 impl Shown {
     /// The post's current version, unless it is retracted or hidden.
-    pub(crate) fn of(wrapper: &Wrapper, mark: Option<&Mark>) -> Option<Self> {
-        let (Content { cid, size }, uri) = (wrapper.showable(mark)?, wrapper.uri());
+    pub(crate) fn of(wrapper: &Wrapper, mark: Option<&Mark>, core: &Core) -> Option<Self> {
+        let (Content { cid, size }, uri) = (wrapper.showable(mark, core)?, wrapper.uri());
         Some(Self {
             reference: BodyRef { uri, cid },
             version: wrapper.current(mark).0,
@@ -139,9 +139,12 @@ impl Bodies {
         let in_transit = self.transit.peek(entries.iter().map(|entry| &entry.id));
         let shelf = self.cache.shelf(shard).ok();
         let catalog = self.node.catalog();
+        let core = self.core(shard, group);
+        let core = core.as_deref().and_then(Page::core);
         let body_of = |(entry, in_transit): (&Entry, Option<(Blob, bool)>)| {
             let (post, content) = entry
                 .content()
+                .filter(|_| core.is_some_and(|core| core.hides(&entry.author).is_none()))
                 .filter(|(post, _)| !withdrawn.contains(post))
                 .filter(|(post, _)| !catalog.orders().withhold(&group, post))?;
             match in_transit {
@@ -265,11 +268,18 @@ impl Bodies {
         let Some(Ok((_, found))) = reader.map(|reader| reader.posts(posts)) else {
             return vec![None; posts.len()];
         };
-        let shown = |post: Post| Shown::of(&post.wrapper, post.mark.as_ref());
+        let core = self.core(shard, group);
+        let core = core.as_deref().and_then(Page::core);
+        let shown = |post: Post| Shown::of(&post.wrapper, post.mark.as_ref(), core?);
         let catalog = self.node.catalog();
         let is_free = |it: &Shown| !catalog.orders().withhold(&group, &it.reference.uri.post);
         let states = found.into_iter().map(|post| post.and_then(shown));
         states.map(|state| state.filter(is_free)).collect()
+    }
+
+    fn core(&self, shard: ShardId, group: GroupId) -> Option<Arc<Page>> {
+        let reader = self.node.machine().group(shard, group).ok()?;
+        reader.pages(&[PageKey::Core]).ok()?.1.pop()
     }
 
     fn tend(&self) -> io::Result<()> {

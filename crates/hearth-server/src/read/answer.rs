@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, PAGE_ROWS, Wrapper};
+use hearth_core::page::{Core, Mark, PAGE_ROWS, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{
     Bodies, Body, EditVerdict, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView, Group,
@@ -44,6 +44,11 @@ impl Moment {
     fn page(&self, key: PageKey) -> Option<&Page> {
         let place = self.keys.iter().position(|held| *held == key)?;
         Some(&self.pages[place])
+    }
+
+    fn core(&self) -> Result<&Core, Problem> {
+        let core = self.page(PageKey::Core).and_then(Page::core);
+        core.ok_or_else(|| unreadable("the core is missing"))
     }
 
     fn post(&self, at: PostAt) -> Option<(&Wrapper, Option<&Mark>)> {
@@ -119,16 +124,19 @@ impl Answerer<'_> {
         let channel = get.channel;
         let (moment, indexes) = self.timeline(get)?;
         let (mut posts, mut shown, mut body_bytes) = (Vec::new(), Vec::new(), 0);
+        let core = moment.core()?;
         for index in indexes.rev() {
             let at = PostAt { channel, index };
             let missing = || unreadable("a counted post has no wrapper");
             let (wrapper, mark) = moment.post(at).ok_or_else(missing)?;
-            body_bytes += wrapper.showable(mark).map_or(0, |it| it.size as usize);
+            body_bytes += wrapper
+                .showable(mark, core)
+                .map_or(0, |it| it.size as usize);
             if body_bytes > PAYLOAD_BYTES {
                 break;
             }
-            shown.extend(Shown::of(wrapper, mark).map(|it| (posts.len(), it)));
-            posts.push(PostView::new(at, wrapper, mark));
+            shown.extend(Shown::of(wrapper, mark, core).map(|it| (posts.len(), it)));
+            posts.push(PostView::new(at, wrapper, mark, core));
         }
         for (place, body) in self.bodies.held(self.shard, self.id, shown) {
             if let Ok(body) = body {
@@ -156,8 +164,12 @@ impl Answerer<'_> {
                     PageKey::Marks(channel, page),
                 ]
             });
-            let moment =
-                self.moment([PageKey::Count(channel)].into_iter().chain(rows).collect())?;
+            let moment = self.moment(
+                [PageKey::Count(channel), PageKey::Core]
+                    .into_iter()
+                    .chain(rows)
+                    .collect(),
+            )?;
             let count = moment.pages[0].count().unwrap_or(0);
             let end = get.before.map_or(count, |before| before.min(count));
             let indexes = end.saturating_sub(get.limit.unwrap_or(DEFAULT_ROWS))..end;
@@ -207,10 +219,13 @@ impl Answerer<'_> {
             let indexes = (0..count.unwrap_or(0)).rev().take(get.bodies as usize);
             indexes.map(move |index| PostAt { channel, index })
         });
+        // The reply need not hold the core, and a later one hides no less than it must.
+        let later = self.moment(vec![PageKey::Core])?;
+        let core = later.core()?;
         let shown = newest.filter_map(|at| {
             let (wrapper, mark) = moment.post(at)?;
-            body_bytes += wrapper.showable(mark)?.size as usize;
-            Some((at, Shown::of(wrapper, mark)?)).filter(|_| body_bytes <= PAYLOAD_BYTES / 2)
+            body_bytes += wrapper.showable(mark, core)?.size as usize;
+            Some((at, Shown::of(wrapper, mark, core)?)).filter(|_| body_bytes <= PAYLOAD_BYTES / 2)
         });
         let placed = |(at, body): (_, Result<Body, _>)| {
             let Body {

@@ -227,12 +227,16 @@ fn size_bytes(page: &Page) -> usize {
         Page::Core(core) => {
             let pins: usize = core.lists.iter().map(|list| list.places.len()).sum();
             let rows = core.channels.len() + core.roles.len() + core.invites.len();
-            512 + 160 * rows + 64 * pins
+            let people = core.hidden.len() + core.door.requests.len();
+            512 + 160 * rows + 64 * pins + 72 * people + 8 * core.door.recent.len()
         }
         Page::Members(rows) => rows.capacity() * size_of::<Member>(),
         Page::Count(_) => 0,
         Page::Timeline(rows) => rows.capacity() * size_of::<Wrapper>(),
         Page::Marks(rows) => rows.capacity() * size_of::<Mark>() + rows.len() * MARK_HEAP_BYTES,
         Page::Reactors(rows) => rows.capacity() * (size_of::<Reactor>() + 8),
+        Page::Names(rows) => rows.capacity() * 128,
+        Page::Audit(rows) => rows.capacity() * (size_of::<Entry>() + 64),
+        Page::AuditIndex(rows) => rows.capacity() * size_of::<u32>(),
     }
 }

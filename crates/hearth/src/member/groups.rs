@@ -19,8 +19,15 @@ pub(crate) enum Command {
     Group(Group),
     /// Join a group
     Join {
-        /// The group's id, or an invite code
+        /// The group's id, or an invite's code or link
         group: String,
+    },
+    /// Set what you are called in a group. The name stays in the group's log for good
+    Name {
+        /// The group's id or name
+        group: String,
+        /// Your name; "" clears it
+        name: String,
     },
     /// Leave a group
     Leave {
@@ -30,7 +37,7 @@ pub(crate) enum Command {
     /// Make, list and revoke invite codes
     #[command(subcommand)]
     Invite(Invite),
-    /// Make, list, rename and close channels
+    /// Make, list, rename, limit and close channels
     #[command(subcommand)]
     Channel(Channel),
 }
@@ -73,6 +80,17 @@ pub(crate) enum Group {
         #[arg(long, group = "changes")]
         open: Option<bool>,
     },
+    /// Change who is let in, and how fast
+    #[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
+    Door {
+        group: String,
+        /// Whether someone without an invite must ask, and be approved
+        #[arg(long, group = "changes")]
+        approval: Option<bool>,
+        /// How many may join or ask in any minute; 0 lifts the limit. The rest wait
+        #[arg(long, group = "changes", value_name = "N")]
+        joins_per_minute: Option<u16>,
+    },
     /// Make another member the owner
     HandOver { group: String, member: Did },
     /// Stop following a group that you never joined
@@ -113,6 +131,18 @@ pub(crate) enum Channel {
         channel: String,
         name: String,
     },
+    /// Make a channel read-only or slow, for all but those who may announce
+    #[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
+    Limit {
+        group: String,
+        channel: String,
+        /// Whether others may not post
+        #[arg(long, group = "changes")]
+        read_only: Option<bool>,
+        /// How long a member's post waits after their last, up to 6h; 0 ends slow mode
+        #[arg(long, group = "changes", value_name = "LENGTH", value_parser = duration)]
+        slow: Option<Duration>,
+    },
     /// Close a channel to new posts, for good
     Close { group: String, channel: String },
 }
@@ -121,7 +151,8 @@ impl Command {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
         match self {
             Self::Group(command) => command.run(session),
-            Self::Join { group } => session.write(group, Change::Join {}),
+            Self::Join { group } => session.join(group),
+            Self::Name { group, name } => session.write(group, Change::SetName { name }),
             Self::Leave { group } => session.write(group, Change::Leave {}),
             Self::Invite(command) => command.run(session),
             Self::Channel(command) => command.run(session),
@@ -169,6 +200,17 @@ impl Group {
                     open,
                 },
             ),
+            Self::Door {
+                group,
+                approval,
+                joins_per_minute,
+            } => session.write(
+                group,
+                Change::SetDoor {
+                    approval,
+                    joins_per_minute,
+                },
+            ),
             Self::HandOver { group, member } => session.write(group, Change::HandOver { member }),
             Self::Forget { group } => {
                 let left = session.home.call(&ForgetGroup { group })?;
@@ -204,8 +246,13 @@ impl Channel {
             Self::List { group } => {
                 let info = session.home.call(&ShowGroup { group })?;
                 session.show_rows(info.as_of, "channels", &info.channels, |channel| {
-                    let state = if channel.closed { "closed" } else { "open" };
-                    format!("{}  {state:<6}  {}", channel.id, channel.name)
+                    let state = match (channel.closed, channel.read_only, channel.slow_seconds) {
+                        (true, ..) => "closed".into(),
+                        (_, true, _) => "read-only".into(),
+                        (.., 0) => "open".into(),
+                        (.., seconds) => format!("slow {seconds}s"),
+                    };
+                    format!("{}  {state:<11}  {}", channel.id, channel.name)
                 })
             }
             Self::Rename {
@@ -213,6 +260,22 @@ impl Channel {
                 channel,
                 name,
             } => session.write(group, Change::RenameChannel { channel, name }),
+            Self::Limit {
+                group,
+                channel,
+                read_only,
+                slow,
+            } => {
+                let seconds = |slow: Duration| slow.as_secs_f64().ceil() as u16;
+                session.write(
+                    group,
+                    Change::LimitChannel {
+                        channel,
+                        read_only,
+                        slow_seconds: slow.map(seconds),
+                    },
+                )
+            }
             Self::Close { group, channel } => {
                 session.write(group, Change::CloseChannel { channel })
             }
@@ -230,7 +293,7 @@ pub(super) fn show_groups(groups: &[GroupSummary]) -> io::Result<()> {
         let (id, seq) = (group.group, group.as_of.seq);
         let name = group.name.as_deref().unwrap_or_default();
         output::line(format!(
-            "{id}  {standing:<7}  {currency} at {seq:<6}  {name}"
+            "{id}  {standing:<9}  {currency} at {seq:<6}  {name}"
         ))
     })
 }
@@ -247,7 +310,9 @@ fn show_profile(info: &GroupInfo) -> io::Result<()> {
     output::line(format!(
         "{}, {}; members: {}; channels: {}",
         if *public { "public" } else { "private" },
-        if *open {
+        if info.approval {
+            "joined by approval or invite"
+        } else if *open {
             "open to all"
         } else {
             "joined by invite"
@@ -255,5 +320,11 @@ fn show_profile(info: &GroupInfo) -> io::Result<()> {
         info.members,
         info.channels.len(),
     ))?;
+    if info.joins_per_minute > 0 {
+        output::line(format!("up to {} may join a minute", info.joins_per_minute))?;
+    }
+    if info.requests > 0 {
+        output::line(format!("requests to join: {}", info.requests))?;
+    }
     show_currency(info.as_of)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Subcommand;
-use hearth_core::EditId;
+use hearth_core::{EditId, Reason};
 use hearth_home::api::{
     Change, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, ShowGroup, Status, Write,
     Written,
@@ -74,6 +74,8 @@ struct Report {
     edit: EditState,
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    link: Option<String>,
 }
 
 impl Session {
@@ -87,10 +89,32 @@ impl Session {
         self.report(self.home.call(&Write { group, change })?)
     }
 
+    /// Joins a group, or asks to if that turns out to need approval.
+    pub(super) fn join(&self, group: String) -> Result<ExitCode> {
+        let (group, change) = (Some(group), Change::Join {});
+        let edits = self.settle(self.home.call(&Write { group, change })?.edits, |_| {});
+        if edits[0].reason.as_deref() != Some(Reason::ApprovalRequired.code()) {
+            return self.show_outcome(edits.into());
+        }
+        let (edit, channel) = (edits[0].id, None);
+        self.report(self.home.call(&Resend { edit, channel })?)
+    }
+
+    fn report(&self, written: Written) -> Result<ExitCode> {
+        let edits = self.settle(written.edits, |_| {});
+        self.show_outcome(Written { edits, ..written })
+    }
+
     /// Reports the first edit that is not saved, or else the first.
-    fn report(&self, Written { edits, code }: Written) -> Result<ExitCode> {
+    fn show_outcome(
+        &self,
+        Written {
+            mut edits,
+            code,
+            link,
+        }: Written,
+    ) -> Result<ExitCode> {
         let founds = edits[0].action == "found";
-        let mut edits = self.settle(edits, |_| {});
         let unsaved = edits.iter().position(|edit| edit.status != Status::Saved);
         let edit = edits.swap_remove(unsaved.unwrap_or(0));
         if edit.status == Status::Saved && (founds || edit.action == "join") {
@@ -99,21 +123,30 @@ impl Session {
             let _ = self.home.call(&ShowGroup { group });
         }
         let exit = exit_code(edit.status);
-        self.show(&Report { edit, code }, |Report { edit, code }| {
-            output::line(describe(edit))?;
-            if founds {
-                output::line(format!("group {}", edit.group))?;
-            }
-            if let Some(uri) = edit.uri {
-                output::line(uri.to_string())?;
-            }
-            match code {
-                Some(code) if edit.status != Status::Rejected => {
-                    output::line(format!("Whoever has this code can run: hearth join {code}"))
+        self.show(
+            &Report { edit, code, link },
+            |Report { edit, code, link }| {
+                output::line(describe(edit))?;
+                if founds {
+                    output::line(format!("group {}", edit.group))?;
                 }
-                _ => Ok(()),
-            }
-        })?;
+                if let Some(uri) = edit.uri {
+                    output::line(uri.to_string())?;
+                }
+                if edit.status == Status::Saved && edit.action == "requestJoin" {
+                    output::line("You have asked to join, and are in once a moderator approves.")?;
+                }
+                if let Some(link) = link.as_ref().filter(|_| edit.status != Status::Rejected) {
+                    output::line(link)?;
+                }
+                match code {
+                    Some(code) if edit.status != Status::Rejected => {
+                        output::line(format!("Whoever has this code can run: hearth join {code}"))
+                    }
+                    _ => Ok(()),
+                }
+            },
+        )?;
         Ok(exit)
     }
 

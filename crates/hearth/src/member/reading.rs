@@ -5,10 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use hearth_core::{Effect, Standing};
 use hearth_home::api::{
-    Follow, GetStatus, ListMembers, ListPins, Members, NewEntry, Pins, Post, Read, ServerStatus,
-    Timeline, Update,
+    Follow, GetStatus, ListMembers, ListPins, Members, Pins, Post, Read, ServerStatus, Timeline,
+    Update,
 };
 
 use super::{Session, groups, outbox, show_currency};
@@ -122,7 +121,13 @@ fn show_post(post: &Post) -> io::Result<()> {
     if post.revised {
         heading += ", revised";
     }
-    output::line(format!("{heading}  {}", post.uri))?;
+    // Last, since a name may imitate anything that would follow it.
+    let name = post.name.as_ref().map(|name| format!("  {name}"));
+    output::line(format!(
+        "{heading}  {}{}",
+        post.uri,
+        name.unwrap_or_default()
+    ))?;
     match &post.text {
         Some(text) => output::quote(text)?,
         None => output::line(format!("  ({})", output::word(&post.status)))?,
@@ -149,6 +154,7 @@ fn show_members(page: &Members) -> io::Result<()> {
             row += &format!(", roles: {}", member.roles.join(", "));
         }
         output::line(row)?;
+        output::quote(member.name.as_deref().unwrap_or_default())?;
     }
     if let Some(next) = page.next {
         output::line(format!("-- for more, add --from {next}"))?;
@@ -195,56 +201,11 @@ fn show_update(update: &Update) -> io::Result<()> {
         Update::Ended { message } => output::line(message),
         Update::Entry(entry) => {
             let (seq, time) = (entry.seq, output::time(entry.time));
-            output::line(format!("#{seq} {time}  {} {}", entry.author, deed(entry)))?;
+            output::line(format!("#{seq} {time}  {} {}", entry.author, entry.summary))?;
             if let Some(uri) = entry.uri {
                 output::line(format!("  {uri}"))?;
             }
             output::quote(entry.text.as_deref().unwrap_or_default())
         }
-    }
-}
-
-/// What an entry's author did.
-fn deed(entry: &NewEntry) -> String {
-    let channel = entry.channel.as_deref().unwrap_or_default();
-    let either = |on: &bool, yes: &'static str, no| if *on { yes } else { no };
-    match &entry.effect {
-        Effect::Found { profile, .. } => format!("founded {}", profile.name),
-        Effect::Profile { profile } => format!("changed the profile of {}", profile.name),
-        Effect::Owner { .. } => "handed the group over".into(),
-        Effect::Standing { did, from, to, .. } => match (from, to) {
-            (_, Standing::Active) => "joined".into(),
-            (Some(Standing::Banned), _) => format!("lifted the ban on {did}"),
-            (_, Standing::Left) => "left".into(),
-            (_, Standing::Removed) => format!("removed {did}"),
-            (_, Standing::Banned) => format!("banned {did}"),
-        },
-        Effect::CreateInvite { .. } => "made an invite".into(),
-        Effect::RevokeInvite { .. } => "revoked an invite".into(),
-        Effect::Channel { name, .. } => format!("named a channel {name}"),
-        Effect::CloseChannel { .. } => format!("closed {channel}"),
-        Effect::Role { spec, .. } => format!("set the role {}", spec.name),
-        Effect::AssignRole { on, .. } => either(on, "gave a role", "took a role away").into(),
-        Effect::Timeout { until: 0, .. } => "lifted a timeout".into(),
-        Effect::Timeout { until, .. } => {
-            format!("timed a member out until {}", output::time(*until))
-        }
-        Effect::Pin { list, at, .. } => format!("pinned [{}] of {channel} in {list}", at.index),
-        Effect::Unpin { list, .. } => format!("unpinned a post from {list}"),
-        Effect::Hide { at, on, .. } => {
-            format!("{} [{}] in {channel}", either(on, "hid", "unhid"), at.index)
-        }
-        Effect::Post(post) => format!("posted [{}] in {channel}", post.at.index),
-        Effect::Revise(revision) => format!("revised [{}] in {channel}", revision.at.index),
-        Effect::React(reaction) => {
-            let verb = either(&reaction.on, "put", "took back");
-            format!(
-                "{verb} {} on [{}] in {channel}",
-                reaction.emoji, reaction.at.index
-            )
-        }
-        Effect::Retract { .. } => "retracted a post".into(),
-        Effect::Abandon { .. } => "abandoned an edit".into(),
-        Effect::RevokeKey { .. } => "revoked a device".into(),
     }
 }

@@ -11,6 +11,7 @@ mod erasure;
 mod false_peers;
 mod harness;
 mod keys;
+mod moderation;
 mod offline;
 mod outages;
 mod ownership;

@@ -98,6 +98,7 @@ impl People {
             from,
             to,
             invite,
+            hides: false,
         }
     }
 }

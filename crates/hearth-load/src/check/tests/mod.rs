@@ -113,7 +113,7 @@ impl World {
         let Ok(page) = self.ledger.page(PageKey::timeline(at));
         let wrapper = page.wrapper(at).unwrap().clone();
         let Ok(page) = self.ledger.page(PageKey::marks(at));
-        let mut post = PostView::new(at, &wrapper, page.mark(at));
+        let mut post = PostView::new(at, &wrapper, page.mark(at), &Default::default());
         bodies
             .iter()
             .for_each(|body| post.fill(body.clone().into()));

@@ -66,8 +66,8 @@ pub(super) struct Buffer {
     exclusions: VecDeque<Exclusion>,
     /// The newest exclusion that may have been forgotten.
     forgotten: Seq,
-    /// Where each post's bodies are.
-    bodies: HashMap<EditId, Vec<(ChannelNo, Seq)>>,
+    /// Where each post's bodies are, and whose.
+    bodies: HashMap<EditId, Vec<(ChannelNo, Seq, Did)>>,
 }
 
 impl Buffer {
@@ -134,7 +134,7 @@ impl Buffer {
             ) {
                 (_, Some(((post, _), channel))) if is_new => {
                     let places = self.bodies.entry(post).or_default();
-                    places.push((channel, entry.seq));
+                    places.push((channel, entry.seq, entry.author));
                     posts.push(post);
                 }
                 // Only the frame that first brought an entry keeps its body, so that there is one
@@ -148,7 +148,12 @@ impl Buffer {
                 ) => {
                     self.drop_bodies(post);
                 }
-                (effect, _) => self.track(entry.seq, entry.author, effect),
+                (effect, _) => {
+                    if let Some(owner) = entry.hides_all() {
+                        self.drop_bodies_of(owner);
+                    }
+                    self.track(entry.seq, entry.author, effect);
+                }
             }
         }
         self.frames.back_mut().expect("just pushed").posts = posts;
@@ -180,8 +185,16 @@ impl Buffer {
         self.exclusions.push_back(Exclusion { seq, member });
     }
 
+    fn drop_bodies_of(&mut self, owner: &Did) {
+        let theirs =
+            (self.bodies.iter()).filter(|(_, places)| places.iter().any(|it| it.2 == *owner));
+        for post in theirs.map(|(post, _)| *post).collect::<Vec<_>>() {
+            self.drop_bodies(&post);
+        }
+    }
+
     fn drop_bodies(&mut self, post: &EditId) {
-        for (channel, seq) in self.bodies.remove(post).unwrap_or_default() {
+        for (channel, seq, _) in self.bodies.remove(post).unwrap_or_default() {
             let holder = self.frames.partition_point(|held| held.frame.last < seq);
             self.frames[holder].frame.drop_body(channel, seq);
         }
@@ -209,7 +222,7 @@ impl Buffer {
             self.size_bytes -= frame.size_bytes;
             for post in posts {
                 if let Some(places) = self.bodies.get_mut(&post) {
-                    places.retain(|(_, seq)| *seq > frame.last);
+                    places.retain(|(_, seq, _)| *seq > frame.last);
                     if places.is_empty() {
                         self.bodies.remove(&post);
                     }

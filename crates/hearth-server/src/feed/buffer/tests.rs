@@ -43,6 +43,7 @@ fn ban(number: u8) -> Effect {
         did: did(number),
         from: Some(Standing::Active),
         to: Standing::Banned,
+        hides: false,
         invite: None,
     }
 }

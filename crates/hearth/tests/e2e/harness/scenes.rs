@@ -73,6 +73,16 @@ impl Dev {
         NODES[leader.unwrap() as usize - 1]
     }
 
+    /// What a node answers to an anonymous XRPC query.
+    pub(crate) fn xrpc(&self, query: &str) -> Value {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let node = &self.process("node-2").address;
+        let reply = agent
+            .get(format!("http://{node}/xrpc/example.hearth.{query}"))
+            .call();
+        serde_json::from_reader(reply.unwrap().into_body().into_reader()).unwrap()
+    }
+
     /// Waits until no file under `folder` holds `text`.
     #[track_caller]
     pub(crate) fn until_erased(&self, folder: &str, text: &str) {

@@ -1,0 +1,122 @@
+//! Reading the requests to join, and the audit log.
+
+use hearth_client::View;
+use hearth_core::{Entry, Page, PageKey, Seq};
+
+use super::CONFIRM_PATIENCE;
+use super::deeds::{deed, subject, subject_number};
+use crate::Error;
+use crate::api::{Audit, AuditEntry, ListAudit, ListRequests, Requests};
+use crate::home::Home;
+use crate::link::Link;
+use crate::members::Member;
+
+/// Acts in one reply. Each may be on a page of its own, and a view must hold them all at once.
+const AUDIT_ENTRIES: u32 = 200;
+
+impl Home {
+    pub(crate) async fn requests(
+        &self,
+        member: &Member,
+        request: ListRequests,
+    ) -> Result<Requests, Error> {
+        let group = self.group_named(member, &request.group).await?;
+        let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+        let mut link = self.link.lock();
+        let (view, as_of) = visit.view(&mut link)?;
+        let core = view.core().expect("a shown view has its core");
+        Ok(Requests {
+            as_of,
+            requests: core.door.requests.clone(),
+        })
+    }
+
+    pub(crate) async fn audit(&self, member: &Member, request: ListAudit) -> Result<Audit, Error> {
+        let group = self.group_named(member, &request.group).await?;
+        let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+        let (before, limit) = (
+            request.before,
+            request.limit.clamp(1, AUDIT_ENTRIES) as usize,
+        );
+        let complete = |link: &mut Link| {
+            let wanted = Search::of(link.client().view(group)?, before, limit).wanted;
+            link.client().load(group, &wanted).then_some(())?;
+            Search::of(link.client().view(group)?, before, limit)
+                .is_whole
+                .then_some(())
+        };
+        self.until(self.fetch_deadline(visit), complete).await;
+
+        let mut link = self.link.lock();
+        let (view, mut as_of) = visit.view(&mut link)?;
+        let Search {
+            found, is_whole, ..
+        } = Search::of(view, before, limit);
+        as_of.stale |= !is_whole;
+        let describe = |entry: &&Entry| AuditEntry {
+            seq: entry.seq,
+            time: entry.time_ms,
+            author: entry.author,
+            subject: subject(view, entry),
+            summary: deed(view, entry),
+            effect: entry.effect.clone(),
+        };
+        let last = found.last().filter(|_| found.len() == limit || !is_whole);
+        Ok(Audit {
+            as_of,
+            entries: found.iter().map(describe).collect(),
+            before: last.map(|entry| entry.seq),
+        })
+    }
+}
+
+/// A walk back through the audit pages that a view holds.
+struct Search<'a> {
+    /// Newest first, with no gap.
+    found: Vec<&'a Entry>,
+    /// The pages that the walk read, and those that it would read next.
+    wanted: Vec<PageKey>,
+    /// Whether none of them is missing.
+    is_whole: bool,
+}
+
+impl<'a> Search<'a> {
+    fn of(view: &'a View, before: Option<Seq>, limit: usize) -> Self {
+        let before = before.unwrap_or(Seq::MAX).min(view.seq() + 1);
+        let (last_page, last_index) = PageKey::audit_numbers(before - u64::from(before > 0));
+        let mut wanted: Vec<_> = (0..=last_index).rev().map(PageKey::AuditIndex).collect();
+        let indexes: Vec<_> = wanted.iter().map_while(|&key| view.page(key)).collect();
+        let numbers = indexes.iter().flat_map(|index| match index {
+            Page::AuditIndex(numbers) => numbers.iter().rev(),
+            _ => [].iter().rev(),
+        });
+        let (mut found, mut missing) = (Vec::new(), 0);
+        let mut is_whole = indexes.len() == wanted.len();
+        for &number in numbers.filter(|&&number| number <= last_page) {
+            // A page that is not held has at least one act.
+            if found.len() + missing >= limit {
+                break;
+            }
+            wanted.push(PageKey::Audit(number));
+            match view.page(PageKey::Audit(number)) {
+                Some(Page::Audit(acts)) if missing == 0 => {
+                    found.extend(acts.iter().rev().filter(|act| act.seq < before))
+                }
+                _ => (missing, is_whole) = (missing + 1, false),
+            }
+        }
+        found.truncate(limit);
+        let subjects = found.iter().filter_map(|entry| subject_number(entry));
+        for key in subjects.map(PageKey::member) {
+            is_whole &= view.page(key).is_some();
+            if !wanted.contains(&key) {
+                wanted.push(key);
+            }
+        }
+        Self {
+            found,
+            wanted,
+            is_whole,
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Members' display names.
+
+use std::collections::{HashMap, HashSet};
+
+use hearth_core::{Did, GroupId, PageKey};
+
+use super::Visit;
+use crate::home::Home;
+use crate::link::Link;
+
+/// Pages of names that are loaded at once. They must leave a view room for its posts.
+pub(super) const NAME_PAGES: usize = 256;
+
+/// The names of those who have one.
+pub(crate) type Names = HashMap<Did, String>;
+
+/// These members' names as far as they are held, and whether that is all. The rest are asked for,
+/// from the last.
+/// A ban that hides someone's posts hides their name too. The caller has checked access.
+pub(crate) fn held_names(link: &mut Link, group: GroupId, members: &[Did]) -> (Names, bool) {
+    let (client, mut keys) = (link.client(), HashSet::new());
+    for did in members.iter().rev() {
+        if keys.len() < NAME_PAGES {
+            keys.insert(PageKey::names(did));
+        }
+    }
+    let complete = client.load(group, &Vec::from_iter(keys));
+    let name = |did: &Did| {
+        let view = client.view(group)?;
+        let name = view.page(PageKey::names(did))?.name(did)?;
+        (view.core()?.hides(did).is_none()).then(|| (*did, name.to_owned()))
+    };
+    (members.iter().filter_map(name).collect(), complete)
+}
+
+impl Home {
+    /// These members' names, as far as they can be had in time.
+    pub(crate) async fn names(&self, visit: Visit<'_>, members: &[Did]) -> Names {
+        let (deadline, mut names) = (self.fetch_deadline(visit), Names::new());
+        for members in members.chunks(NAME_PAGES) {
+            let complete = |link: &mut Link| held_names(link, visit.group, members).1.then_some(());
+            self.until(deadline, complete).await;
+            names.extend(held_names(&mut self.link.lock(), visit.group, members).0);
+        }
+        names
+    }
+}
