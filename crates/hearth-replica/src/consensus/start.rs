@@ -171,5 +171,8 @@ impl Consensus {
             self.replicas.insert(shard, replica);
             self.touched.insert(shard);
         }
+        // Peers keep the first name that they hear. If the founding were then lost in a crash, all
+        // would belong to a cluster that nobody could found.
+        self.begin_run();
     }
 }

@@ -23,6 +23,27 @@ fn empty_nodes_found_nothing_until_told_and_until_all_are_there() {
 }
 
 #[test]
+fn a_founder_that_loses_power_at_any_moment_still_founds_the_cluster() {
+    let found = |cluster: &mut Cluster| {
+        let plan = cluster.settings().plan();
+        cluster.consensus(A).unwrap().found(plan).unwrap();
+    };
+    for after_ms in 0..150 {
+        let mut cluster = Cluster::unfounded(Settings::small(3), after_ms);
+        cluster.set_sync_ms(A, 20);
+        cluster.wait(1000);
+        found(&mut cluster);
+        cluster.wait(after_ms);
+        cluster.cut_power(A);
+        cluster.wait(50);
+        cluster.start(A);
+        found(&mut cluster);
+        converge(&mut cluster);
+        write(&mut cluster, B);
+    }
+}
+
+#[test]
 fn a_wiped_node_that_is_told_to_found_joins_the_cluster_that_exists() {
     with_3_and_5(|cluster| {
         let index = write(cluster, A);
