@@ -21,6 +21,6 @@ pub mod workload;
 
 pub use measure::{CheckResult, Figure, MetricResult, Summary};
 pub use plan::Sent;
-pub use report::{Complaints, Injected, ProcessReport, Report};
+pub use report::{Complaints, Injected, Outcome, ProcessReport, Report};
 pub use run::{Options, run};
 pub use worker::work;

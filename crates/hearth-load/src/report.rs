@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::check;
 use crate::measure::{CheckResult, MetricResult, Summary};
@@ -28,6 +28,8 @@ pub struct Report {
     pub violations: Complaints,
     /// What the checker found, for each copy of the workload that it could check.
     pub promises: Vec<check::Report>,
+    /// How each copy ended, if each had a coordinator of its own. All else is this copy's alone.
+    pub copies: Vec<Outcome>,
     /// Each check beside its figure.
     pub checks: Vec<CheckResult>,
     /// Every metric that has samples.
@@ -66,6 +68,15 @@ pub struct Report {
     pub private: bool,
     /// Whether client links used TLS.
     pub tls: bool,
+}
+
+/// How one copy of a workload ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Whether it passed.
+    pub passed: bool,
+    /// The last line of its own report.
+    pub summary: String,
 }
 
 /// Complaints, counted by kind: the text before the first colon.
@@ -144,9 +155,41 @@ impl Report {
     }
 
     pub(crate) fn conclude(&mut self) {
-        self.passed = self.incomplete.total() == 0
+        self.passed = self.outcome().passed;
+    }
+
+    /// The result of what this report itself covers.
+    pub(crate) fn outcome(&self) -> Outcome {
+        let passed = self.incomplete.total() == 0
             && self.promises_held()
             && self.checks.iter().all(|check| check.passed);
+        let result = match (passed, self.incomplete.total()) {
+            (true, _) => "PASS",
+            (false, 0) => "FAIL",
+            (false, _) => "INCOMPLETE",
+        };
+        let promises = match self.promises_held() {
+            true => "every promise held",
+            false if self.promises.is_empty() && self.violations.total() == 0 => {
+                "the promises were not checked"
+            }
+            false => "A PROMISE WAS BROKEN",
+        };
+        let met = self.checks.iter().filter(|check| check.passed).count();
+        let (name, seed, all) = (&self.name, self.seed, self.checks.len());
+        let summary =
+            format!("{result} {name} seed {seed}: {met} of {all} checks passed, {promises}");
+        Outcome { passed, summary }
+    }
+
+    /// Makes the run's result depend on every copy's. One that is missing has failed.
+    pub(crate) fn include(&mut self, outcomes: Vec<Option<Outcome>>) {
+        let lost = || Outcome {
+            passed: false,
+            summary: "it ended without a result".into(),
+        };
+        self.copies = (outcomes.into_iter().map(|it| it.unwrap_or_else(lost))).collect();
+        self.passed = self.copies.iter().all(|copy| copy.passed);
     }
 
     fn write_metrics(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -351,25 +394,18 @@ impl fmt::Display for Report {
             section(self, f)?;
             writeln!(f)?;
         }
-        let result = match (self.passed, self.incomplete.total()) {
-            (true, _) => "PASS",
-            (false, 0) => "FAIL",
-            (false, _) => "INCOMPLETE",
-        };
-        let promises = match self.promises_held() {
-            true => "every promise held",
-            false if self.promises.is_empty() && self.violations.total() == 0 => {
-                "the promises were not checked"
-            }
-            false => "A PROMISE WAS BROKEN",
-        };
-        let passed = self.checks.iter().filter(|check| check.passed).count();
+        if self.copies.is_empty() {
+            return f.write_str(&self.outcome().summary);
+        }
+        for (number, copy) in (1..).zip(&self.copies) {
+            writeln!(f, "copy {number}: {}", copy.summary)?;
+        }
+        let result = if self.passed { "PASS" } else { "FAIL" };
+        let passed = self.copies.iter().filter(|copy| copy.passed).count();
+        let (name, seed, all) = (&self.name, self.seed, self.copies.len());
         write!(
             f,
-            "{result} {} seed {}: {passed} of {} checks passed, {promises}",
-            self.name,
-            self.seed,
-            self.checks.len()
+            "{result} {name} seed {seed}: {passed} of {all} copies passed"
         )
     }
 }

@@ -253,11 +253,7 @@ fn workers_that_call_in_run_scaled_copies_on_a_running_cluster() {
         3,
     ))
     .unwrap();
-    let listen = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .to_string();
+    let listen = free_address();
     let arguments = [
         "--node",
         &cluster.node_urls().join(","),
@@ -300,4 +296,45 @@ fn personal_servers_converge_through_peers() {
     assert!(outcome.passed(), "{outcome}");
     assert!(outcome.carried > 50 && outcome.rejected > 10, "{outcome}");
     assert_eq!(outcome.views, 120);
+}
+
+#[test]
+fn copies_with_coordinators_of_their_own_check_alone_and_pool_their_results() {
+    let bench = Bench::new();
+    let folder = bench.folder.path();
+    let cluster = Cluster::start(&Spec::plain(&HEARTH, &folder.join("cluster"), 3)).unwrap();
+    let meet = free_address();
+    let admin = format!("http://{}", cluster.nodes[0].admin());
+    // Copy 2 is told, falsely, that there never was a majority. So its checker must object.
+    std::fs::write(folder.join("outages-1"), "").unwrap();
+    std::fs::write(folder.join("outages-2"), "0 4000000000\n").unwrap();
+    let commands = ["1", "2"].map(|copy| {
+        let nodes = cluster.node_urls().join(",");
+        let mut command = bench.command(&small("storm"), &["--node", &nodes, "--scale"]);
+        command.args(["--copy", copy, "--meet", &meet, "--admin", &admin]);
+        command.args(["--outages", &format!("outages-{copy}")]);
+        command
+    });
+    let outputs = std::thread::scope(|scope| {
+        let runs = commands.map(|mut command| scope.spawn(move || command.output().unwrap()));
+        runs.map(|run| run.join().unwrap())
+    });
+    let zeros = [0, 1].map(|copy| {
+        let printed = String::from_utf8_lossy(&outputs[copy].stdout);
+        let notes = String::from_utf8_lossy(&outputs[copy].stderr);
+        assert_eq!(outputs[copy].status.code(), Some(1), "{notes}{printed}");
+        assert!(printed.contains("copy 1: PASS"), "{printed}");
+        assert!(printed.ends_with("1 of 2 copies passed\n"), "{printed}");
+        assert_eq!(printed.contains("NoMajorityNoWrites"), copy == 1);
+        let (_, rest) = notes.split_once("time 0 is ").unwrap();
+        let (zero, rest) = rest.split_once(',').unwrap();
+        (zero.parse::<f64>().unwrap(), rest.to_owned())
+    });
+    assert!((zeros[0].0 - zeros[1].0).abs() < 5.0, "{zeros:?}");
+    assert_ne!(zeros[0].1, zeros[1].1, "each copy has its own groups");
+}
+
+fn free_address() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.local_addr().unwrap().to_string()
 }

@@ -25,7 +25,11 @@ struct Node {
 }
 
 impl Log {
-    pub(super) fn new<'a>(scope: &'a Scope<'a, '_>, logs: &'a dyn Logs, group: GroupId) -> Self {
+    pub(super) fn new<'a>(
+        scope: &'a Scope<'a, '_>,
+        logs: &'a dyn Logs,
+        group: GroupId,
+    ) -> anyhow::Result<Self> {
         let start = |number| {
             let (sender, replies) = mpsc::sync_channel(READ_AHEAD);
             scope.spawn(move || {
@@ -47,10 +51,10 @@ impl Log {
                 reply: Vec::new().into_iter(),
             }
         };
-        Self {
+        Ok(Self {
             head: 0,
-            nodes: (0..logs.nodes()).map(start).collect(),
-        }
+            nodes: logs.nodes(group)?.into_iter().map(start).collect(),
+        })
     }
 
     /// The first node's next entry. A node that differs from it is reported once, and a gap ends
@@ -66,9 +70,12 @@ impl Log {
             let other = self.nodes[row].next()?;
             if other != entry {
                 let node = self.nodes.remove(row).number;
+                let first = self.nodes[0].number;
                 findings.add(
                     Property::OneLog,
-                    format_args!("at {seq}, node 0 has {entry:?} and node {node} has {other:?}"),
+                    format_args!(
+                        "at {seq}, node {first} has {entry:?} and node {node} has {other:?}"
+                    ),
                 );
             }
         }

@@ -35,8 +35,8 @@ pub use self::trail::Trail;
 
 /// The groups' final logs. It is called from several threads at once, none of them async.
 pub trait Logs: Sync {
-    /// How many nodes there are to read from.
-    fn nodes(&self) -> usize;
+    /// The nodes to read `group` from.
+    fn nodes(&self, group: GroupId) -> anyhow::Result<Vec<usize>>;
     /// Some of the entries that follow `after` on `node`, in order. None means that the log ends
     /// there, so the answer must not be a stale one.
     fn read(&self, node: usize, group: GroupId, after: Seq) -> anyhow::Result<Vec<Entry>>;
@@ -76,7 +76,7 @@ pub fn check(
         while let Some(mut part) = next_part() {
             for group in replay::gather(&part, &mut report)? {
                 thread::scope(|scope| {
-                    let log = log::Log::new(scope, logs, group.id);
+                    let log = log::Log::new(scope, logs, group.id)?;
                     group.check(log, &mut part, conditions, &mut report)
                 })?;
             }

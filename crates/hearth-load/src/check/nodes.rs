@@ -20,12 +20,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Who reads a group, if it is private.
 type Members = Box<dyn Fn(GroupId) -> Option<Device> + Send + Sync>;
 
+/// Which nodes hold a group.
+type Replicas = Box<dyn Fn(GroupId) -> anyhow::Result<Vec<usize>> + Send + Sync>;
+
 /// The [`Logs`] of a running cluster. Its methods block, so no async task may call them.
 pub struct NodeLogs {
     runtime: Handle,
     /// The way to each node alone, and its connections that are not in use.
     nodes: Vec<(Network, Mutex<Vec<Connection>>)>,
     members: Members,
+    /// Without it, every group is read through every node.
+    pub(crate) replicas: Option<Replicas>,
 }
 
 impl NodeLogs {
@@ -40,6 +45,7 @@ impl NodeLogs {
             runtime,
             nodes,
             members,
+            replicas: None,
         }
     }
 
@@ -137,8 +143,11 @@ async fn ask(connection: &mut Connection, call: &Call, member: Option<&Device>) 
 }
 
 impl Logs for NodeLogs {
-    fn nodes(&self) -> usize {
-        self.nodes.len()
+    fn nodes(&self, group: GroupId) -> anyhow::Result<Vec<usize>> {
+        match &self.replicas {
+            Some(replicas) => replicas(group),
+            None => Ok((0..self.nodes.len()).collect()),
+        }
     }
 
     fn read(&self, node: usize, group: GroupId, after: Seq) -> anyhow::Result<Vec<Entry>> {

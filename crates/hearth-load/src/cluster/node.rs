@@ -116,6 +116,11 @@ impl Node {
         admin::json(self.addresses.admin, "/cluster")
     }
 
+    /// Its admin port.
+    pub fn admin(&self) -> std::net::SocketAddr {
+        self.addresses.admin
+    }
+
     /// Makes all its syncs fail, or work again.
     pub fn fail_syncs(&self, fail: bool) -> Result<()> {
         available(&self.sync_dial)?.fail(fail)

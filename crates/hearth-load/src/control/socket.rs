@@ -1,12 +1,44 @@
 //! Messages on the socket between the coordinator and a worker: a length, then postcard bytes.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::TOKEN_VARIABLE;
+
 const MESSAGE_BYTES: usize = 1 << 30;
+
+/// How long a caller waits for a coordinator to start, and between its tries.
+const CALL_LIMIT: Duration = Duration::from_secs(120);
+const CALL_PAUSE: Duration = Duration::from_millis(100);
+
+/// The word that all the processes of a run on several machines were given.
+pub(crate) fn token() -> Result<String> {
+    std::env::var(TOKEN_VARIABLE)
+        .with_context(|| format!("set {TOKEN_VARIABLE} to one secret word on all the machines"))
+}
+
+/// Connects to a coordinator, which may not have started yet.
+pub(crate) fn call(address: &str) -> Result<TcpStream> {
+    let began = Instant::now();
+    let socket = loop {
+        match TcpStream::connect(address) {
+            Err(error)
+                if error.kind() == ErrorKind::ConnectionRefused && began.elapsed() < CALL_LIMIT =>
+            {
+                std::thread::sleep(CALL_PAUSE)
+            }
+            connected => break connected,
+        }
+    };
+    let socket = socket.with_context(|| format!("cannot reach the coordinator at {address}"))?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
 
 /// Appends one message to `buffer`.
 pub(crate) fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {

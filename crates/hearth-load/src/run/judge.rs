@@ -208,7 +208,10 @@ impl Run<'_> {
             };
             let founders: HashMap<_, _> = (0..).zip(groups).map(founder).collect();
             let member = move |group| founders.get(&group).cloned();
-            let logs = NodeLogs::new(runtime.handle().clone(), nodes.clone(), Box::new(member));
+            let mut logs = NodeLogs::new(runtime.handle().clone(), nodes.clone(), Box::new(member));
+            if let Some(locator) = self.locator.clone() {
+                logs.replicas = Some(Box::new(move |group| locator.replicas(group)));
+            }
             self.report.promises.push(check::check(
                 &mut history.lock().expect("no holder panics"),
                 &logs,

@@ -8,22 +8,27 @@ mod crew;
 mod faults;
 mod folder;
 mod judge;
+mod meeting;
 mod options;
+mod outside;
 mod site;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use hearth_core::{GroupId, PublicKey};
 
 use self::copy::Copy;
 use self::crew::Crew;
 use self::faults::Faults;
 use self::folder::{Folder, Manifest};
+use self::meeting::Meeting;
 pub use self::options::Options;
+use self::outside::Locator;
 use self::site::{Office, Programs, Staffing};
 use crate::check::History;
 use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
@@ -60,7 +65,16 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     };
     let began = Instant::now();
     let mut run = Run::open(workload, options, abandoned)?;
-    let mut copies = run.staff(copies)?;
+    let own = match options.copy.zip(options.meet.as_ref()) {
+        Some((number, address)) => {
+            let copy = number.get() - 1;
+            ensure!(copy < copies, "the workload has only {copies} copies");
+            run.meeting = Meeting::open(address, copy, copies, abandoned)?;
+            copy..copy + 1
+        }
+        None => 0..copies,
+    };
+    let mut copies = run.staff(own)?;
 
     let groups = run
         .side_by_side(&mut copies, Copy::load, None)?
@@ -76,6 +90,10 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     run.judge(&copies, &played)?;
     run.keep(copies)?;
     run.report.conclude();
+    if options.copy.is_some() {
+        let outcomes = run.meeting.pool(run.report.outcome());
+        run.report.include(outcomes);
+    }
     Ok(run.report)
 }
 
@@ -91,6 +109,8 @@ struct Run<'a> {
     tool_cores: usize,
     report: Report,
     office: Office,
+    meeting: Meeting,
+    locator: Option<Locator>,
     /// Absent if the cluster is someone else's.
     cluster: Option<Cluster>,
     nodes: Vec<String>,
@@ -173,6 +193,8 @@ impl<'a> Run<'a> {
             tool_cores: cores.tool_count(),
             report,
             office: Office::open(options.listen)?,
+            meeting: Meeting::Chair(Vec::new()),
+            locator: Locator::new(options, roots.as_deref())?,
             cluster,
             nodes,
             relays,
@@ -183,7 +205,8 @@ impl<'a> Run<'a> {
     }
 
     /// Finds and briefs the workers of each copy.
-    fn staff(&mut self, copies: usize) -> Result<Vec<Copy<'a>>> {
+    fn staff(&mut self, own: Range<usize>) -> Result<Vec<Copy<'a>>> {
+        let copies = own.len();
         let mut staffing = match self.options.workers {
             Some(workers) if workers < copies || workers % copies != 0 => {
                 bail!("--workers must be a multiple of the {copies} copies")
@@ -208,8 +231,7 @@ impl<'a> Run<'a> {
             )?,
         }
         let host = site::host_key(&Servers::new(&self.nodes, self.roots.as_deref())?)?;
-        (0..copies)
-            .map(|copy| self.staff_copy(copy, staffing, host))
+        own.map(|copy| self.staff_copy(copy, staffing, host))
             .collect()
     }
 
@@ -259,14 +281,30 @@ impl<'a> Run<'a> {
             .map(|copy| copy.schedule.head_start())
             .max()
             .unwrap_or(0);
+        let head_starts: Option<Vec<_>> = self.meeting.pool(head_start).into_iter().collect();
+        let head_starts = head_starts.context("another copy could not be loaded")?;
         let before = self.usages();
-        let zero = self.clock.now() + NOTICE + head_start;
+        let zero = self.clock.now() + NOTICE + head_starts.into_iter().fold(0, Micros::max);
+        if self.cluster.is_none() {
+            let (zero_s, group) = (outside::unix_s(self.clock, zero), groups[0]);
+            eprintln!("time 0 is {zero_s:.3}, and group 1 is {group}");
+        }
         let quiet = zero + faults::quiet_time(&self.workload);
         let mut faults = Faults::new(&self.workload, groups, self.clock, zero);
         self.side_by_side(copies, |copy| copy.play(zero, quiet), Some(&mut faults))?;
         self.note_processes(&before, copies);
         if let Some(cluster) = &mut self.cluster {
             faults.finish(cluster, &mut self.report);
+        }
+        // Checking reads every log, which would weigh on copies that are still being timed.
+        self.meeting.pool(());
+        if let Some(file) = &self.options.outages {
+            match outside::outages(file, self.clock) {
+                Ok(outages) => faults.outages = outages,
+                Err(error) => {
+                    (self.report.incomplete).add(format!("outages are unknown: {error:#}"))
+                }
+            }
         }
         Ok(Played { zero, faults })
     }

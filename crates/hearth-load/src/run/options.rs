@@ -55,6 +55,36 @@ pub struct Options {
     /// Applies the workload's `scale`.
     #[arg(long, requires = "nodes", help_heading = "On other machines")]
     pub scale: bool,
+    /// Runs only this copy of the scaled workload, from 1. Other machines run the others.
+    #[arg(long, value_name = "N", requires_all = ["scale", "meet"], help_heading = "On other machines")]
+    pub copy: Option<std::num::NonZeroUsize>,
+    /// Where copy 1 listens for the other copies.
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        requires = "copy",
+        help_heading = "On other machines"
+    )]
+    pub meet: Option<String>,
+    /// Any node's admin port. Logs are then read from each group's replicas, not through every node.
+    #[arg(
+        long,
+        value_name = "URL",
+        requires = "nodes",
+        help_heading = "On other machines"
+    )]
+    pub admin: Option<String>,
+    /// A copy of that node's credentials/admin.token.
+    #[arg(long, value_name = "FILE", requires_all = ["admin", "roots"], help_heading = "On other machines")]
+    pub token_file: Option<PathBuf>,
+    /// When you left no group a majority: lines of two Unix times. It is read after the timed part.
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "nodes",
+        help_heading = "On other machines"
+    )]
+    pub outages: Option<PathBuf>,
     /// Waits here for `hearth-load worker` processes, instead of starting its own.
     #[arg(
         long,

@@ -14,7 +14,7 @@ use super::crew::Recruit;
 use crate::clock::Clock;
 use crate::cluster::cores::Cores;
 use crate::cluster::{Process, Spec};
-use crate::control::TOKEN_VARIABLE;
+use crate::control::{TOKEN_VARIABLE, socket};
 use crate::worker::Servers;
 use crate::workload::{FaultKind, Workload};
 
@@ -201,9 +201,7 @@ impl Office {
     /// Listens for workers at `listen`, or else on loopback for workers of its own.
     pub(super) fn open(listen: Option<SocketAddr>) -> Result<Self> {
         let token = match listen {
-            Some(_) => std::env::var(TOKEN_VARIABLE).with_context(|| {
-                format!("set {TOKEN_VARIABLE} to a secret word, here and for each worker")
-            })?,
+            Some(_) => socket::token()?,
             None => format!("{:032x}", rand::random::<u128>()),
         };
         let address = listen.unwrap_or(([127, 0, 0, 1], 0).into());

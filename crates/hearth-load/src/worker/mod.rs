@@ -15,12 +15,12 @@ mod shape;
 mod shared;
 mod slow_lane;
 
-use std::io::{BufReader, ErrorKind, Write};
+use std::io::{BufReader, Write};
 use std::net::TcpStream;
 use std::rc::Rc;
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hearth_core::Seq;
@@ -35,10 +35,7 @@ use self::reader::{Reader, Stage};
 use self::shared::Shared;
 use crate::clock::{Clock, MILLISECOND, Micros};
 use crate::cluster::Usage;
-use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, TOKEN_VARIABLE, socket};
-
-/// How long a worker waits for its coordinator to start.
-const CALL_LIMIT: Duration = Duration::from_secs(60);
+use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, socket};
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -50,10 +47,8 @@ const PULSE: Micros = 20 * MILLISECOND;
 
 /// Works for the coordinator at `address` until its run ends.
 pub fn work(address: &str) -> Result<()> {
-    let token = std::env::var(TOKEN_VARIABLE)
-        .with_context(|| format!("set {TOKEN_VARIABLE} to the coordinator's token"))?;
-    let mut writer = call(address)?;
-    writer.set_nodelay(true)?;
+    let token = socket::token()?;
+    let mut writer = socket::call(address)?;
     let mut reader = BufReader::new(writer.try_clone()?);
     socket::send(&mut writer, &Notice::Hello(token))?;
     let clock = find_clock(&mut reader, &mut writer)
@@ -89,24 +84,6 @@ pub fn work(address: &str) -> Result<()> {
     drop(shared);
     sender.join().expect("writing does not panic")?;
     served
-}
-
-/// Connects to a coordinator, which may not have started yet.
-fn call(address: &str) -> Result<TcpStream> {
-    let began = Instant::now();
-    loop {
-        match TcpStream::connect(address) {
-            Err(error)
-                if error.kind() == ErrorKind::ConnectionRefused && began.elapsed() < CALL_LIMIT =>
-            {
-                thread::sleep(POLL)
-            }
-            connected => {
-                return connected
-                    .with_context(|| format!("cannot reach the coordinator at {address}"));
-            }
-        }
-    }
 }
 
 fn find_clock(reader: &mut BufReader<TcpStream>, writer: &mut TcpStream) -> Result<Clock> {

@@ -148,8 +148,8 @@ impl World {
 struct Nodes(Vec<Vec<Entry>>);
 
 impl Logs for Nodes {
-    fn nodes(&self) -> usize {
-        self.0.len()
+    fn nodes(&self, _: GroupId) -> anyhow::Result<Vec<usize>> {
+        Ok((0..self.0.len()).collect())
     }
 
     fn read(&self, node: usize, _: GroupId, after: Seq) -> anyhow::Result<Vec<Entry>> {

@@ -1,0 +1,91 @@
+//! Keeps the coordinators of a workload's copies in step, when each has a machine of its own.
+//!
+//! Copies share nothing but the cluster, so each plans, records and checks alone. They meet only to
+//! agree on time 0, to keep the checking out of each other's timed part, and to pool their results.
+
+use std::io::ErrorKind;
+use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::control::socket;
+
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(20);
+
+/// One coordinator's links to the others.
+pub(super) enum Meeting {
+    /// The first copy's, to each other copy in order. A run in one process has none.
+    Chair(Vec<TcpStream>),
+    /// Any other copy's, to the first.
+    Guest(TcpStream),
+}
+
+impl Meeting {
+    /// Joins as `copy` of `copies`, from 0. The first listens at `address` until all have called.
+    pub(super) fn open(
+        address: &str,
+        copy: usize,
+        copies: usize,
+        abandoned: &AtomicBool,
+    ) -> Result<Self> {
+        let token = socket::token()?;
+        if copy > 0 {
+            let mut chair = socket::call(address)?;
+            socket::send(&mut chair, &(token, copy))?;
+            return Ok(Self::Guest(chair));
+        }
+        let listener = TcpListener::bind(address)
+            .with_context(|| format!("cannot listen for the other copies at {address}"))?;
+        listener.set_nonblocking(true)?;
+        let mut seats: Vec<Option<TcpStream>> = (1..copies).map(|_| None).collect();
+        while seats.iter().any(Option::is_none) {
+            ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
+            match listener.accept() {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(POLL),
+                accepted => {
+                    let (guest, caller) = accepted?;
+                    if let Err(error) = seat(guest, &token, &mut seats) {
+                        eprintln!("turned {caller} away: {error}");
+                    }
+                }
+            }
+        }
+        Ok(Self::Chair(seats.into_iter().flatten().collect()))
+    }
+
+    /// Waits for every copy to bring something, and gives what each brought. One that has failed
+    /// brings nothing, and so spoils no other's results.
+    pub(super) fn pool<T: Serialize + DeserializeOwned>(&mut self, own: T) -> Vec<Option<T>> {
+        match self {
+            Self::Guest(chair) => socket::send(chair, &own)
+                .and_then(|()| socket::receive(chair))
+                .unwrap_or_else(|_| vec![None]),
+            Self::Chair(guests) => {
+                let theirs = guests.iter_mut().map(|guest| socket::receive(guest).ok());
+                let all: Vec<_> = [Some(own)].into_iter().chain(theirs).collect();
+                for guest in guests {
+                    socket::send(guest, &all).ok();
+                }
+                all
+            }
+        }
+    }
+}
+
+fn seat(mut guest: TcpStream, token: &str, seats: &mut [Option<TcpStream>]) -> Result<()> {
+    guest.set_nonblocking(false)?;
+    guest.set_nodelay(true)?;
+    guest.set_read_timeout(Some(GREETING_LIMIT))?;
+    let (theirs, copy): (String, usize) = socket::receive(&mut guest)?;
+    ensure!(theirs == token, "its token is not this run's");
+    guest.set_read_timeout(None)?;
+    let seat = seats.get_mut(copy.wrapping_sub(1));
+    let seat = seat.filter(|seat| seat.is_none());
+    *seat.context("its --copy is taken, or is not one of this workload's")? = Some(guest);
+    Ok(())
+}
