@@ -184,7 +184,7 @@ fn compare_post(view: &View, shown: &ShownPost, model: &Model, findings: &mut Fi
         if !is(PostStatus::Retracted) {
             add(Property::RetractionWorks, &format!("{seq} retracted it"));
         }
-    } else if let Some(seq) = post.hidden() {
+    } else if let Some(seq) = model.hider(post) {
         if !is(PostStatus::Hidden) {
             add(Property::ViewsAgree, &format!("{seq} hid it"));
         }

@@ -11,7 +11,8 @@ pub(in crate::check) struct Judgment {
 
 #[derive(Debug)]
 struct Objection {
-    reason: Reason,
+    /// Absent if the edit must wait, which is no ground for a rejection.
+    reason: Option<Reason>,
     /// The entry that a rejection must name. Without one it may name any earlier entry, or none.
     cause: Option<Seq>,
     /// False if it rests on when another rejection was decided, which the log does not show.
@@ -34,7 +35,7 @@ impl Judgment {
     /// Whether the edit may get this rejection.
     pub(in crate::check) fn bear_out(&self, rejection: Rejection) -> bool {
         self.objections.iter().any(|objection| {
-            objection.reason == rejection.reason
+            objection.reason == Some(rejection.reason)
                 && match objection.cause {
                     Some(_) => objection.cause == rejection.cause,
                     None => rejection.cause.is_none_or(|cause| cause <= self.head),
@@ -56,14 +57,20 @@ impl Judgment {
         self.push(reason, Some(cause), true);
     }
 
+    pub(super) fn too_early_if(&mut self, condition: bool) {
+        if condition {
+            self.push(None, None, true);
+        }
+    }
+
     /// Allows a rejection for this reason without demanding one.
     pub(super) fn tolerate(&mut self, reason: Reason) {
         self.push(reason, None, false);
     }
 
-    fn push(&mut self, reason: Reason, cause: Option<Seq>, certain: bool) {
+    fn push(&mut self, reason: impl Into<Option<Reason>>, cause: Option<Seq>, certain: bool) {
         self.objections.push(Objection {
-            reason,
+            reason: reason.into(),
             cause,
             certain,
         });

@@ -4,6 +4,7 @@
 //! reasons: it lists every objection to an edit. A saved edit must have none, and a rejection must
 //! give one of them.
 
+mod guards;
 mod judgment;
 mod people;
 mod posts;
@@ -14,6 +15,7 @@ use std::ops::RangeInclusive;
 use foldhash::{HashMap, HashSet};
 use hearth_core::{Action, Edit, EditId, Effect, Entry, Reason, Seq, Verdict, cbor};
 
+use self::guards::Guards;
 use self::judgment::Judgment;
 use self::people::People;
 use self::posts::{Post, Posts};
@@ -63,7 +65,7 @@ impl Request {
             RenameChannel {
                 channel, replaces, ..
             } => (Some(channel), Some(replaces)),
-            CloseChannel { channel } => (Some(channel), None),
+            CloseChannel { channel } | LimitChannel { channel, .. } => (Some(channel), None),
             ChangeRole { role, replaces, .. } => (Some(role), Some(replaces)),
             AssignRole { role, .. } => (Some(role), None),
             Pin { post, below, .. } | MovePin { post, below, .. } => (Some(post), below),
@@ -104,6 +106,7 @@ pub(super) struct Model {
     people: People,
     settings: Settings,
     posts: Posts,
+    guards: Guards,
 
     /// What each member has taken back, and by which entry.
     withdrawn: HashMap<(Print, Own), Seq>,
@@ -114,6 +117,12 @@ pub(super) struct Model {
 impl Model {
     pub(super) fn post(&self, id: &EditId) -> Option<&Post> {
         self.posts.get(id)
+    }
+
+    /// The entry that hides a post, by itself or with all its owner's.
+    pub(super) fn hider(&self, post: &Post) -> Option<Seq> {
+        post.hidden()
+            .or(self.guards.hidden.get(&post.owner).copied())
     }
 
     /// Learns of a rejection. This comes before the replay, since a rejection has no place in it.
@@ -168,6 +177,7 @@ impl Model {
             self.judge_people(request, &times_ms, &mut judgment);
             self.judge_settings(request, *times_ms.end(), &mut judgment);
             self.judge_posts(request, &mut judgment);
+            self.judge_guards(request, *times_ms.end(), &mut judgment);
         }
         judgment
     }
@@ -241,7 +251,8 @@ impl Model {
         match request.edit.action {
             Action::Abandon { edit } => Some(Effect::Abandon { edit }),
             Action::RevokeKey { key } => Some(Effect::RevokeKey { key }),
-            _ => (self.apply_to_posts(request, entry))
+            _ => (self.apply_to_guards(request, entry))
+                .or_else(|| self.apply_to_posts(request, entry))
                 .or_else(|| self.apply_to_people(request, entry))
                 .or_else(|| self.apply_to_settings(request, entry)),
         }

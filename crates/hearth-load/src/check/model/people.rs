@@ -52,6 +52,7 @@ impl People {
         match person.standing {
             Standing::Active => {}
             Standing::Banned => judgment.object_naming(Reason::Banned, person.since),
+            Standing::Requested => judgment.object_naming(Reason::AwaitingApproval, person.since),
             _ => judgment.object_naming(Reason::NotMember, person.since),
         }
     }
@@ -62,11 +63,17 @@ impl People {
         let person = self.all.get(&request.author);
         match action {
             Action::Found { .. } => judgment.object_if(self.owner.is_some(), Reason::NoChange),
-            Action::Join { .. } => match person.map(|person| (person.standing, person.since)) {
+            Action::Join { .. } | Action::RequestJoin {} => match person
+                .map(|person| (person.standing, person.since))
+            {
+                Some((Standing::Requested, _)) => {
+                    judgment.object_if(matches!(action, Action::RequestJoin {}), Reason::NoChange)
+                }
                 Some((Standing::Active, _)) => judgment.object(Reason::NoChange),
                 Some((Standing::Banned, since)) => judgment.object_naming(Reason::Banned, since),
                 _ => {}
             },
+            Action::Leave {} if self.standing(request.author) == Some(Standing::Requested) => {}
             Action::Leave {} => self.judge_membership(request.author, judgment),
             _ => {
                 self.judge_membership(request.author, judgment);
@@ -114,12 +121,15 @@ impl Model {
         ranks.max().map_or(0, u32::from)
     }
 
-    /// Objects unless `who` is the owner, or holds a role with this permission.
-    pub(super) fn require(&self, who: Print, permission: Permission, judgment: &mut Judgment) {
+    /// Whether `who` is the owner, or holds a role with this permission.
+    pub(super) fn holds(&self, who: Print, permission: Permission) -> bool {
         let roles = self.people.all.get(&who).map_or(&[][..], |p| &p.roles);
         let grants = |id| (self.settings.roles[id].spec.permissions).contains(&permission);
-        let permitted = self.people.owner == Some(who) || roles.iter().any(grants);
-        judgment.object_if(!permitted, Reason::NotPermitted);
+        self.people.owner == Some(who) || roles.iter().any(grants)
+    }
+
+    pub(super) fn require(&self, who: Print, permission: Permission, judgment: &mut Judgment) {
+        judgment.object_if(!self.holds(who, permission), Reason::NotPermitted);
     }
 
     /// Nobody makes or hands out a role that ranks with them, or that can do what they cannot.
@@ -154,8 +164,12 @@ impl Model {
                 judgment.object_if(people.owner == Some(target), Reason::NoChange);
             }
             Action::Join { invitation } => {
-                self.settings
-                    .judge_entry(invitation.as_deref(), times_ms, judgment);
+                self.settings.judge_entry(
+                    invitation.as_deref(),
+                    self.guards.approval,
+                    times_ms,
+                    judgment,
+                );
                 let full = people.all.len() >= limits::MEMBERS as usize;
                 judgment.object_if(full && !people.knows(author), Reason::LimitReached);
             }
@@ -168,6 +182,16 @@ impl Model {
                 let target = moderate(member, Permission::Ban, judgment);
                 let banned = people.standing(target) == Some(Standing::Banned);
                 judgment.object_if(banned == *on, Reason::NoChange);
+            }
+            Action::BanAndHide { member } => {
+                self.require(author, Permission::Hide, judgment);
+                let target = moderate(member, Permission::Ban, judgment);
+                judgment.object_if(self.guards.hidden.contains_key(&target), Reason::NoChange);
+            }
+            Action::Approve { member, .. } => {
+                self.require(author, Permission::Invite, judgment);
+                let asked = people.standing(Print::of(member)) == Some(Standing::Requested);
+                judgment.object_if(!asked, Reason::NoSuchMember);
             }
             Action::AssignRole { role, member, on } => {
                 let target = moderate(member, Permission::Roles, judgment);
@@ -200,13 +224,29 @@ impl Model {
                 Effect::Owner { member }
             }
             Action::Join { ref invitation } => {
-                let invite = self.settings.use_invite(invitation.as_deref());
+                let invite = self
+                    .settings
+                    .use_invite(invitation.as_deref(), self.guards.approval);
                 people.stand(entry.author, Standing::Active, invite, seq)
             }
             Action::Leave {} => people.stand(entry.author, Standing::Left, None, seq),
             Action::Remove { member } => people.stand(member, Standing::Removed, None, seq),
             Action::Ban { member, on: true } => people.stand(member, Standing::Banned, None, seq),
             Action::Ban { member, on: false } => people.stand(member, Standing::Left, None, seq),
+            Action::RequestJoin {} => people.stand(entry.author, Standing::Requested, None, seq),
+            Action::Approve { member, on: true } => {
+                people.stand(member, Standing::Active, None, seq)
+            }
+            Action::Approve { member, on: false } => {
+                people.stand(member, Standing::Removed, None, seq)
+            }
+            Action::BanAndHide { member } => {
+                let mut effect = people.stand(member, Standing::Banned, None, seq);
+                if let Effect::Standing { hides, .. } = &mut effect {
+                    *hides = true;
+                }
+                effect
+            }
             Action::Timeout { member, until } => {
                 let person = people.all.get_mut(&Print::of(&member))?;
                 person.timeout = Some((until, seq));

@@ -40,16 +40,16 @@ impl Post {
     }
 
     /// The entry that hid it, while it is hidden.
-    pub(in crate::check) fn hidden(&self) -> Option<Seq> {
+    pub(super) fn hidden(&self) -> Option<Seq> {
         (self.hidden != 0).then_some(self.hidden.into())
     }
 
     /// Objects unless the post can be seen.
-    fn judge_visible(&self, judgment: &mut Judgment) {
+    fn judge_visible(&self, model: &Model, judgment: &mut Judgment) {
         if let Some(seq) = self.retracted() {
             judgment.object_naming(Reason::Retracted, seq);
         }
-        if let Some(seq) = self.hidden() {
+        if let Some(seq) = model.hider(self) {
             judgment.object_naming(Reason::Hidden, seq);
         }
     }
@@ -102,7 +102,7 @@ impl Model {
                 post: id, replaces, ..
             } => {
                 let post = posts.target(id, judgment)?;
-                post.judge_visible(judgment);
+                post.judge_visible(self, judgment);
                 judgment.object_if(post.owner != author, Reason::NotOwner);
                 posts.judge_version(id, replaces, judgment);
                 let full = usize::from(post.revisions) >= limits::REVISIONS;
@@ -114,7 +114,7 @@ impl Model {
                 on,
             } => {
                 let post = posts.target(id, judgment)?;
-                post.judge_visible(judgment);
+                post.judge_visible(self, judgment);
                 let given = posts.reactions.contains(&Print::of(&(id, emoji, author)));
                 judgment.object_if(given == *on, Reason::NoChange);
                 let is_new = *on && !posts.givers.contains_key(&Print::of(&(id, emoji)));
@@ -132,7 +132,7 @@ impl Model {
             Action::Pin { list, post, below } => {
                 self.judge_place(request, post, below, judgment);
                 if let Some(post) = posts.get(post) {
-                    post.judge_visible(judgment);
+                    post.judge_visible(self, judgment);
                 }
                 judgment.object_if(posts.is_pinned(list, post), Reason::NoChange);
                 let full = match posts.lists.get(list) {

@@ -51,14 +51,19 @@ impl Settings {
     pub(super) fn judge_entry(
         &self,
         invitation: Option<&Invitation>,
+        approval: bool,
         times_ms: &RangeInclusive<u64>,
         judgment: &mut Judgment,
     ) {
-        if self.open {
+        if self.open && !approval {
             return;
         }
         let Some(given) = invitation else {
-            return judgment.object(Reason::InviteRequired);
+            return judgment.object(if approval {
+                Reason::ApprovalRequired
+            } else {
+                Reason::InviteRequired
+            });
         };
         let invite = self.invites.get(&given.invite);
         let valid = invite.is_some_and(|invite| {
@@ -68,8 +73,12 @@ impl Settings {
     }
 
     /// Counts a join against its invite, and returns the invite. An open group uses none up.
-    pub(super) fn use_invite(&mut self, invitation: Option<&Invitation>) -> Option<EditId> {
-        let id = invitation.filter(|_| !self.open)?.invite;
+    pub(super) fn use_invite(
+        &mut self,
+        invitation: Option<&Invitation>,
+        approval: bool,
+    ) -> Option<EditId> {
+        let id = invitation.filter(|_| approval || !self.open)?.invite;
         let invite = self.invites.get_mut(&id)?;
         invite.uses = invite.uses.saturating_sub(1);
         Some(id)

@@ -112,8 +112,9 @@ impl World {
     fn shown(&mut self, at: PostAt, bodies: &[Vec<u8>]) -> ShownPost {
         let Ok(page) = self.ledger.page(PageKey::timeline(at));
         let wrapper = page.wrapper(at).unwrap().clone();
+        let core = self.ledger.pages[&PageKey::Core].core().unwrap().clone();
         let Ok(page) = self.ledger.page(PageKey::marks(at));
-        let mut post = PostView::new(at, &wrapper, page.mark(at), &Default::default());
+        let mut post = PostView::new(at, &wrapper, page.mark(at), &core);
         bodies
             .iter()
             .for_each(|body| post.fill(body.clone().into()));

@@ -116,7 +116,7 @@ impl Crowd {
         let (name, list) = (self.word(8), self.word(2));
         let founding = self.world.founding;
         let other = |action| (action, Kind::Other, None);
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..114) {
             0..2 => {
                 let (replaces, profile) = (self.version(founding), profile(on));
                 (
@@ -208,6 +208,19 @@ impl Crowd {
                 let key = self.devices[device + 2].key.public();
                 other(Action::RevokeKey { key })
             }
+            100..102 => other(Action::SetDoor {
+                approval: Some(on),
+                joins_per_minute: maybe.then(|| self.rng.random_range(0..3)),
+            }),
+            102..107 => other(Action::RequestJoin {}),
+            107..110 => other(Action::Approve { member, on }),
+            110..112 => other(Action::LimitChannel {
+                channel,
+                read_only: Some(maybe),
+                slow: on.then(|| self.rng.random_range(0..2)),
+            }),
+            112 => other(Action::BanAndHide { member }),
+            113 => other(Action::SetName { name: list }),
             _ => other(Action::Abandon { edit: own }),
         }
     }
@@ -340,9 +353,13 @@ impl Crowd {
                 self.look();
             }
         }
-        // An edit names only older ones, so in order of writing none has anything to wait for.
+        // An edit names only older ones, so in order of writing none waits for more than its turn.
         for row in 0..self.written.len() {
             self.send(&[row]);
+            if self.written[row].verdict.is_none() {
+                self.world.now_us += 60_000_000;
+                self.send(&[row]);
+            }
             assert!(
                 self.written[row].verdict.is_some(),
                 "an edit waits for ever"
@@ -373,5 +390,5 @@ fn the_rules_and_the_model_agree_on_random_edits() {
         .filter(|r| !reasons.contains(r))
         .collect();
     assert_eq!(unseen, [&Reason::LimitReached], "the edits are too tame");
-    assert_eq!(effects.len(), 20, "some effect never came up");
+    assert_eq!(effects.len(), 23, "some effect never came up");
 }
