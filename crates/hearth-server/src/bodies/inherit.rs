@@ -43,7 +43,11 @@ impl Bodies {
                 for (group, _) in catalog.groups().iter().filter(|(_, its)| **its == shard) {
                     self.inherit(shard, *group).await;
                 }
-                self.filled.lock().insert(shard);
+                // The old replica is dropped once this one is filled, so memory is not enough.
+                let write = move |this: &Self| this.with_shelf(shard, |_| this.cache.tend());
+                if self.read(Line::Relays, write).await.is_ok() && self.node.route(shard).answers {
+                    self.filled.lock().insert(shard);
+                }
             }
             tokio::select! {
                 _ = routes.changed() => {}
