@@ -11,8 +11,9 @@ import { hash } from "./member.ts";
 
 export type Entry = [seq: number, time: number, id: Uint8Array, author: string, effect: LexMap];
 type Header = { group: Uint8Array; first: number; sections: [number | null, Uint8Array][] };
+type Warrant = { serial: number; key: Uint8Array; sig: Uint8Array };
 type Frame = {
-  header: { bytes: Uint8Array; sig: Uint8Array };
+  header: { bytes: Uint8Array; sig: Uint8Array; by: Warrant };
   sections: { entries: Uint8Array }[];
 };
 
@@ -50,7 +51,11 @@ export async function* follow(
 }
 
 function open({ header, sections }: Frame, host: Uint8Array, group: Uint8Array): Entry[] {
-  assert(ed25519.verify(header.sig, hash("hearth.frame.1\0", header.bytes), host));
+  const { by } = header;
+  const serial = Buffer.alloc(4);
+  serial.writeUInt32BE(by.serial);
+  assert(ed25519.verify(by.sig, hash("hearth.warrant.1\0", serial, by.key), host));
+  assert(ed25519.verify(header.sig, hash("hearth.frame.1\0", header.bytes), by.key));
   const signed = decode<Header>(header.bytes);
   assert(Buffer.from(signed.group).equals(group));
   const entries = signed.sections.flatMap(([, expected], place) => {

@@ -119,6 +119,8 @@ pub const MESSAGES: Target = Target {
                 group,
                 token: 1,
                 epoch: 1,
+warrant: None,
+revoked: Vec::new(),
                 seq: 1,
             })
             .encode(),

@@ -53,6 +53,8 @@ fn connected(config: Config) -> (Client, Socket) {
         challenge: Blob::default(),
         credit: CREDIT,
         epoch: None,
+        warrant: None,
+        revoked: Vec::new(),
     };
     client.receive(socket, &ServerMessage::Hello(hello).encode());
     (client, socket)

@@ -9,6 +9,8 @@ pub struct Config {
     pub seed: u64,
     /// The key that every server must present. If absent, the first server's is kept.
     pub host: Option<PublicKey>,
+    /// What [`Client::serial`](crate::Client::serial) last was. No older signing key is believed.
+    pub serial: u32,
     /// The server to try first. If absent, one is drawn.
     pub first_server: Option<usize>,
     /// The most edits under one signature.
@@ -22,6 +24,7 @@ impl Default for Config {
         Self {
             seed: rand::random(),
             host: None,
+            serial: 0,
             first_server: None,
             run_edits: limits::RUN_EDITS,
             live_edits: 2048,

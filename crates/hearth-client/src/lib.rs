@@ -54,6 +54,7 @@ mod outbox;
 pub mod peer;
 pub mod replay;
 mod session;
+mod signers;
 mod view;
 
 pub use self::client::Client;

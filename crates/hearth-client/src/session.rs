@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Request};
-use hearth_core::{Device, GroupId, PublicKey};
+use hearth_core::{Device, GroupId, Invalid, PublicKey};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::link::Link;
 use crate::outbox::Outbox;
+use crate::signers::Signers;
 use crate::{Config, Event};
 
 /// How long a call may go unanswered.
@@ -25,6 +26,7 @@ pub(crate) struct Session {
     pub(crate) now_ms: u64,
     /// The key that every server must present.
     pub(crate) host: Option<PublicKey>,
+    pub(crate) signers: Signers,
     /// What the server in use said, while there is one.
     pub(crate) hello: Option<Hello>,
     pub(crate) link: Link,
@@ -45,6 +47,7 @@ impl Session {
         Self {
             now_ms: 0,
             host: config.host,
+            signers: Signers::new(config.serial),
             hello: None,
             link: Link::new(servers, config.first_server.unwrap_or(drawn)),
             outbox: Outbox::new(config),
@@ -79,6 +82,14 @@ impl Session {
         Some(Pass::new(member, hello.host, hello.challenge.clone()))
     }
 
+    /// Refuses a key that was replaced. What it signed must have been verified against `host`.
+    pub(crate) fn signed_by(&mut self, host: PublicKey, serial: u32) -> Result<(), Invalid> {
+        match self.host == Some(host) {
+            true => self.signers.admit(self.now_ms, serial),
+            false => Ok(()),
+        }
+    }
+
     /// Makes a call for the follower of its group.
     pub(crate) fn ask(&mut self, token: u64, call: Call, pass: Option<Pass>) {
         let asker = Asker::Follower(call.group());
@@ -101,6 +112,10 @@ impl Session {
         match &hello {
             Some(hello) => {
                 self.host = Some(hello.host);
+                if let Some(warrant) = hello.warrant.filter(|it| it.verify(hello.host).is_ok()) {
+                    // A server that has yet to hear of a new key is judged by what it signs.
+                    self.signers.admit(self.now_ms, warrant.serial).ok();
+                }
                 self.outbox.connected(self.now_ms, hello.credit);
             }
             None => self.outbox.disconnected(self.now_ms),

@@ -23,6 +23,7 @@ pub use format::key::{Claim, PublicKey, SecretKey, Signature};
 pub use format::record::{PostUri, Record};
 pub use format::run::{Device, Draft, OpenRun, Run};
 pub use format::signed::{Signable, Signed};
+pub use format::warrant::{Signer, SigningKey, Warrant};
 pub use log::checkpoint::Checkpoint;
 pub use log::entry::{Effect, Entry, PostAt, Standing};
 pub use log::frame::{Frame, FrameHeader, Section};

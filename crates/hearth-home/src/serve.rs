@@ -97,6 +97,9 @@ impl HomeArgs {
         let remembered = db.read(settings::host).await?;
         let mut host = remembered.clone();
         host.key = self.host_key.or(host.key);
+        if host.key != remembered.key {
+            host.serial = 0;
+        }
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
         }

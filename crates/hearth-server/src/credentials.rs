@@ -6,7 +6,11 @@
 //! | `node.id` | The node's number. |
 //! | `ca.pem` | The certificate of the cluster's own authority, the only one that nodes trust. |
 //! | `node.pem`, `node.key` | The node's certificate, which names its number, and its key. |
-//! | `host.key` | The seed of the key that signs frames and checkpoints, the same on all nodes. |
+//! | `signing.key` | The key that signs frames and checkpoints, with the host's warrant. |
+//! | `cluster.secret` | What challenges and the first admin token are made from. |
+//!
+//! The last two are the same on all nodes. `host.key`, which warrants signing keys and grants
+//! relays, is only in the authority's folder.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -27,11 +31,15 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::files;
+use crate::signing::{self, KeyFile, Keyring};
 
 /// The file with the authority's certificate.
 pub(crate) const AUTHORITY: &str = "ca.pem";
 /// What a node passes on to one that joins.
-const SHARED: [&str; 3] = [AUTHORITY, "host.key", "admin.token"];
+const SHARED: [&str; 4] = [AUTHORITY, signing::FILE, SECRET, "admin.token"];
+/// The authority's file with the seed of the host's key.
+pub(crate) const HOST_KEY: &str = "host.key";
+const SECRET: &str = "cluster.secret";
 
 /// Files of credentials, by name.
 type Files = BTreeMap<String, String>;
@@ -39,8 +47,8 @@ type Files = BTreeMap<String, String>;
 /// One node's credentials.
 pub(crate) struct Credentials {
     pub(crate) id: NodeId,
-    pub(crate) host_key: SecretKey,
-    host_seed: [u8; 32],
+    pub(crate) keyring: Keyring,
+    pub(crate) secret: Secret,
     /// Takes links only from holders of a certificate from the cluster's authority.
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) connector: TlsConnector,
@@ -63,7 +71,7 @@ impl Credentials {
     fn read(folder: &Path) -> Result<Self> {
         let read = |name: &'static str| fs::read_to_string(folder.join(name)).context(name);
         let id = NodeId(read("node.id")?.trim().parse().context("node.id")?);
-        let host_seed = host_seed_in(&folder.join("host.key"))?;
+        let secret = Secret(seed_in(&folder.join(SECRET))?);
 
         let own =
             CertificateDer::from_pem_slice(read("node.pem")?.as_bytes()).context("node.pem")?;
@@ -83,28 +91,61 @@ impl Credentials {
         let client = client_trusting(roots)?.with_client_auth_cert(vec![own], key)?;
         Ok(Self {
             id,
-            host_key: SecretKey::from_seed(&host_seed),
-            host_seed,
+            keyring: Keyring::load(folder)?,
+            secret,
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),
             newcomers_acceptor: Arc::new(door).into(),
             authority,
         })
     }
+}
 
-    pub(crate) fn secret(&self, label: &str) -> [u8; 32] {
-        Hash::of(&[
-            b"hearth.secret.1\0",
-            label.as_bytes(),
-            b"\0",
-            &self.host_seed,
-        ])
-        .0
+/// What all of a cluster's nodes know, and nobody else.
+pub(crate) struct Secret([u8; 32]);
+
+impl Secret {
+    /// A secret for the purpose that `label` names.
+    pub(crate) fn of(&self, label: &str) -> Hash {
+        Hash::of(&[b"hearth.secret.1\0", label.as_bytes(), b"\0", &self.0])
     }
 }
 
-/// The seed in a `host.key` file.
-pub(crate) fn host_seed_in(path: &Path) -> Result<[u8; 32]> {
+/// The seed of the key that groups' founding edits name.
+pub(crate) struct HostKey([u8; 32]);
+
+impl HostKey {
+    pub(crate) fn load(path: &Path) -> Result<Self> {
+        seed_in(path).map(Self)
+    }
+
+    pub(crate) fn key(&self) -> SecretKey {
+        SecretKey::from_seed(&self.0)
+    }
+
+    /// It follows from the key, so relays keep their credentials across a restore.
+    pub(crate) fn secret(&self) -> Secret {
+        Secret(Secret(self.0).of("cluster").0)
+    }
+
+    /// Its own file.
+    pub(crate) fn file(&self) -> (String, String) {
+        (HOST_KEY.into(), HEXLOWER.encode(&self.0) + "\n")
+    }
+
+    /// What nodes get in its place, with a signing key whose serial is above `last`.
+    pub(crate) fn for_nodes(&self, last: u32) -> Files {
+        Files::from([
+            (
+                signing::FILE.into(),
+                KeyFile::issue(&self.key(), last).text(),
+            ),
+            (SECRET.into(), HEXLOWER.encode(&self.secret().0) + "\n"),
+        ])
+    }
+}
+
+fn seed_in(path: &Path) -> Result<[u8; 32]> {
     let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let seed = HEXLOWER.decode(text.trim_ascii()).ok();
     let seed = seed.and_then(|seed| seed.try_into().ok());
@@ -150,14 +191,17 @@ pub(crate) fn names(certificate: &CertificateDer, node: NodeId) -> bool {
 /// Makes a new cluster's credentials.
 pub(crate) struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
-    host_seed: [u8; 32],
+    host: HostKey,
+    shared: Files,
 }
 
 impl Authority {
     pub(crate) fn generate() -> Result<Self> {
+        let host = HostKey(rand::random());
         Ok(Self {
             issuer: CertifiedIssuer::self_signed(authority_params(), KeyPair::generate()?)?,
-            host_seed: rand::random(),
+            shared: host.for_nodes(0),
+            host,
         })
     }
 
@@ -165,7 +209,11 @@ impl Authority {
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {
         self.write(
             folder,
-            [("ca.key".into(), self.issuer.key().serialize_pem())].into(),
+            [
+                ("ca.key".into(), self.issuer.key().serialize_pem()),
+                self.host.file(),
+            ]
+            .into(),
         )
     }
 
@@ -177,7 +225,7 @@ impl Authority {
     /// Writes `files`, and those that all share.
     fn write(&self, folder: &Path, mut files: Files) -> Result<()> {
         files.insert(AUTHORITY.into(), self.issuer.pem());
-        files.insert("host.key".into(), HEXLOWER.encode(&self.host_seed) + "\n");
+        files.extend(self.shared.clone());
         write_all(folder, files)
     }
 }

@@ -23,6 +23,7 @@ mod priority;
 mod read;
 pub mod relay;
 mod server;
+mod signing;
 mod upstream;
 
 pub use config::{Config, Tls};

@@ -104,7 +104,9 @@ async fn check(
     node.confirm(ShardId::CATALOG).await.ok()?;
     node.confirm(shard).await.ok()?;
     let head = is_ahead()?;
-    signed.verify(node.host_key().public()).ok()?;
+    signed.verify(node.host()).ok()?;
+    // Whoever stole a key that has been replaced must not be able to stop a group with it.
+    (signed.serial() >= node.signing_key().warrant().serial).then_some(())?;
     // A replica that is discarded just after confirming also seems to lack entries.
     node.confirm(shard).await.ok()?;
     is_ahead()?;

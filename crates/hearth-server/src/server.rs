@@ -105,11 +105,12 @@ impl Running {
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
+        crate::signing::start(&node);
         crate::backup::serve_snapshots(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);
         let reads = Reads::new(
-            Passes::of_host(node.host_key()),
+            Passes::of_node(&node),
             Source::Node(replicas),
             &send_threads,
         );

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use hearth_client::replay::{self, Depth, Download, ExportFile, Failure, Request, Source};
 use hearth_client::{Address, Network};
-use hearth_core::{Checkpoint, GroupId, Seq};
+use hearth_core::{Checkpoint, GroupId, Seq, Warrant};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
@@ -55,7 +55,7 @@ pub(crate) struct Origin {
 
 impl Command {
     pub(crate) fn run(self, options: &Options) -> Result<ExitCode> {
-        let (checked, stale, done) = match self {
+        let (checked, stale, warrant, done) = match self {
             Self::Audit {
                 log,
                 roots_only,
@@ -67,7 +67,7 @@ impl Command {
                 };
                 let (mut source, stale) = origin.source(options, &log, depth)?;
                 let checked = replay::check(&mut *source, depth, &mut progress_bar());
-                (checked, stale, done.into())
+                (checked, stale, source.heading().checkpoint.by, done.into())
             }
             Self::Export {
                 group,
@@ -84,11 +84,12 @@ impl Command {
                     written => written,
                 };
                 let done = format!("written to {shown}");
-                (written, Some(download.is_stale()), done)
+                let warrant = download.heading().checkpoint.by;
+                (written, Some(download.is_stale()), warrant, done)
             }
         };
         match checked {
-            Ok(checkpoint) => show(&checkpoint, stale, &done, options.json)?,
+            Ok(checkpoint) => show(&checkpoint, stale, warrant, &done, options.json)?,
             Err(Failure::Unsound { seq, why }) => return show_unsound(seq, &why, options.json),
             Err(failure) => return Err(failure.into()),
         }
@@ -168,7 +169,13 @@ fn progress_bar() -> impl FnMut(Seq, Seq) {
     }
 }
 
-fn show(checkpoint: &Checkpoint, stale: Option<bool>, done: &str, as_json: bool) -> Result<()> {
+fn show(
+    checkpoint: &Checkpoint,
+    stale: Option<bool>,
+    warrant: Option<Warrant>,
+    done: &str,
+    as_json: bool,
+) -> Result<()> {
     let Checkpoint {
         group,
         seq,
@@ -183,12 +190,16 @@ fn show(checkpoint: &Checkpoint, stale: Option<bool>, done: &str, as_json: bool)
             "seq": seq,
             "logRoot": log_root,
             "stateRoot": state_root,
+            "serial": warrant.map(|it| it.serial),
             "stale": stale,
         }))?);
     }
     output::line(format!("entries 1 to {seq} of {group}: {done}"))?;
     output::line(format!("log root    {log_root}"))?;
     output::line(format!("state root  {state_root}"))?;
+    if let Some(Warrant { serial, key, .. }) = warrant {
+        output::line(format!("signed by   {key}, serial {serial}"))?;
+    }
     if stale == Some(true) {
         output::line("-- STALE: the group may have moved on")?;
     }

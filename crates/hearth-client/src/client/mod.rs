@@ -79,6 +79,11 @@ impl Client {
         self.session.host
     }
 
+    /// The serial of the host's newest signing key so far. Keep it for [`Config::serial`].
+    pub fn serial(&self) -> u32 {
+        self.session.signers.newest
+    }
+
     /// The host's epoch, if the server in use has stated it.
     pub fn epoch(&self) -> Option<u32> {
         self.session.hello.as_ref()?.epoch

@@ -63,6 +63,7 @@ impl Follower {
         let host = self.host(session);
         if let Some(frame) = &frame {
             frame.header.verify(host)?;
+            session.signed_by(host, frame.header.serial())?;
         }
         if !self.in_epoch(session, header.epoch)? || last < first {
             return Ok(());
@@ -159,7 +160,9 @@ impl Follower {
         if !self.subscribed || self.options.light {
             return;
         }
-        let checked = signed.verify(self.host(session)).and_then(|checkpoint| {
+        let host = self.host(session);
+        let checked = signed.verify(host).and_then(|checkpoint| {
+            session.signed_by(host, signed.serial())?;
             let current = self.in_epoch(session, checkpoint.epoch)?;
             Ok((current && checkpoint.seq <= self.view.seq).then_some(checkpoint))
         });

@@ -253,11 +253,17 @@ impl Follower {
         reply: Reply,
     ) -> Result<(), Invalid> {
         let (group, host) = (self.view.group, self.host(session));
-        let proven = match (&asked.purpose, &reply) {
-            (Purpose::Place(_) | Purpose::Add, Reply::GetView(it)) => check_view(it, group, host),
-            (Purpose::Add | Purpose::Check, Reply::GetPages(it)) => check_pages(it, group, host),
-            _ => Err(Invalid::Shape("the reply is for another kind of call")),
-        }?;
+        let (proven, serial) = match (&asked.purpose, &reply) {
+            (Purpose::Place(_) | Purpose::Add, Reply::GetView(it)) => {
+                (check_view(it, group, host)?, Some(it.header.serial()))
+            }
+            (Purpose::Add | Purpose::Check, Reply::GetPages(it)) => (
+                check_pages(it, group, host)?,
+                it.checkpoint.as_ref().map(|it| it.serial()),
+            ),
+            _ => return Err(Invalid::Shape("the reply is for another kind of call")),
+        };
+        serial.map_or(Ok(()), |serial| session.signed_by(host, serial))?;
         let came = |key: &PageKey| proven.pages.iter().any(|(came, _)| came == key);
         if !asked.keys.iter().all(came) {
             return Err(Invalid::Shape("a page that was asked for is missing"));

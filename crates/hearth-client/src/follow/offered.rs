@@ -26,9 +26,10 @@ impl Follower {
         };
         let proven = check_view(reply, group, host)?;
         let seq = proven.log.seq();
-        if proven.epoch != self.view.epoch {
+        if proven.epoch != self.view.epoch || reply.header.serial() < session.signers.newest {
             return Ok(());
         }
+        session.signed_by(host, reply.header.serial())?;
         let has_core = proven.pages.iter().any(|(_, page)| page.core().is_some());
         if has_core && seq > self.view.seq + self.options.jump_entries {
             self.view.rebase(proven);
@@ -54,6 +55,10 @@ impl Follower {
         let goes_on = self.view.core().is_some()
             && self.view.epoch == Some(header.epoch)
             && header.first <= self.view.seq + 1;
+        if goes_on && frame.header.serial() < session.signers.newest {
+            // An honest peer may still hold such a frame.
+            return frame.header.verify(self.host(session)).map(drop);
+        }
         match goes_on {
             true => self.advance(session, header, Some(frame), 0),
             false => Ok(()),

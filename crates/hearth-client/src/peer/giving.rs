@@ -162,9 +162,12 @@ impl<S: Site> Access<'_, S> {
     ) -> Vec<Signed<Receipt>> {
         let reads = matches!(clearance, Clearance::Reader(_));
         let mut receipts = Vec::new();
-        self.site.with(|_, cargo| {
+        self.site.with(|client, cargo| {
             ids.retain(|&id| {
                 let held = cargo.receipt(group, id);
+                // One under a replaced key is asked for anew, if it can be.
+                let renews = reads && !self.cut_off;
+                let held = held.filter(|(_, it)| !renews || it.serial() >= client.serial());
                 let held = held.filter(|(author, _)| reads || *author == self.peer.did);
                 held.map(|(_, receipt)| receipts.push(receipt)).is_none()
             });

@@ -147,6 +147,7 @@ impl<L: Line> Session<L> {
         let Some((host, epoch)) = signer else {
             return Ok(());
         };
+        let serial = site.with(|client, _| client.serial());
         for some in asked.chunks(limits::CALL_ITEMS).take(ROUNDS) {
             let ids = some.iter().map(|stamp| stamp.id).collect();
             let receipts: Vec<Signed<Receipt>> =
@@ -155,7 +156,7 @@ impl<L: Line> Session<L> {
             let mut proven = Vec::new();
             for signed in receipts {
                 let receipt = signed.verify(host)?;
-                if (receipt.group, receipt.epoch) == (group, epoch) {
+                if (receipt.group, receipt.epoch) == (group, epoch) && signed.serial() >= serial {
                     proven.push((receipt, signed));
                 }
             }

@@ -32,6 +32,8 @@ pub struct Request {
     pub network: Network,
     /// The key that the servers must present, if it is known.
     pub host: Option<PublicKey>,
+    /// No signing key older than this is believed.
+    pub serial: u32,
     /// The group.
     pub group: GroupId,
     /// Who is reading. A private group needs a current member.
@@ -48,6 +50,7 @@ impl Request {
         Self {
             network,
             host: None,
+            serial: 0,
             group,
             member: None,
             evidence: false,
@@ -159,6 +162,11 @@ impl Fetcher {
             let reply = self.call(&ask)?;
             let host = self.connection.client().host().expect("a server replied");
             let proven = check_pages(&reply, group, host).map_err(|why| Failure::at(1, why))?;
+            if (reply.checkpoint.as_ref()).is_some_and(|it| it.serial() < self.request.serial) {
+                return Err(unavailable(
+                    "the server signs with a key that the host has replaced",
+                ));
+            }
             let (head, stale) = *head.get_or_insert((reply.seq, reply.stale));
             let (behind, late) = (proven.log.seq() < head, now_ms() >= until_ms);
             match reply.checkpoint {

@@ -42,6 +42,8 @@ pub(crate) fn founding() -> Action {
 #[derive(Clone)]
 pub(crate) struct Host {
     pub(crate) key: SecretKey,
+    /// What signs frames, if not `key` itself.
+    pub(crate) signing: Option<hearth_core::SigningKey>,
     pub(crate) group: GroupId,
     pub(crate) epoch: u32,
     pub(crate) ledger: MemoryLedger,
@@ -70,6 +72,7 @@ impl Host {
     pub(crate) fn empty() -> Self {
         Self {
             key: key("host"),
+            signing: None,
             group: GroupId([0; 20]),
             epoch: 1,
             ledger: MemoryLedger::default(),
@@ -189,7 +192,10 @@ impl Host {
                 body: body.map(|body| &body[..]),
             }
         });
-        let mut frame = Frame::seal(self.group, self.epoch, outgoing, &self.key)?;
+        let mut frame = match &self.signing {
+            Some(key) => Frame::seal(self.group, self.epoch, outgoing, key),
+            None => Frame::seal(self.group, self.epoch, outgoing, &self.key),
+        }?;
         frame.sections.retain(|it| follows(channels, it.channel));
         Some(frame)
     }

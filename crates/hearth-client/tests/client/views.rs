@@ -287,6 +287,22 @@ fn a_host_that_the_group_does_not_name_is_refused() {
 }
 
 #[test]
+fn a_server_is_believed_under_a_replaced_key_for_a_minute_and_no_longer() {
+    let mut world = World::following(Host::new(), Following::default());
+    let is_believed = |world: &mut World, serial| {
+        let signing = hearth_core::SigningKey::issue(&world.host.key, serial, key("node"));
+        world.host.signing = Some(signing);
+        world.host.chatter(1);
+        world.run(1000);
+        world.status().seq == world.host.head()
+    };
+    assert!([1, 2, 1].iter().all(|it| is_believed(&mut world, *it)));
+    world.run(60_000);
+    assert_eq!((faults(&world), world.client.serial()), (0, 2));
+    assert!(!is_believed(&mut world, 1) && faults(&world) > 0);
+}
+
+#[test]
 fn a_gap_is_reported_and_filled_and_no_entry_comes_twice() {
     for light in [false, true] {
         let start = Start::Beginning;

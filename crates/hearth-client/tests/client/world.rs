@@ -285,6 +285,8 @@ impl World {
                 challenge: vec![line.server as u8].into(),
                 credit,
                 epoch: None,
+                warrant: None,
+                revoked: Vec::new(),
             }));
         }
         let retry = |why| {

@@ -10,3 +10,4 @@ pub mod key;
 pub mod record;
 pub mod run;
 pub mod signed;
+pub mod warrant;

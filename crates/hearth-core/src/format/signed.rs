@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Blob, Claim, Hash, Invalid, PublicKey, SecretKey, Signature, cbor};
+use crate::{Blob, Claim, Hash, Invalid, PublicKey, Signature, Signer, Warrant, cbor};
 
 /// A kind of object that the host signs.
 pub trait Signable: Serialize + DeserializeOwned {
@@ -20,24 +20,31 @@ pub struct Signed<T> {
     pub bytes: Blob,
     /// The signature over the hash of the label and the bytes.
     pub sig: Signature,
+    /// The warrant of the key that signed. Absent if the host's own key did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<Warrant>,
     #[serde(skip)]
     kind: PhantomData<fn() -> T>,
 }
 
 impl<T: Signable> Signed<T> {
     /// Encodes and signs `value`.
-    pub fn new(value: &T, key: &SecretKey) -> Self {
+    pub fn new(value: &T, signer: &impl Signer) -> Self {
         let bytes = Blob::of(value);
-        let sig = key.sign(&Hash::of(&[T::LABEL, &bytes]));
+        let (sig, by) = signer.sign_for_host(&Hash::of(&[T::LABEL, &bytes]));
         Self {
             bytes,
             sig,
+            by,
             kind: PhantomData,
         }
     }
 
-    /// The object, if `key` signed it.
-    pub fn verify(&self, key: PublicKey) -> Result<T, Invalid> {
+    /// The object, if `host` or a key that it warranted signed it. The caller judges whether a key
+    /// of that [`serial`](Self::serial) is still in use.
+    pub fn verify(&self, host: PublicKey) -> Result<T, Invalid> {
+        self.by.map_or(Ok(()), |warrant| warrant.verify(host))?;
+        let key = self.by.map_or(host, |warrant| warrant.key);
         let message = Hash::of(&[T::LABEL, &self.bytes]);
         if !(Claim {
             key,
@@ -49,6 +56,11 @@ impl<T: Signable> Signed<T> {
             return Err(Invalid::Mismatch("the host's signature"));
         }
         self.unverified()
+    }
+
+    /// The serial of the key that is said to have signed, or 0 for the host's own.
+    pub fn serial(&self) -> u32 {
+        self.by.map_or(0, |warrant| warrant.serial)
     }
 
     /// The object, whoever signed it.

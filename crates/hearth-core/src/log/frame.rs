@@ -10,8 +10,8 @@ use serde_bytes::Bytes as Raw;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use crate::{
-    Blob, ChannelNo, Entry, FORMAT_VERSION, GroupId, Hash, Invalid, SecretKey, Seq, Signable,
-    Signed, cbor,
+    Blob, ChannelNo, Entry, FORMAT_VERSION, GroupId, Hash, Invalid, Seq, Signable, Signed, Signer,
+    cbor,
 };
 
 /// The entries `first` to `last`, or those of them that a reader asked for.
@@ -96,7 +96,7 @@ impl Frame {
         group: GroupId,
         epoch: u32,
         entries: impl IntoIterator<Item = Outgoing<'a>>,
-        host: &SecretKey,
+        host: &impl Signer,
     ) -> Option<Self> {
         let mut entries = entries.into_iter().peekable();
         let first = entries.peek()?.seq;

@@ -11,8 +11,8 @@ use super::{LogTree, Proven};
 use crate::page::PAGE_ROWS;
 use crate::wire::call::{SignedPage, View};
 use crate::{
-    ChannelNo, FORMAT_VERSION, GroupId, Hash, Invalid, Page, PageKey, PublicKey, SecretKey, Seq,
-    Signable, Signed, limits,
+    ChannelNo, FORMAT_VERSION, GroupId, Hash, Invalid, Page, PageKey, PublicKey, Seq, Signable,
+    Signed, Signer, limits,
 };
 
 /// A reply's pages are cut off past this size, which leaves room for one more.
@@ -59,7 +59,7 @@ pub fn sign_view<'a>(
     epoch: u32,
     log: &LogTree,
     pages: impl Iterator<Item = (PageKey, &'a Page)>,
-    host: &SecretKey,
+    host: &impl Signer,
 ) -> View {
     let mut size_bytes = 0;
     let encode = |(key, page): (_, &Page)| {

@@ -119,7 +119,7 @@ messages! {
 pub struct Hello {
     /// The format version.
     pub v: u8,
-    /// The key that signs frames and checkpoints, which a founding edit must name.
+    /// The host's key, which a founding edit must name.
     pub host: PublicKey,
     /// What a [`Pass`] signs. Every node and relay of this host accepts it, for a limited time.
     pub challenge: Blob,
@@ -128,6 +128,12 @@ pub struct Hello {
     /// The host's epoch, if the server knows it. When it rises, saved edits may have been lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub epoch: Option<u32>,
+    /// The warrant of the newest signing key that the server knows of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warrant: Option<crate::Warrant>,
+    /// The keys of the relays whose credentials are revoked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<PublicKey>,
 }
 
 impl Hello {

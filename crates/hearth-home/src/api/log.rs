@@ -27,6 +27,8 @@ pub struct LogLocation {
     pub servers: Vec<String>,
     /// The host's key, if it is known.
     pub host: Option<PublicKey>,
+    /// The serial of its newest signing key so far.
+    pub serial: u32,
     /// The certificates to trust (PEM), if not the system's.
     pub roots: Option<Blob>,
     /// The member.
@@ -53,6 +55,7 @@ impl Home {
             group,
             servers: link.servers(),
             host: link.host_key(),
+            serial: link.host().serial,
             roots: link.network().roots().cloned(),
             author: member.did,
             key: member.device.key.public(),
@@ -76,6 +79,7 @@ impl LogLocation {
         };
         Ok(Request {
             host: self.host,
+            serial: self.serial,
             member: Some(member),
             ..Request::new(network, self.group)
         })

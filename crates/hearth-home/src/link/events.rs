@@ -90,6 +90,10 @@ impl Home {
             next = link.client().poll_event();
         }
         link.cargo.drive(link.connection.client());
+        if link.client().serial() > link.host.serial {
+            link.host.serial = link.client().serial();
+            link.notes.push(Note::Host(link.host.clone()));
+        }
         if !link.notes.is_empty() || link.cargo.has_changes() {
             self.unsaved.notify_one();
         }

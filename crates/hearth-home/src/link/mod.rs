@@ -63,6 +63,7 @@ impl Link {
     pub(crate) fn new(host: Host, network: Network, quota: Quota) -> Self {
         let config = Config {
             host: host.key,
+            serial: host.serial,
             ..Config::default()
         };
         let mut connection = Connection::new(network, config);

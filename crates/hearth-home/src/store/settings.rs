@@ -13,8 +13,10 @@ pub(crate) struct Host {
     pub(crate) servers: Vec<String>,
     /// Further addresses, which they have named themselves.
     pub(crate) learned: Vec<String>,
-    /// Their signing key, once it was given or first seen.
+    /// The host's key, once it was given or first seen.
     pub(crate) key: Option<hearth_core::PublicKey>,
+    /// The serial of their newest signing key so far.
+    pub(crate) serial: u32,
     /// Their highest epoch so far.
     pub(crate) epoch: Option<u32>,
     /// How far their clock is ahead of this machine's.

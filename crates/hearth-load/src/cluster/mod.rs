@@ -133,8 +133,8 @@ impl Cluster {
         if !spec.relay_cores.is_empty() && !credentials.exists() {
             let mut command = Command::new(&spec.hearth);
             command
-                .args(["relay", "credentials", "--node"])
-                .arg(spec.folder.join("node-1/config.toml"));
+                .args(["relay", "credentials", "--authority"])
+                .arg(spec.folder.join("authority"));
             process::run_to_end(command.arg("--out").arg(&credentials))?;
         }
         let mut upstreams = self.node_urls();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::{EditId, GroupId};
+use hearth_core::{EditId, GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 /// One order of the operator's.
@@ -15,13 +15,17 @@ pub enum Order {
     Resume(GroupId),
     /// No version of this post's body is cached or served again.
     Purge(GroupId, EditId),
+    /// The relay credentials with this key are refused, for good.
+    RevokeRelay(PublicKey),
 }
 
 impl Order {
-    /// The group that it is about.
-    pub fn group(self) -> GroupId {
-        let (Self::Suspend(group) | Self::Resume(group) | Self::Purge(group, _)) = self;
-        group
+    /// The group that it is about, if any.
+    pub fn group(self) -> Option<GroupId> {
+        match self {
+            Self::Suspend(group) | Self::Resume(group) | Self::Purge(group, _) => Some(group),
+            Self::RevokeRelay(_) => None,
+        }
     }
 }
 
@@ -34,6 +38,8 @@ pub struct Orders {
     pub suspended: BTreeSet<GroupId>,
     /// The purged posts, each with its group.
     pub purged: BTreeMap<EditId, GroupId>,
+    /// The keys of the revoked relays.
+    pub revoked: BTreeSet<PublicKey>,
 }
 
 impl Orders {
@@ -43,6 +49,7 @@ impl Orders {
             Order::Suspend(group) => self.suspended.contains(&group),
             Order::Resume(group) => !self.suspended.contains(&group),
             Order::Purge(_, post) => self.purged.contains_key(&post),
+            Order::RevokeRelay(key) => self.revoked.contains(&key),
         }
     }
 
@@ -57,6 +64,7 @@ impl Orders {
             Order::Suspend(group) => drop(self.suspended.insert(group)),
             Order::Resume(group) => drop(self.suspended.remove(&group)),
             Order::Purge(group, post) => drop(self.purged.insert(post, group)),
+            Order::RevokeRelay(key) => drop(self.revoked.insert(key)),
         }
     }
 }

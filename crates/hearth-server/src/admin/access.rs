@@ -29,7 +29,7 @@ const SHORTEST: usize = 32;
 pub fn token(config: &Config) -> Result<String> {
     let path = config.credentials.join(FILE);
     if fs::metadata(&path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-        let token = HEXLOWER.encode(&Credentials::load(&config.credentials)?.secret("admin"));
+        let token = HEXLOWER.encode(&Credentials::load(&config.credentials)?.secret.of("admin").0);
         // The folder may be read-only, and the token is the same next time.
         files::write_private(&path, format!("{token}\n").as_bytes()).ok();
         return Ok(token);

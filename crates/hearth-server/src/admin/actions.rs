@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
 use crate::node::Node;
+use crate::signing::{self, Spread};
 use crate::{backup, loss};
 
 /// How long an order waits for the catalog.
@@ -52,10 +53,28 @@ pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json
     Ok(Json(json!({})))
 }
 
+pub(super) async fn signing_key(
+    State(Admin { node, .. }): State<Admin>,
+    body: Body,
+) -> Result<Json<Spread>, Failure> {
+    let file = xrpc::input(body).await?;
+    // A copy of the catalog that lags may still list a node that was removed.
+    let confirmed = timeout(CATALOG_WAIT, node.confirm(ShardId::CATALOG)).await;
+    confirmed
+        .ok()
+        .and_then(Result::ok)
+        .ok_or_else(no_majority)?;
+    let spread = signing::spread(&node, &file).await;
+    Ok(Json(spread.map_err(Problem::from)?))
+}
+
 async fn carry_out(node: &Node, order: Order) -> Result<(), Problem> {
     let confirmed = node.confirm(ShardId::CATALOG).await;
     confirmed.map_err(|_| no_majority())?;
-    if node.shard_of(&order.group()).is_none() {
+    if order
+        .group()
+        .is_some_and(|group| node.shard_of(&group).is_none())
+    {
         return Err(ProblemCode::NotFound.because("the cluster has no such group"));
     }
     let mut catalogs = node.watch_catalog();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use hearth_core::{GroupId, PostUri};
+use hearth_core::{GroupId, PostUri, Warrant};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Order;
 use serde_json::Value;
@@ -14,6 +14,8 @@ use serde_json::Value;
 use super::{AdminArgs, AdminClient};
 use crate::backup::{self, Summary};
 use crate::cli::InitArgs;
+use crate::credentials::{HOST_KEY, HostKey};
+use crate::signing::{KeyFile, Spread};
 use crate::{cluster, credentials};
 
 /// How long shards get to resume. The nodes accept a loss for less than this.
@@ -49,6 +51,14 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FOLDER")]
         out: PathBuf,
     },
+    /// Gives every node a new key to sign with. Readers then refuse the old one.
+    ReplaceKey {
+        /// The authority/ folder that `hearth cluster init` wrote.
+        #[arg(long, value_name = "FOLDER")]
+        authority: PathBuf,
+        #[command(flatten)]
+        node: AdminArgs,
+    },
     /// Stops a group's writes, but for retractions and moderation, and serves none of its bodies.
     Suspend(GroupArgs),
     /// Ends a group's suspension.
@@ -75,7 +85,7 @@ pub(crate) struct GroupArgs {
 pub(crate) struct RestoreArgs {
     /// The file that `hearth cluster backup` wrote.
     file: PathBuf,
-    /// The old cluster's host.key, from its authority/ or from any node's credentials/.
+    /// The old cluster's host.key, from its authority/ folder.
     #[arg(long, value_name = "FILE")]
     host_key: PathBuf,
     #[command(flatten)]
@@ -96,6 +106,7 @@ impl Command {
                 authority,
                 out,
             } => reissue(NodeId(node), &authority, &out),
+            Self::ReplaceKey { authority, node } => replace_key(&authority, &node.client()?),
             Self::Suspend(args) => args.order(Order::Suspend, "The group is suspended."),
             Self::Resume(args) => args.order(Order::Resume, "The group is not suspended."),
             Self::Purge { group, post } => group.order(
@@ -123,7 +134,7 @@ fn back_up(client: &AdminClient, file: &Path) -> Result<()> {
         "Wrote {}: {groups} groups in {size_bytes} bytes.",
         file.display()
     );
-    println!("To restore it you will also need host.key. Keep that apart.");
+    println!("To restore it you will also need authority/host.key. Keep that apart.");
     Ok(())
 }
 
@@ -135,6 +146,38 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
     println!(
         "Wrote the credentials of node {node} into {}.",
         out.display()
+    );
+    Ok(())
+}
+
+fn replace_key(authority: &Path, client: &AdminClient) -> Result<()> {
+    let host = HostKey::load(&authority.join(HOST_KEY))?.key();
+    let status: Value = client.get("/status")?;
+    ensure!(
+        status["host"] == host.public().to_string(),
+        "{} is another cluster's authority",
+        authority.display()
+    );
+    // The node that is asked may have missed the last key, which the authority's folder has.
+    let last = serde_json::from_value::<u32>(status["serial"].clone())?;
+    let last = KeyFile::load(authority).map_or(last, |it| it.warrant.serial.max(last));
+    let file = KeyFile::issue(&host, last);
+    let Spread { away, failed } = client.post("/signing-key", &file)?;
+    let Warrant { serial, key, .. } = file.warrant;
+    println!("The signing key is now {key}, serial {serial}.");
+    for node in away {
+        println!("Node {node} cannot be reached. It takes the key when it is back.");
+    }
+    file.save(authority)?;
+    let failed = failed
+        .iter()
+        .map(|(node, why)| format!("node {node}: {why}"));
+    let failed = failed.collect::<Vec<_>>().join("; ");
+    ensure!(
+        failed.is_empty(),
+        "a node signs with the key but could not keep it ({failed}); copy signing.key from {} into \
+         its credentials",
+        authority.display()
     );
     Ok(())
 }

@@ -59,6 +59,7 @@ impl AdminListener {
             .merge(cluster::admin::actions())
             .route("/epoch", post(actions::epoch))
             .route("/backup", get(actions::backup))
+            .route("/signing-key", post(actions::signing_key))
             .route("/orders", post(actions::order))
             .route_layer(map_request_with_state(self.access, access::to_act));
         let views = Router::new()

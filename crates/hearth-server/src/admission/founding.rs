@@ -120,7 +120,7 @@ impl<'a> Foundings<'a> {
 
     fn check(&self, ticket: &Ticket) -> Result<(), Problem> {
         let open = Run::open(&ticket.submission.run)?;
-        let (author, ours) = (open.run.author, self.node.host_key().public());
+        let (author, ours) = (open.run.author, self.node.host());
         if !matches!(open.edits[0].1.action, Action::Found { host, .. } if host == ours) {
             return Err(ProblemCode::InvalidRequest.because(format!(
                 "this founding names another host; to found a group here, name the key {ours}"

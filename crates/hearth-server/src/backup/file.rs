@@ -22,7 +22,11 @@ pub(super) const DAMAGED: &str = "the backup is damaged";
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
     /// The first.
-    Start { host: PublicKey, shards: u16 },
+    Start {
+        host: PublicKey,
+        serial: u32,
+        shards: u16,
+    },
     /// A snapshot at this index follows. It takes the place of one that did not end.
     Shard(ShardId, u64),
     /// A chunk of it.

@@ -1,7 +1,8 @@
 //! Writing a new cluster whose first node holds a backup.
 //!
-//! The cluster has the old host key and a new authority, so no node of the old one can link to it.
-//! Its first node founds it, as it would an empty one, and the others catch up by snapshot.
+//! The cluster has the old host key, a new signing key and a new authority, so no node of the old
+//! one can link to it. Its first node founds it, as it would an empty one, and the others
+//! catch up by snapshot.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,7 +10,6 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use data_encoding::HEXLOWER;
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Heritage;
 use hearth_replica::consensus::Consensus;
@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use super::file::{DAMAGED, Reader, Record};
 use crate::cluster::{Layout, ensure_empty};
-use crate::credentials::host_seed_in;
+use crate::credentials::{HostKey, write_all};
 use crate::node::Folder;
+use crate::signing::KeyFile;
 use crate::{Config, files, loss};
 
 const NOTE: &str = "restored.json";
@@ -74,12 +75,17 @@ pub(crate) fn restore(
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
     let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
-    let Record::Start { host, shards } = reader.next()? else {
+    let Record::Start {
+        host,
+        serial,
+        shards,
+    } = reader.next()?
+    else {
         bail!(DAMAGED);
     };
-    let seed = host_seed_in(host_key)?;
+    let key = HostKey::load(host_key)?;
     ensure!(
-        hearth_core::SecretKey::from_seed(&seed).public() == host,
+        key.key().public() == host,
         "{} is another cluster's key; give the host.key of the one that was backed up, whose \
          public key is {host}",
         host_key.display()
@@ -92,9 +98,13 @@ pub(crate) fn restore(
     let configs = paths.iter().map(|path| Config::load(path));
     let configs = configs.collect::<Result<Vec<_>>>()?;
     let holders = configs.iter().map(|config| config.credentials.clone());
-    for holder in holders.chain([draft.path().join("authority")]) {
-        let text = HEXLOWER.encode(&seed) + "\n";
-        files::write_private(&holder.join("host.key"), text.as_bytes())?;
+    // The old authority's folder knows of keys that were issued after the backup.
+    let last = KeyFile::load(&files::folder_of(host_key)?);
+    let serial = last.map_or(serial, |last| last.warrant.serial.max(serial));
+    let (authority, shared) = (draft.path().join("authority"), key.for_nodes(serial));
+    write_all(&authority, [key.file()].into())?;
+    for holder in holders.chain([authority]) {
+        write_all(&holder, shared.clone())?;
     }
 
     let data = Folder::lock(&configs[0].data)?;

@@ -54,8 +54,14 @@ impl Taking<'_> {
     async fn run(&mut self) -> Result<()> {
         let node = self.node;
         let all = data_shards(&*current_catalog(node).await?);
-        let (host, shards) = (node.host_key().public(), all.len() as u16);
-        self.send(Record::Start { host, shards }).await?;
+        let (host, shards) = (node.host(), all.len() as u16);
+        let serial = node.signing_key().warrant().serial;
+        self.send(Record::Start {
+            host,
+            serial,
+            shards,
+        })
+        .await?;
         // All wait for their next checkpoint at once.
         let sources = try_join_all(all.iter().map(|shard| source(node, *shard, &[]))).await?;
         for (&shard, (mut from, mut index)) in all.iter().zip(sources) {

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use driver::Input;
 pub(crate) use folder::Folder;
 use foldhash::HashMap;
-use hearth_core::{GroupId, SecretKey};
+use hearth_core::{GroupId, PublicKey, SigningKey};
 use hearth_replica::catalog::{Catalog, Change};
 use hearth_replica::consensus::{Refusal, ReplicaStatus, Route};
 use hearth_replica::machine::{Applied, Checkpointed, Machine};
@@ -107,14 +107,14 @@ impl Node {
         self.credentials.id
     }
 
-    /// The key that signs frames and checkpoints.
-    pub fn host_key(&self) -> &SecretKey {
-        &self.credentials.host_key
+    /// The host's key, which founding edits name.
+    pub fn host(&self) -> PublicKey {
+        self.credentials.keyring.host
     }
 
-    /// A secret for the purpose that `label` names, the same on every node of the cluster.
-    pub fn secret(&self, label: &str) -> [u8; 32] {
-        self.credentials.secret(label)
+    /// The key that signs frames and checkpoints now.
+    pub fn signing_key(&self) -> SigningKey {
+        self.credentials.keyring.key()
     }
 
     /// The data folder. Each part of the server keeps a folder of its own inside.

@@ -13,7 +13,7 @@ use hearth_core::wire::call::{
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
     Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Receipt, Run,
-    SecretKey, Seq, Signed,
+    Seq, Signed, SigningKey,
 };
 use hearth_replica::ShardId;
 use hearth_replica::machine::GroupReader;
@@ -28,7 +28,7 @@ pub(super) struct Answerer<'a> {
     pub(super) group: &'a GroupReader,
     pub(super) shard: ShardId,
     pub(super) bodies: &'a bodies::Bodies,
-    pub(super) host: &'a SecretKey,
+    pub(super) host: &'a SigningKey,
     pub(super) epoch: u32,
     pub(super) stale: bool,
 }

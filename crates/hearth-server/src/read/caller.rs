@@ -1,7 +1,7 @@
 //! One connection or request, and what it has shown about who is asking.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use foldhash::HashSet;
@@ -35,6 +35,8 @@ pub(crate) struct Caller {
     share: Share,
     /// Whether it has shown the operator's pass.
     vouched: AtomicBool,
+    /// The key of the first relay's pass that it showed.
+    relay: OnceLock<PublicKey>,
     /// The hashes of the passes that were found good.
     verified: Mutex<HashSet<Hash>>,
     /// The keys that were let into groups on a confirmed list of members.
@@ -49,6 +51,7 @@ impl Caller {
             origin,
             share: Share::default(),
             vouched: AtomicBool::new(false),
+            relay: OnceLock::new(),
             verified: Mutex::default(),
             admitted: Mutex::default(),
         }
@@ -77,7 +80,8 @@ impl Caller {
 
     /// Checks a pass's challenge and signatures, once for each connection.
     pub(crate) fn verify(&self, pass: &Pass) -> Result<(), Problem> {
-        if self.is_vouched() {
+        self.check_credentials()?;
+        if self.is_vouched() || self.origin == Origin::Node {
             return Ok(());
         }
         let hash = Hash::of(&[&cbor::encode(pass)]);
@@ -94,7 +98,22 @@ impl Caller {
             return Ok(Asker::Anyone);
         };
         self.verify(&pass)?;
-        Ok(self.reads.passes.holder(pass))
+        let (key, asker) = (pass.key, self.reads.passes.holder(pass));
+        if let Asker::Operator = asker {
+            self.relay.get_or_init(|| key);
+            self.check_credentials()?;
+        }
+        Ok(asker)
+    }
+
+    /// Refuses a relay whose credentials are revoked. That must not look like a verdict on its
+    /// readers, who would erase what they hold.
+    pub(crate) fn check_credentials(&self) -> Result<(), Problem> {
+        match self.relay.get() {
+            Some(key) if self.reads.passes.is_revoked(key) => Err(ProblemCode::Unavailable
+                .because("the relay's credentials are revoked; use another server")),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses another node that asks about a group which this one would have to ask about too.

@@ -68,6 +68,8 @@ impl Reads {
             challenge: self.passes.challenge(SystemTime::now()),
             credit,
             epoch: None,
+            warrant: self.passes.warrant(),
+            revoked: self.passes.revoked(),
         }
     }
 

@@ -3,12 +3,18 @@
 //! A challenge is a time and a nonce under a secret that all of a host's nodes and relays share.
 //! So any of them can check a challenge that another gave out, and none stores anything.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use anyhow::ensure;
 use aws_lc_rs::hmac;
-use hearth_core::wire::{Pass, Problem, ProblemCode};
-use hearth_core::{Blob, Device, Hash, PublicKey, SecretKey};
+use hearth_core::wire::{Hello, Pass, Problem, ProblemCode};
+use hearth_core::{Blob, Device, Did, Hash, PublicKey, SecretKey, Warrant};
+use parking_lot::RwLock;
+
+use crate::credentials::Secret;
+use crate::node::Node;
 
 /// How far a challenge's time may lie from the checker's, either way, since clocks differ.
 const LIFETIME: Duration = Duration::from_secs(600);
@@ -31,15 +37,38 @@ pub(crate) enum Asker {
 pub(crate) struct Passes {
     host: PublicKey,
     secret: hmac::Key,
-    /// The host's key, or a key that it granted. Either speaks for the operator.
+    /// A relay's key, which the host's key granted. A node has no grant: its link shows who it is.
     operator: Device,
+    orders: Orders,
+}
+
+/// Where the operator's latest word on keys comes from.
+#[derive(Clone)]
+enum Orders {
+    Node(Arc<Node>),
+    Relay(Arc<RwLock<Heard>>),
+}
+
+/// What a relay's upstreams have said in their greetings.
+#[derive(Default)]
+struct Heard {
+    warrant: Option<Warrant>,
+    revoked: BTreeSet<PublicKey>,
 }
 
 impl Passes {
-    /// A node's, from the host's key.
-    pub(crate) fn of_host(host: &SecretKey) -> Self {
-        let operator = Device::root(host.clone());
-        Self::new(host.public(), &Self::secret_of(host), operator)
+    /// A node's, from its credentials.
+    pub(crate) fn of_node(node: &Arc<Node>) -> Self {
+        let operator = Device {
+            author: Did::of(&node.host()),
+            key: SecretKey::from_seed(&rand::random()),
+            grant: None,
+        };
+        let secret = Self::secret_of(&node.credentials.secret);
+        Self {
+            orders: Orders::Node(node.clone()),
+            ..Self::new(node.host(), &secret, operator)
+        }
     }
 
     /// A relay's, from its credentials.
@@ -48,16 +77,63 @@ impl Passes {
             host,
             secret: hmac::Key::new(hmac::HMAC_SHA256, &secret.0),
             operator,
+            orders: Orders::Relay(Arc::default()),
         }
     }
 
-    /// The secret under a host's challenges. Ed25519 signs the same way each time, and nothing
-    /// else signs this label, so only the key's holders can work it out.
-    pub(crate) fn secret_of(host: &SecretKey) -> Hash {
-        Hash::of(&[&host.sign(&Hash::of(&[b"hearth.challenge.1\0"])).0])
+    /// The secret under a host's challenges.
+    pub(crate) fn secret_of(cluster: &Secret) -> Hash {
+        cluster.of("challenges")
     }
 
-    /// The key that signs frames and checkpoints.
+    /// Takes in an upstream's greeting, and says why that upstream is of no use, if it is not.
+    pub(crate) fn hear(&self, hello: &Hello) -> anyhow::Result<()> {
+        ensure!(
+            hello.host == self.host,
+            "it belongs to another host than these credentials do"
+        );
+        if let Orders::Relay(heard) = &self.orders {
+            let warrant = hello.warrant.filter(|it| it.verify(self.host).is_ok());
+            let heard = &mut *heard.write();
+            heard.warrant = heard
+                .warrant
+                .into_iter()
+                .chain(warrant)
+                .max_by_key(|it| it.serial);
+            heard.revoked.extend(&hello.revoked);
+        }
+        ensure!(
+            !self.is_revoked(&self.operator.key.public()),
+            "this relay's credentials are revoked"
+        );
+        Ok(())
+    }
+
+    /// The warrant of the newest signing key.
+    pub(crate) fn warrant(&self) -> Option<Warrant> {
+        match &self.orders {
+            Orders::Node(node) => Some(node.signing_key().warrant()),
+            Orders::Relay(heard) => heard.read().warrant,
+        }
+    }
+
+    /// The keys of the revoked relays.
+    pub(crate) fn revoked(&self) -> Vec<PublicKey> {
+        self.with_revoked(|keys| keys.iter().copied().collect())
+    }
+
+    pub(crate) fn is_revoked(&self, relay: &PublicKey) -> bool {
+        self.with_revoked(|keys| keys.contains(relay))
+    }
+
+    fn with_revoked<T>(&self, read: impl FnOnce(&BTreeSet<PublicKey>) -> T) -> T {
+        match &self.orders {
+            Orders::Node(node) => read(&node.catalog().orders().revoked),
+            Orders::Relay(heard) => read(&heard.read().revoked),
+        }
+    }
+
+    /// The host's key.
     pub(crate) fn host(&self) -> PublicKey {
         self.host
     }
@@ -121,7 +197,8 @@ mod tests {
     use super::*;
 
     fn host(seed: u8) -> Passes {
-        Passes::of_host(&SecretKey::from_seed(&[seed; 32]))
+        let host = SecretKey::from_seed(&[seed; 32]);
+        Passes::new(host.public(), &Hash([seed; 32]), Device::root(host))
     }
 
     fn pass(at: &Passes, challenge: Blob) -> Pass {

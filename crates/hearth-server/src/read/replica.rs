@@ -49,7 +49,7 @@ impl Replicas {
         turns: Turns,
     ) -> Arc<Self> {
         Arc::new(Self {
-            passes: Passes::of_host(node.host_key()),
+            passes: Passes::of_node(&node),
             node,
             bodies,
             dialer,
@@ -176,7 +176,7 @@ impl Replica {
                 group,
                 shard: replica.shard,
                 bodies: &replica.all.bodies,
-                host: replica.all.node.host_key(),
+                host: &replica.all.node.signing_key(),
                 epoch: replica.epoch(),
                 stale,
             };
@@ -224,7 +224,7 @@ impl Replica {
     pub(crate) fn checkpoint(&self) -> Result<Option<Signed<Checkpoint>>, Problem> {
         self.read_now(|replica, group| {
             let checkpoint = group.checkpoint(replica.epoch()).map_err(unreadable)?;
-            Ok(checkpoint.map(|it| Signed::new(&it, replica.all.node.host_key())))
+            Ok(checkpoint.map(|it| Signed::new(&it, &replica.all.node.signing_key())))
         })
     }
 
@@ -253,7 +253,7 @@ impl Replica {
     }
 
     pub(crate) fn seal(&self, unsealed: &Unsealed) -> Option<Frame> {
-        let host = self.all.node.host_key();
+        let host = &self.all.node.signing_key();
         Frame::seal(self.group, self.epoch(), unsealed.outgoing(), host)
     }
 

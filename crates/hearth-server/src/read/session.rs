@@ -166,6 +166,15 @@ impl Session {
         self.calls.spawn_on(ready, &self.caller.reads.runtime);
     }
 
+    /// Drops all that was asked for, and says why if there was anything.
+    fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
+        let old = std::mem::replace(self, Self::new(self.caller.clone()));
+        if old.streams.is_empty() && old.calls.is_empty() {
+            return Poll::Pending;
+        }
+        Poll::Ready(ServerMessage::Error(problem).encode().into())
+    }
+
     fn poll_head(&mut self, cx: &mut Context) -> Option<Bytes> {
         while let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx) {
             if let Some(head) = answer {
@@ -196,6 +205,9 @@ impl Part for Session {
 
     /// Heads and replies go first: there are only as many as the client asked for.
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        if let Err(problem) = self.caller.check_credentials() {
+            return self.dismiss(problem);
+        }
         if let Some(head) = self.poll_head(cx) {
             return Poll::Ready(head.into());
         }

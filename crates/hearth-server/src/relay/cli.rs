@@ -6,11 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use hearth_client::{Address, Network};
+use hearth_replica::catalog::Order;
+use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Relay, RelayConfig, RelayCredentials};
+use crate::admin::{self, AdminArgs};
 use crate::cli::{self, TlsArgs};
-use crate::{Config, admin};
 
 /// Takes the load of many readers off the group servers.
 #[derive(Debug, Args)]
@@ -23,12 +25,20 @@ pub struct RelayArgs {
 enum Command {
     /// Writes credentials for a relay. Whoever has them can read every group of the cluster.
     Credentials {
-        /// The configuration of any node of the cluster.
-        #[arg(long, value_name = "FILE")]
-        node: PathBuf,
+        /// The authority/ folder that `hearth cluster init` wrote.
+        #[arg(long, value_name = "FOLDER")]
+        authority: PathBuf,
         /// The file to write.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+    },
+    /// Refuses a relay's credentials from now on, at every node and relay.
+    Revoke {
+        /// The credentials' file, or the key that was printed when they were made or used.
+        #[arg(value_name = "FILE|KEY")]
+        credentials: String,
+        #[command(flatten)]
+        node: AdminArgs,
     },
     /// Runs a relay, until SIGTERM or Ctrl-C.
     Run(RunArgs),
@@ -59,8 +69,19 @@ impl RelayArgs {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
         match self.command {
-            Command::Credentials { node, out } => {
-                RelayCredentials::issue(&Config::load(&node)?)?.save(&out)
+            Command::Credentials { authority, out } => {
+                let credentials = RelayCredentials::issue(&authority)?;
+                credentials.save(&out)?;
+                println!("Wrote {}. Its key is {}.", out.display(), credentials.key());
+                Ok(())
+            }
+            Command::Revoke { credentials, node } => {
+                let in_file = |_| RelayCredentials::load(credentials.as_ref()).map(|it| it.key());
+                let key = credentials.parse().or_else(in_file)?;
+                node.client()?
+                    .post::<Value>("/orders", &Order::RevokeRelay(key))?;
+                println!("The credentials with the key {key} are revoked.");
+                Ok(())
             }
             Command::Run(args) => run(args.config()?),
         }
@@ -98,6 +119,7 @@ fn run(config: RelayConfig) -> Result<()> {
     runtime.enable_all().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        tracing::info!(key = %config.credentials.key(), "using credentials");
         let relay = Relay::start(config)?;
         println!("ready: relaying on {}", relay.address());
         tokio::select! {

@@ -9,8 +9,7 @@ use anyhow::{Context, Result};
 use hearth_core::{Device, Did, Hash, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
-use crate::credentials::Credentials;
+use crate::credentials::{HOST_KEY, HostKey};
 use crate::read::Passes;
 
 /// A key that the host's key has granted, as a member's root key grants a device. It can read
@@ -27,16 +26,22 @@ pub struct RelayCredentials {
 }
 
 impl RelayCredentials {
-    /// New credentials, from those of the node that `node` configures.
-    pub fn issue(node: &Config) -> Result<Self> {
-        let host = Credentials::load(&node.credentials)?.host_key;
+    /// New credentials, from the host's key in the folder `authority`.
+    pub fn issue(authority: &Path) -> Result<Self> {
+        let file = HostKey::load(&authority.join(HOST_KEY))?;
+        let host = file.key();
         let seed = rand::random();
         Ok(Self {
             host: host.public(),
-            challenges: Passes::secret_of(&host),
+            challenges: Passes::secret_of(&file.secret()),
             seed: Hash(seed),
             grant: Device::grant(&host, SecretKey::from_seed(&seed).public()),
         })
+    }
+
+    /// The key by which they are revoked.
+    pub fn key(&self) -> PublicKey {
+        SecretKey::from_seed(&self.seed.0).public()
     }
 
     /// Reads the file at `path`.

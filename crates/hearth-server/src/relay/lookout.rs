@@ -23,8 +23,8 @@ const GREETING_PERIOD: Duration = Duration::from_secs(1);
 /// The least time between two sendings of headers, in which those of one group are merged.
 const GATHER: Duration = Duration::from_millis(50);
 
-/// A frame's epoch and last number.
-type Reach = (u32, Seq);
+/// A frame's key, epoch and last number. A replaced key must not crowd out the one in use.
+type Reach = (u32, u32, Seq);
 
 /// What a relay knows of the host's epoch, and has been shown by its readers.
 pub(super) struct Lookout {
@@ -88,7 +88,7 @@ impl Lookout {
 
     fn take(&self, signed: Signed<FrameHeader>) -> Option<()> {
         let header = signed.unverified().ok()?;
-        let reach = (header.epoch, header.last);
+        let reach = (signed.serial(), header.epoch, header.last);
         let is_news = |unsent: &HashMap<_, (_, _)>| {
             (unsent.get(&header.group)).is_none_or(|(known, _)| *known < reach)
         };

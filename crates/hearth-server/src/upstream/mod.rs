@@ -101,10 +101,7 @@ impl Upstream {
         let Some(ServerMessage::Hello(hello)) = ServerMessage::decode(first.as_payload())? else {
             anyhow::bail!("it did not say hello");
         };
-        anyhow::ensure!(
-            hello.host == self.passes.host(),
-            "it belongs to another host than these credentials do"
-        );
+        self.passes.hear(&hello)?;
         Ok((socket, hello))
     }
 

@@ -164,6 +164,7 @@ async fn a_member_audits_a_private_group_and_follows_on_from_there() {
         let request = Request {
             network: network(&cluster),
             host: None,
+            serial: 0,
             group: group.id,
             member: Some(member),
             evidence: true,

@@ -81,7 +81,7 @@ async fn an_empty_folder_never_founds_a_cluster() {
 #[test]
 fn a_cluster_is_never_written_over_another() {
     let cluster = Cluster::write(1, |_| {});
-    let key = cluster.configs[&1].credentials.join("host.key");
+    let key = cluster.configs[&1].credentials.join("signing.key");
     let before = fs::read(&key).unwrap();
     let node: Addresses = format!("{0},{0},{0}", free_address()).parse().unwrap();
     let error = Layout::new(vec![node])

@@ -118,5 +118,5 @@ async fn no_key_crosses_the_network_in_the_clear() {
     let heard = heard.await.unwrap();
     let file = |name| std::fs::read_to_string(cluster.configs[&2].credentials.join(name)).unwrap();
     assert!(heard.contains(&file("ca.pem")));
-    assert!(!heard.contains(file("host.key").trim()) && !heard.contains(&file("node.key")));
+    assert!(!heard.contains(file("cluster.secret").trim()) && !heard.contains(&file("node.key")));
 }

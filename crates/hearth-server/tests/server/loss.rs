@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage};
-use hearth_core::{FrameHeader, SecretKey, Signed, Wait};
+use hearth_core::{FrameHeader, SecretKey, Signed, SigningKey, Wait};
 
 use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually};
@@ -141,14 +141,26 @@ async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new
     let genuine = header_after(&cluster, group, 2).await;
     restore(&mut cluster).await;
 
-    // Neither a forged header nor a true one that the group has reached stops anything.
+    // A header stops nothing if it is forged, is under a replaced key, or has been reached.
     let claim = FrameHeader {
         group: other.id,
         ..genuine.unverified().unwrap()
     };
     let forged = Signed::new(&claim, &SecretKey::from_seed(&[1; 32]));
+    let host = fs::read_to_string(cluster.folder.path().join("authority/host.key")).unwrap();
+    let host = data_encoding::HEXLOWER
+        .decode(host.trim().as_bytes())
+        .unwrap();
+    let host = SecretKey::from_seed(&host.try_into().unwrap());
+    let replaced = SigningKey::issue(&host, genuine.serial() - 1, SecretKey::from_seed(&[1; 32]));
+    let replaced = Signed::new(&claim, &replaced);
     let mut reader = cluster.connect(2).await;
-    for header in [forged, header_after(&cluster, other, 0).await, genuine] {
+    for header in [
+        forged,
+        replaced,
+        header_after(&cluster, other, 0).await,
+        genuine,
+    ] {
         reader.send(ClientMessage::Seen(header)).await;
     }
     for node in 1..=3 {

@@ -27,7 +27,7 @@ fn network(addresses: &[SocketAddr]) -> Network {
 impl Cluster {
     pub(crate) fn relay(&self, upstreams: &[SocketAddr]) -> Relay {
         let config = RelayConfig {
-            credentials: RelayCredentials::issue(&self.configs[&1]).unwrap(),
+            credentials: RelayCredentials::issue(&self.folder.path().join("authority")).unwrap(),
             upstreams: network(upstreams),
             listen: "127.0.0.1:0".parse().unwrap(),
             tls: None,

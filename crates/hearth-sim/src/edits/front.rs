@@ -55,6 +55,8 @@ impl Front {
             challenge: Blob::default(),
             credit: CREDIT,
             epoch: None,
+            warrant: None,
+            revoked: Vec::new(),
         };
         Self {
             node,

@@ -50,7 +50,7 @@ impl Drop for Follower {
 }
 
 /// Restores into `restored/`, with the addresses that the nodes had. Returns the error, if any.
-fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
+pub(crate) fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
     let mut command = Cli::new(dev.dir()).command(&["cluster", "restore", "--anyone-may-found"]);
     command.arg(backup).arg("--host-key").arg(host_key);
     command.arg("--dir").arg(dev.dir().join("restored"));

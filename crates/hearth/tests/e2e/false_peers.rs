@@ -128,16 +128,16 @@ fn a_server_that_cannot_confirm_its_members_gives_an_unchosen_peer_nothing_priva
 
 /// What a peer answers with. Where it has nothing, it answers truly that it has nothing.
 #[derive(Default)]
-struct Lies {
-    frames: Vec<Frame>,
-    receipts: Vec<Signed<Receipt>>,
-    items: Vec<Item>,
-    bodies: Vec<Body>,
+pub(crate) struct Lies {
+    pub(crate) frames: Vec<Frame>,
+    pub(crate) receipts: Vec<Signed<Receipt>>,
+    pub(crate) items: Vec<Item>,
+    pub(crate) bodies: Vec<Body>,
 }
 
 impl Lies {
     /// Returns whether the server heard them out.
-    fn tell(self, server: &Cli, device: &Device, group: GroupId) -> bool {
+    pub(crate) fn tell(self, server: &Cli, device: &Device, group: GroupId) -> bool {
         let stamp = |item: &Item| Stamp {
             id: Run::open(&item.run).unwrap().edits[0].0,
             marks: 0,

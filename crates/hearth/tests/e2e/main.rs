@@ -10,6 +10,7 @@ mod duties;
 mod erasure;
 mod false_peers;
 mod harness;
+mod host_keys;
 mod keys;
 mod moderation;
 mod offline;

@@ -89,10 +89,12 @@ fn a_rolling_restart_loses_nothing_and_the_logs_hold_no_secret() {
 
     dev.order("node-1", &["resume", group]);
     assert!(dev.files_holding("logs", "confidential").is_empty());
-    for secret in ["host.key", "admin.token", "node.key"] {
+    for secret in ["signing.key", "cluster.secret", "admin.token", "node.key"] {
         let path = dev.process("node-1").dir.join("credentials").join(secret);
         let text = fs::read_to_string(path).unwrap();
-        let line = text.lines().find(|line| !line.starts_with('-')).unwrap();
+        let is_secret = |line: &&str| !line.starts_with('-') && !line.starts_with("host =");
+        let line = text.lines().find(is_secret).unwrap();
+        let line = line.split('"').nth(1).unwrap_or(line);
         assert!(dev.files_holding("logs", line).is_empty());
     }
     let log = fs::read_to_string(dev.dir().join("logs/node-1.log")).unwrap();

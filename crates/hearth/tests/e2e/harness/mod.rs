@@ -3,6 +3,7 @@
 mod cli;
 mod mock_peer;
 mod operator;
+mod relay;
 mod scenes;
 mod slow_link;
 

@@ -1,0 +1,180 @@
+//! The key that nodes sign with, and how a new one reaches them all.
+//!
+//! The operator gives a new key to one node. Every node offers its own to each node that it links
+//! to, and takes any that has a higher serial and the host's warrant. So a node that was away
+//! catches up by itself, and the key never enters the catalog, a data folder or a backup.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant};
+use hearth_replica::NodeId;
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::node::{Node, Request};
+
+/// The key's file among a node's credentials.
+pub(crate) const FILE: &str = "signing.key";
+/// How often a node looks for others that it has not offered its key to.
+const OFFER_PERIOD: Duration = Duration::from_millis(200);
+
+/// A signing key as it is stored and sent.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct KeyFile {
+    pub(crate) host: PublicKey,
+    seed: Hash,
+    pub(crate) warrant: Warrant,
+}
+
+impl Request for KeyFile {
+    const NAME: &'static str = "signing key";
+    /// Why the node does not now have this key, or a later one, on its disk.
+    type Reply = Option<String>;
+}
+
+impl KeyFile {
+    /// A new key, with a serial above `last`.
+    pub(crate) fn issue(host: &SecretKey, last: u32) -> Self {
+        // The time keeps it above keys that a restored backup has not heard of.
+        let now_s = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .map_or(0, |it| it.as_secs());
+        let (seed, serial) = (rand::random(), last.saturating_add(1).max(now_s as u32));
+        Self {
+            host: host.public(),
+            seed: Hash(seed),
+            warrant: SigningKey::issue(host, serial, SecretKey::from_seed(&seed)).warrant(),
+        }
+    }
+
+    pub(crate) fn text(&self) -> String {
+        toml::to_string(self).expect("plain data")
+    }
+
+    pub(crate) fn load(folder: &Path) -> Result<Self> {
+        // The parser's own message would quote the secret.
+        let parsed = toml::from_str(&fs::read_to_string(folder.join(FILE)).context(FILE)?);
+        parsed.ok().with_context(|| format!("{FILE} is damaged"))
+    }
+
+    pub(crate) fn save(&self, folder: &Path) -> Result<()> {
+        let path = folder.join(FILE);
+        files::write_private(&path, self.text().as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn open(&self, host: PublicKey) -> Result<SigningKey, Invalid> {
+        SigningKey::new(host, SecretKey::from_seed(&self.seed.0), self.warrant)
+    }
+}
+
+/// A node's signing key.
+pub(crate) struct Keyring {
+    pub(crate) host: PublicKey,
+    folder: PathBuf,
+    current: RwLock<(KeyFile, SigningKey)>,
+    /// The serial of the key on the disk. It is locked while that is written.
+    saved: Mutex<u32>,
+}
+
+impl Keyring {
+    pub(crate) fn load(folder: &Path) -> Result<Self> {
+        let file = KeyFile::load(folder)?;
+        let key = file.open(file.host).context(FILE)?;
+        Ok(Self {
+            host: file.host,
+            folder: folder.into(),
+            saved: file.warrant.serial.into(),
+            current: (file, key).into(),
+        })
+    }
+
+    pub(crate) fn key(&self) -> SigningKey {
+        self.current.read().1.clone()
+    }
+
+    /// A key that cannot be saved is used all the same, since readers will soon refuse the old one.
+    fn take(&self, file: KeyFile) -> Result<()> {
+        let (key, serial) = (file.open(self.host)?, file.warrant.serial);
+        let mut saved = self.saved.lock();
+        if serial > self.key().warrant().serial {
+            *self.current.write() = (file, key);
+            tracing::info!(serial, "signing with a new key");
+        }
+        let file = self.current.read().0.clone();
+        if file.warrant.serial > *saved {
+            file.save(&self.folder)
+                .inspect_err(|error| tracing::error!("{error:#}"))?;
+            *saved = file.warrant.serial;
+        }
+        Ok(())
+    }
+}
+
+/// Has the node take newer keys from its peers, and offer them its own.
+pub(crate) fn start(node: &Arc<Node>) {
+    let taker = node.clone();
+    node.peers().on_request(move |_, file: KeyFile| {
+        let taker = taker.clone();
+        let taken = tokio::task::spawn_blocking(move || taker.credentials.keyring.take(file));
+        async {
+            let taken = taken.await.unwrap_or_else(|stopped| Err(stopped.into()));
+            taken.err().map(|error| format!("{error:#}"))
+        }
+    });
+    tokio::spawn(keep_offering(node.clone()));
+}
+
+async fn keep_offering(node: Arc<Node>) {
+    let (mut offered, mut since) = (BTreeSet::new(), (0, 0));
+    loop {
+        let file = node.credentials.keyring.current.read().0.clone();
+        // A link that has been opened anew may lead to a node that has restarted.
+        let now = (file.warrant.serial, node.peers().openings());
+        if std::mem::replace(&mut since, now) != now {
+            offered.clear();
+        }
+        // Only the catalog can say that a node has not been removed.
+        let (catalog, mut peers) = (node.catalog(), node.peers().linked());
+        peers.retain(|peer| catalog.nodes().contains_key(peer) && !offered.contains(peer));
+        let offer = async |peer| node.peers().ask(peer, &file).await.ok().map(|_| peer);
+        offered.extend(
+            join_all(peers.into_iter().map(offer))
+                .await
+                .into_iter()
+                .flatten(),
+        );
+        tokio::time::sleep(OFFER_PERIOD).await;
+    }
+}
+
+/// What became of a key that the operator gave.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Spread {
+    /// The nodes that could not be reached.
+    pub(crate) away: Vec<NodeId>,
+    /// Those that could not keep it, and why.
+    pub(crate) failed: Vec<(NodeId, String)>,
+}
+
+/// Gives `file` to every node, this one too.
+pub(crate) async fn spread(node: &Node, file: &KeyFile) -> Result<Spread, Invalid> {
+    file.open(node.host())?;
+    let offer = async |peer: &NodeId| (*peer, node.peers().ask(*peer, file).await);
+    let mut spread = Spread::default();
+    for (peer, reply) in join_all(node.catalog().nodes().keys().map(offer)).await {
+        match reply {
+            Ok(failure) => spread.failed.extend(failure.map(|why| (peer, why))),
+            Err(_) => spread.away.push(peer),
+        }
+    }
+    Ok(spread)
+}
