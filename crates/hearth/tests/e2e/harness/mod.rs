@@ -197,7 +197,18 @@ impl Dev {
     /// Sends a signal to one process, such as `STOP` and `CONT`.
     pub(crate) fn signal(&self, name: &str, signal: Signal) {
         // It may have ended by itself.
-        let _ = kill_process(self.pid(name), signal);
+        let pid = self.pid(name);
+        let _ = kill_process(pid, signal);
+        // On a busy machine, some threads run on for a while after the signal.
+        let runs = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("stat")).is_ok_and(|stat| !stat.contains(") T "))
+        };
+        let tasks = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+        if signal == Signal::STOP {
+            eventually("it is frozen", || {
+                !tasks().into_iter().flatten().flatten().any(runs)
+            });
+        }
     }
 
     /// The id of a running process.
