@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::Did;
+use ip_network::IpNetwork;
 use serde::{Deserialize, Serialize};
 
+use crate::api::Limits;
 use crate::files::folder_of;
 
 /// A node's settings. In the file, paths are relative to the file's folder.
@@ -31,6 +33,12 @@ pub struct Config {
     pub anyone_may_found: bool,
     /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
     pub behind_proxy: bool,
+    /// The most connections from one IPv4 address or IPv6 /64, unless a proxy is in front.
+    pub connections_per_address: u32,
+    /// The networks where that does not apply.
+    pub trusted_networks: Vec<IpNetwork>,
+    /// The memory for all the long messages that clients have begun to send.
+    pub half_received_mib: u32,
     /// The size that the write-ahead log is compacted down to.
     pub log_mib: u32,
     /// The same while a peer is away. One that misses more catches up by snapshot.
@@ -58,6 +66,7 @@ impl Default for Config {
     fn default() -> Self {
         let loopback = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let consensus = hearth_replica::consensus::Config::default();
+        let limits = Limits::default();
         Self {
             data: "data".into(),
             credentials: "credentials".into(),
@@ -67,6 +76,9 @@ impl Default for Config {
             founders: Vec::new(),
             anyone_may_found: false,
             behind_proxy: false,
+            connections_per_address: limits.connections_per_address,
+            trusted_networks: limits.trusted_networks,
+            half_received_mib: limits.half_received_mib,
             log_mib: (consensus.log_bytes >> 20) as u32,
             lagging_log_mib: (consensus.lagging_log_bytes >> 20) as u32,
             body_cache_mib: 4096,
@@ -121,7 +133,16 @@ impl Config {
             (1..=self.lagging_log_mib).contains(&self.log_mib),
             "`log_mib` must be at least 1, and at most `lagging_log_mib`"
         );
-        Ok(())
+        self.limits().check()
+    }
+
+    /// What clients may take.
+    pub(crate) fn limits(&self) -> Limits {
+        Limits {
+            connections_per_address: self.connections_per_address,
+            trusted_networks: self.trusted_networks.clone(),
+            half_received_mib: self.half_received_mib,
+        }
     }
 
     /// The budgets for consensus.
@@ -184,6 +205,7 @@ mod tests {
     fn unsafe_settings_are_refused() {
         assert!(refusal("listen = '0.0.0.0:1'").contains("needs TLS"));
         assert!(refusal("admin_listen = '0.0.0.0:1'").contains("loopback"));
+        assert!(refusal("half_received_mib = 1").contains("at least 2"));
         assert!(refusal("credentials = 'data/keys'").contains("move it out"));
     }
 }

@@ -7,8 +7,10 @@ use anyhow::Result;
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use hearth_core::Did;
+use ip_network::IpNetwork;
 
 use crate::Config;
+use crate::api::Limits;
 use crate::cli::TlsArgs;
 
 #[derive(Debug, Args)]
@@ -53,12 +55,45 @@ pub(crate) struct Overrides {
     lagging_log_mib: Option<u32>,
     #[command(flatten)]
     tls: TlsArgs,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+/// What clients may take of a node or a relay.
+#[derive(Debug, Args)]
+pub(crate) struct LimitArgs {
+    /// The most connections from one IPv4 address or IPv6 /64.
+    #[arg(long, value_name = "N", env = "HEARTH_CONNECTIONS_PER_ADDRESS")]
+    connections_per_address: Option<u32>,
+    /// The networks where that does not apply. With no value, there are none.
+    #[arg(long, value_name = "CIDR,...", env = "HEARTH_TRUSTED_NETWORKS")]
+    #[arg(value_delimiter = ',', num_args = 0..=1)]
+    trusted_networks: Option<Vec<IpNetwork>>,
+    /// The memory for all the long messages that clients have begun to send.
+    #[arg(long, value_name = "MIB", env = "HEARTH_HALF_RECEIVED_MIB")]
+    half_received_mib: Option<u32>,
+}
+
+impl LimitArgs {
+    pub(crate) fn apply(self, old: Limits) -> Limits {
+        Limits {
+            connections_per_address: self
+                .connections_per_address
+                .unwrap_or(old.connections_per_address),
+            trusted_networks: self.trusted_networks.unwrap_or(old.trusted_networks),
+            half_received_mib: self.half_received_mib.unwrap_or(old.half_received_mib),
+        }
+    }
 }
 
 impl Overrides {
     pub(crate) fn apply(self, mut file: Config) -> Result<Config> {
         self.tls.apply(&mut file)?;
+        let limits = self.limits.apply(file.limits());
         Ok(Config {
+            connections_per_address: limits.connections_per_address,
+            trusted_networks: limits.trusted_networks,
+            half_received_mib: limits.half_received_mib,
             data: absolute(self.data.unwrap_or(file.data))?,
             credentials: absolute(self.credentials.unwrap_or(file.credentials))?,
             listen: self.listen.unwrap_or(file.listen),

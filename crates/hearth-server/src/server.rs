@@ -99,7 +99,12 @@ impl Running {
 
         let opened = Opened::open(config, pressure)?;
         let node = opened.node.clone();
-        let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+        let listener = Listener::bind(
+            config.listen,
+            config.tls.as_ref(),
+            &config.limits(),
+            config.behind_proxy,
+        )?;
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start()?;
         let turns = Turns::new(send_threads.handle().clone());
@@ -144,6 +149,7 @@ impl Running {
             node: host.node.clone(),
             admission: host.admission.clone(),
             steward,
+            places: listener.places.clone(),
             feeds: host.reads.feeds.clone(),
         }));
         runtime.spawn(listener.serve(host.clone()));

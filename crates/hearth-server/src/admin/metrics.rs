@@ -27,6 +27,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     let behind = catalog.placements().keys().filter(is_behind).count();
     let audiences = admin.feeds.audiences();
     let largest = audiences.iter().map(|(_, readers)| *readers).max();
+    let clients = admin.places.occupancy();
     let disk = rustix::fs::statvfs(node.data_path());
     let free_bytes = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);
 
@@ -47,9 +48,21 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ("largest_audience", "The most readers of a group, here or on a relay", largest.unwrap_or(0)),
         ("unanswered_bytes", "The memory that submissions take", load.unanswered_bytes),
         ("draining_connections", "The connections with backlog unanswered", load.draining),
+        ("connections", "Clients' open connections", clients.open),
+        ("half_received_bytes", "Long messages that have begun to arrive", clients.half_received_bytes),
         ("disk_free_bytes", "The room on the data folder's disk", free_bytes as usize),
     ];
     let counters = [
+        (
+            "refused_connections",
+            "Closed for want of a place",
+            clients.refused,
+        ),
+        (
+            "evicted_connections",
+            "Closed in mid-message",
+            clients.evicted,
+        ),
         ("entries", "Entries that this node applied", SAVED.get()),
         ("rejections", "Rejections that it applied", REJECTED.get()),
         (

@@ -23,8 +23,8 @@ pub use self::access::token;
 pub use self::client::{AdminArgs, AdminClient};
 use crate::Config;
 use crate::admission::Admission;
-use crate::api::Listener;
 use crate::api::xrpc::Failure;
+use crate::api::{Listener, Places};
 use crate::cluster::{self, Steward};
 use crate::feed::Feeds;
 use crate::node::Node;
@@ -36,6 +36,8 @@ pub(crate) struct Admin {
     pub(crate) admission: Arc<Admission>,
     pub(crate) steward: Arc<Steward>,
     pub(crate) feeds: Arc<Feeds>,
+    /// The clients' connections.
+    pub(crate) places: Arc<Places>,
 }
 
 /// The bound admin port.
@@ -49,7 +51,7 @@ impl AdminListener {
         let is_local = config.admin_listen.ip().is_loopback();
         let tls = config.tls.as_ref().filter(|_| !is_local);
         Ok(Self {
-            listener: Listener::bind(config.admin_listen, tls)?,
+            listener: Listener::bind(config.admin_listen, tls, &config.limits(), false)?,
             access: Access::new(&token(config)?, is_local),
         })
     }

@@ -14,7 +14,10 @@ use crate::node::Node;
 
 pub(super) async fn status(
     State(Admin {
-        node, admission, ..
+        node,
+        admission,
+        places,
+        ..
     }): State<Admin>,
 ) -> Json<Value> {
     let (status, catalog) = (node.status().await, node.catalog());
@@ -37,6 +40,7 @@ pub(super) async fn status(
         "linked": node.peers().linked(),
         "groups": catalog.groups().len(),
         "shards": shards.collect::<Value>(),
+        "connections": places.occupancy(),
         "admission": admission.load(),
     }))
 }

@@ -6,6 +6,7 @@
 use std::any::Any;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
+use super::places::Place;
 use super::plain::Plain;
 use super::{Outgoing, Part, Service};
 
@@ -50,6 +52,8 @@ impl From<Error> for End {
 struct Connection<S> {
     socket: WebSocketStream<S>,
     parts: Vec<Box<dyn Part>>,
+    /// Absent on a link between nodes.
+    place: Option<Arc<Place>>,
     unsent_pongs: usize,
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
@@ -57,7 +61,7 @@ struct Connection<S> {
     is_placed: bool,
 }
 
-pub(super) async fn serve<S>(stream: S, service: &dyn Service)
+pub(super) async fn serve<S>(stream: S, service: &dyn Service, place: Option<Arc<Place>>)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
@@ -65,6 +69,7 @@ where
     let mut connection = Connection {
         socket: ServerBuilder::new().limits(limits).serve(stream),
         parts: service.parts(),
+        place,
         unsent_pongs: 0,
         silences: 0,
         is_placed: false,
@@ -117,6 +122,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
 
     /// Reads and writes. It is ready if there is more to do at once.
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
+        // A connection that is full reads nothing, and would not learn of it from its socket.
+        if (self.place.as_ref()).is_some_and(|place| place.meter.check().is_err()) {
+            return Poll::Ready(Err(End::Gone));
+        }
         let more_to_read = self.read(cx)?;
         if !self.is_placed
             && let Some(threads) = self.parts.iter().find_map(|part| part.threads())
@@ -160,6 +169,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             } else if message.is_close() {
                 self.parts.clear();
             } else if message.is_binary() {
+                if let Some(place) = &self.place {
+                    place.meter.finish(message.as_payload().len(), cx.waker());
+                }
                 match ClientMessage::decode(message.as_payload()) {
                     Ok(Some(message)) => self.receive(message)?,
                     Ok(None) => {}
@@ -171,8 +183,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     }
 
     fn receive(&mut self, message: ClientMessage) -> Result<(), End> {
-        let mut parts = self.parts.iter_mut();
-        match parts.try_fold(message, |message, part| part.receive(message)) {
+        let vouches = matches!(message, ClientMessage::Vouch(_));
+        let left = (self.parts.iter_mut()).try_fold(message, |message, part| part.receive(message));
+        if vouches && self.parts.iter().any(|part| part.is_relay()) {
+            self.place.iter().for_each(|place| place.give_to_relay());
+        }
+        match left {
             // Only a node that reads for its own clients shows a header where nobody checks it.
             None | Some(ClientMessage::Seen(_)) => Ok(()),
             Some(ClientMessage::Error(_)) => Err(End::Gone),

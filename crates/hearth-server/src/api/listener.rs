@@ -12,6 +12,7 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use futures_util::FutureExt;
 use hearth_core::wire::{CONNECT_PATH, ProblemCode};
 use hyper::server::conn::http1;
 use hyper::upgrade::Upgraded;
@@ -24,6 +25,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::intake::Metered;
+use super::places::{Limits, Place, Places};
 use super::plain::Plain;
 use super::xrpc::Failure;
 use super::{Service, connection};
@@ -39,23 +42,28 @@ const HEAD_BYTES: usize = 64 << 10;
 /// a crowd that fell behind would use up the memory that all connections share.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 128 << 10;
-/// Descriptors that clients may not take, so that the node can still open its files and links.
-const SPARE_DESCRIPTORS: u64 = 2048;
 
 /// A bound socket for clients.
 pub struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
+    pub(crate) places: Arc<Places>,
 }
 
 impl Listener {
     /// Binds `address`. It must be called inside the runtime that is to serve.
-    pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        tls: Option<&Tls>,
+        limits: &Limits,
+        behind_proxy: bool,
+    ) -> Result<Self> {
         let socket = bind(address)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         Ok(Self {
             tls: tls.map(acceptor).transpose()?,
+            places: Places::new(limits, behind_proxy),
             socket,
         })
     }
@@ -72,14 +80,14 @@ impl Listener {
 
     /// Serves plain HTTP requests in the same way.
     pub(crate) async fn serve_routes(self, router: Router) {
-        let places = Arc::new(tokio::sync::Semaphore::new(connection_limit()));
         loop {
-            let (stream, _) = accept(&self.socket).await;
-            let Ok(place) = places.clone().try_acquire_owned() else {
+            let (tcp, caller) = accept(&self.socket).await;
+            let Some(place) = self.places.take(caller.ip()) else {
                 // Closing at once sends the client on to another node.
                 continue;
             };
-            let (router, place) = (router.clone(), Some(Place(Arc::new(place))));
+            let stream = Metered { tcp, place };
+            let (router, place) = (router.clone(), Some(stream.place.clone()));
             match self.tls.clone() {
                 None => tokio::spawn(serve_http(stream, router, place)),
                 Some(tls) => tokio::spawn(async move {
@@ -90,18 +98,6 @@ impl Listener {
             };
         }
     }
-}
-
-/// Counts one socket against the limit, through its upgrade too.
-#[derive(Clone)]
-struct Place(
-    #[expect(dead_code, reason = "held until dropped")] Arc<tokio::sync::OwnedSemaphorePermit>,
-);
-
-fn connection_limit() -> usize {
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let descriptors = limit.current.unwrap_or(u64::MAX).min(1 << 20);
-    (descriptors - SPARE_DESCRIPTORS.min(descriptors / 2)) as usize
 }
 
 fn router(service: Arc<dyn Service>) -> Router {
@@ -132,7 +128,7 @@ where
     serve_http(stream, router(service), None).await;
 }
 
-async fn serve_http<S>(stream: S, router: Router, place: Option<Place>)
+async fn serve_http<S>(stream: S, router: Router, place: Option<Arc<Place>>)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
@@ -140,7 +136,8 @@ where
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request| {
         request.extensions_mut().insert(place.clone());
-        router.call(request)
+        let (answer, place) = (router.call(request), place.clone());
+        answer.inspect(move |_| place.iter().for_each(|place| place.meter.clear()))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
@@ -164,22 +161,21 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
     let salted = [key, b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11"].concat();
     let proof = data_encoding::BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, &salted).as_ref());
 
-    let place = request.extensions_mut().remove::<Option<Place>>();
+    let place = request
+        .extensions_mut()
+        .remove::<Option<Arc<Place>>>()
+        .flatten();
     let upgrading = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        match upgrading
-            .await
-            .map(Upgraded::downcast::<TokioIo<TcpStream>>)
-        {
+        match upgrading.await.map(Upgraded::downcast::<TokioIo<Metered>>) {
             Ok(Ok(parts)) => {
                 let plain = Plain::new(parts.io.into_inner(), &parts.read_buf);
                 drop(parts.read_buf);
-                connection::serve(plain, &*service).await;
+                connection::serve(plain, &*service, place).await;
             }
-            Ok(Err(other)) => connection::serve(TokioIo::new(other), &*service).await,
+            Ok(Err(other)) => connection::serve(TokioIo::new(other), &*service, place).await,
             Err(_) => {}
         }
-        drop(place);
     });
     let headers = [
         (header::CONNECTION, "upgrade"),

@@ -4,8 +4,10 @@
 //! make every connection out of [`Part`]s.
 
 mod connection;
+mod intake;
 mod listener;
 mod outgoing;
+mod places;
 mod plain;
 pub mod xrpc;
 
@@ -16,6 +18,8 @@ use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, serve_stream, socket_for};
 pub use outgoing::Outgoing;
+pub use places::Limits;
+pub(crate) use places::Places;
 use tokio::runtime::Handle;
 
 /// What a [`Listener`] serves.
@@ -42,6 +46,11 @@ pub trait Part: Send {
     /// Whether so much is unanswered that the connection should read no more. It reads on once
     /// this is false after a [`Part::poll_send`].
     fn is_full(&self) -> bool {
+        false
+    }
+
+    /// Whether the other end has shown that it is one of the operator's relays.
+    fn is_relay(&self) -> bool {
         false
     }
 

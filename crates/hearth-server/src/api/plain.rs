@@ -12,10 +12,11 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::intake::Metered;
 use super::outgoing::Filed;
 
 pub(super) struct Plain {
-    tcp: TcpStream,
+    tcp: Metered,
     /// What came with the HTTP request, after its head.
     unread: Bytes,
     /// The rest of a filed message's header and payload.
@@ -23,7 +24,7 @@ pub(super) struct Plain {
 }
 
 impl Plain {
-    pub(super) fn new(tcp: TcpStream, unread: &[u8]) -> Self {
+    pub(super) fn new(tcp: Metered, unread: &[u8]) -> Self {
         Self {
             tcp,
             unread: Bytes::copy_from_slice(unread),
@@ -36,7 +37,7 @@ impl Plain {
         assert!(self.unsent.is_none(), "the last message was flushed");
         let size_bytes = filed.header.len() + payload.len();
         // If this fails, writing the rest in the usual way either works or says why not.
-        let sent_bytes = send_file(&self.tcp, filed, size_bytes).unwrap_or(0);
+        let sent_bytes = send_file(&self.tcp.tcp, filed, size_bytes).unwrap_or(0);
         if sent_bytes < size_bytes {
             let mut rest = filed.header.clone().chain(payload.clone());
             rest.advance(sent_bytes);

@@ -226,6 +226,10 @@ impl Part for Session {
         }
     }
 
+    fn is_relay(&self) -> bool {
+        self.share == RELAY_SHARE
+    }
+
     fn threads(&self) -> Option<Handle> {
         self.threads.clone()
     }

@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::{Relay, RelayConfig, RelayCredentials};
 use crate::admin::{self, AdminArgs};
 use crate::cli::{self, TlsArgs};
+use crate::overrides::LimitArgs;
 
 /// Takes the load of many readers off the group servers.
 #[derive(Debug, Args)]
@@ -63,6 +64,8 @@ struct RunArgs {
     plain_upstream: bool,
     #[command(flatten)]
     tls: TlsArgs,
+    #[command(flatten)]
+    limits: LimitArgs,
 }
 
 impl RelayArgs {
@@ -107,6 +110,7 @@ impl RunArgs {
             credentials: RelayCredentials::load(&self.credentials)?,
             upstreams,
             listen: self.listen,
+            limits: self.limits.apply(Default::default()),
             tls: self.tls.files()?,
             behind_proxy: self.tls.behind_proxy == Some(true),
         })

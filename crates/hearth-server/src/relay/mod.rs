@@ -23,7 +23,7 @@ pub use self::credentials::RelayCredentials;
 use self::forward::Forwarder;
 use self::lookout::Lookout;
 use crate::Tls;
-use crate::api::{Listener, Part, Service};
+use crate::api::{Limits, Listener, Part, Service};
 use crate::feed::SendThreads;
 use crate::read::{self, Caller, Origin, Reads, Session, Source};
 use crate::upstream::Upstream;
@@ -43,6 +43,8 @@ pub struct RelayConfig {
     pub tls: Option<Tls>,
     /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
     pub behind_proxy: bool,
+    /// What clients may take.
+    pub limits: Limits,
 }
 
 /// A running relay, on threads of its own. Dropping it stops it.
@@ -61,6 +63,7 @@ impl Relay {
              or --behind-proxy if a proxy ends TLS",
             config.listen
         );
+        config.limits.check()?;
         let (network, passes) = (&config.upstreams, config.credentials.passes());
         ensure!(!network.servers().is_empty(), "a relay needs an upstream");
         let upstream = |address| Upstream::new(address, network.clone(), passes.clone());
@@ -85,7 +88,12 @@ impl Relay {
         // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
         let clients = relay.send_threads.handle().clone();
         let _entered = clients.enter();
-        let listener = Listener::bind(config.listen, config.tls.as_ref())?;
+        let listener = Listener::bind(
+            config.listen,
+            config.tls.as_ref(),
+            &config.limits,
+            config.behind_proxy,
+        )?;
         relay.address = listener.address()?;
         clients.spawn(listener.serve(Arc::new(Front {
             reads,

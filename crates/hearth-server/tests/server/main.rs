@@ -11,6 +11,7 @@ mod damage;
 mod feeds;
 mod founding;
 mod joining;
+mod limits;
 mod loss;
 mod overload;
 mod reader;

@@ -32,6 +32,7 @@ impl Cluster {
             listen: "127.0.0.1:0".parse().unwrap(),
             tls: None,
             behind_proxy: false,
+            limits: Default::default(),
         };
         Relay::start(config).unwrap()
     }
