@@ -88,11 +88,13 @@ impl Folder {
         match File::open(self.0.join("lock"))?.try_lock_shared() {
             Ok(()) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
-            Err(TryLockError::WouldBlock) => {
-                let text = fs::read(self.0.join("api.json")).unwrap_or_default();
-                Ok(serde_json::from_slice(&text).ok())
-            }
+            Err(TryLockError::WouldBlock) => Ok(self.last_contact()),
         }
+    }
+
+    /// What was last announced, by a server that may be gone.
+    pub(crate) fn last_contact(&self) -> Option<Contact> {
+        serde_json::from_slice(&fs::read(self.0.join("api.json")).ok()?).ok()
     }
 }
 

@@ -14,6 +14,7 @@ use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
 use crate::store::{Database, edits, groups, parcels};
+use crate::web::Site;
 
 /// A personal server.
 pub(crate) struct Home {
@@ -33,6 +34,8 @@ pub(crate) struct Home {
     /// Told whenever verdicts have reached the disk.
     pub(crate) settled: Notify,
     pub(crate) peers: Peers,
+    /// Where browsers reach this server.
+    pub(crate) site: Site,
 }
 
 impl Home {
@@ -43,6 +46,7 @@ impl Home {
         host: Host,
         network: Network,
         peers: Peers,
+        site: Site,
     ) -> Result<Arc<Self>, Error> {
         let members = Members::load(&db, &keys).await?;
         let mut link = Link::new(host, network, peers.quota());
@@ -83,6 +87,7 @@ impl Home {
             unsaved: Notify::new(),
             settled: Notify::new(),
             peers,
+            site,
         }))
     }
 }

@@ -5,7 +5,7 @@
 //! A request comes in through the local [`api`]. A write is turned into an edit (`writes`), synced
 //! to disk (`store`), and only then handed to the connection (`link`), which brings back verdicts
 //! and entries. A read (`views`) asks the host to confirm the view before it answers. Other personal
-//! servers are met in `peers`.
+//! servers are met in `peers`, and browsers in `web`.
 
 pub mod api;
 mod error;
@@ -19,6 +19,7 @@ mod peers;
 mod serve;
 mod store;
 mod views;
+mod web;
 mod writes;
 
 pub use error::Error;

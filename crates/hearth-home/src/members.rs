@@ -30,6 +30,13 @@ pub(crate) struct Member {
     pub(crate) intake: tokio::sync::Mutex<()>,
 }
 
+impl Member {
+    /// Their name on this server.
+    pub(crate) fn name(&self) -> &str {
+        &self.name
+    }
+}
+
 /// The members, oldest first.
 #[derive(Default)]
 pub(crate) struct Members {

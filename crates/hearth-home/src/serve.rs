@@ -17,6 +17,7 @@ use crate::keys::KeyFiles;
 use crate::peers::{PeerArgs, Peers};
 use crate::store::Database;
 use crate::store::settings::{self, Host};
+use crate::web::{self, Origin, Site};
 
 /// Requests share one connection and one database, so more threads would only wait.
 const THREADS: usize = 4;
@@ -34,9 +35,13 @@ pub struct HomeArgs {
     /// Trust only these certificates (PEM), and not the system's
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
-    /// Where the local API listens; it must be a loopback address
+    /// Where the web app and the local API listen; it must be a loopback address. Port 0 is the
+    /// one of last time if that is free, or else any
     #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// The address at which a proxy of yours offers the web app, such as https://me.example.org
+    #[arg(long, value_name = "URL")]
+    web_origin: Option<Origin>,
     #[command(flatten)]
     peers: PeerArgs,
 }
@@ -61,7 +66,7 @@ impl HomeArgs {
     async fn serve(self, folder: &Folder, db: Database) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
-        let listener = TcpListener::bind(self.listen).await;
+        let listener = listen(self.listen, folder).await;
         let listener = listener.with_context(|| {
             format!("cannot listen on {}; choose another --listen", self.listen)
         })?;
@@ -75,10 +80,13 @@ impl HomeArgs {
         let host = self.host(&db).await?;
         let network = self.network(&host)?;
         let (peers, door) = Peers::open(self.peers).await?;
-        let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers).await?;
+        let site = Site::new(address, self.web_origin);
+        let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
         let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-        let api = axum::serve(listener, routes::router(home.clone(), token));
+        let routes = web::around(home.clone(), routes::router(home.clone(), token));
+        let api = axum::serve(listener, routes);
         println!("ready: the personal server's API is at http://{address}");
+        println!("`hearth web` prints a link to its web app");
         tokio::select! {
             served = api => served?,
             ended = tokio::spawn(home.clone().run_link()) => ended?,
@@ -121,4 +129,15 @@ impl HomeArgs {
         let trusting = std::fs::read(path).and_then(|pem| network.with_roots(&pem));
         trusting.with_context(|| format!("cannot read certificates from {}", path.display()))
     }
+}
+
+/// An open page finds its server again after a restart only if the port stays.
+async fn listen(wanted: SocketAddr, folder: &Folder) -> std::io::Result<TcpListener> {
+    if wanted.port() == 0
+        && let Some(last) = folder.last_contact()
+        && let Ok(listener) = TcpListener::bind((wanted.ip(), last.address.port())).await
+    {
+        return Ok(listener);
+    }
+    TcpListener::bind(wanted).await
 }

@@ -11,6 +11,7 @@ mod moderation;
 mod peers;
 mod reading;
 pub(crate) mod routes;
+mod web;
 mod writing;
 
 use serde::Serialize;
@@ -22,6 +23,7 @@ pub use self::log::*;
 pub use self::moderation::*;
 pub use self::peers::*;
 pub use self::reading::*;
+pub use self::web::*;
 pub use self::writing::*;
 
 /// The header that names the member to act as, by name or DID. Without it, the first member acts.
@@ -50,6 +52,9 @@ macro_rules! methods {
 
 methods! {
     "whoami" WhoAmI -> Identity,
+    "web-link" MakeWebLink -> WebLink,
+    "sign-out" SignOut -> Done,
+    "dismiss" Dismiss -> Done,
     "add-member" AddMember -> Identity,
     "list-residents" ListResidents -> Residents,
     "show-phrase" ShowPhrase -> Phrase,

@@ -19,7 +19,7 @@ use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
 
-/// Every method, behind the credential `token`.
+/// Every method, behind the credential `token`. A browser's session opens some of them.
 pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
     let routes =
         Routes(Router::new())
@@ -27,6 +27,9 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .server(|home, _: ListResidents| async move { Ok(home.residents()) })
             .server(|home, _: RequestDevice| async move { home.request_device().await })
             .member(|home, me, _: WhoAmI| async move { Ok(home.identity(&me)) })
+            .member(|home, me, _: MakeWebLink| async move { home.web_link(&me).await })
+            .member(|home, me, _: SignOut| async move { home.sign_out(&me).await })
+            .member(|home, me, it: Dismiss| async move { home.dismiss(&me, it.edit).await })
             .member(|home, me, _: ShowPhrase| async move { home.phrase(&me) })
             .member(|home, me, it: RemoveRootKey| async move {
                 home.remove_root_key(&me, &it.phrase).await
@@ -72,7 +75,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
     (routes.0.route(&path::<Follow>(), post(follow)))
         .fallback(unknown)
         .layer(middleware::from_fn_with_state(
-            digest(token.as_bytes()),
+            (home.clone(), digest(token.as_bytes())),
             authorize,
         ))
         .with_state(home)
@@ -146,15 +149,26 @@ fn digest(token: &[u8]) -> Hash {
     Hash::of(&[token])
 }
 
-async fn authorize(State(expected): State<Hash>, request: Request, next: Next) -> Response {
+async fn authorize(
+    State((home, expected)): State<(Arc<Home>, Hash)>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Error> {
     let given = request.headers().get(header::AUTHORIZATION);
     let given = given.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     if given.map(digest) != Some(expected) {
-        let fix = "send the token in api.json, in the personal server's folder, as a bearer token";
-        return Error::Unauthorized(format!("the credential is missing or wrong; {fix}"))
-            .into_response();
+        let method = request.uri().path().trim_start_matches("/api/");
+        let Some(member) = home.caller(given.unwrap_or_default(), method).await? else {
+            return Err(Error::Unauthorized(
+                "the credential is missing or wrong; send the token in api.json, in the personal \
+                 server's folder, as a bearer token"
+                    .into(),
+            ));
+        };
+        let did = member.did.as_str().parse().expect("a DID is plain ASCII");
+        request.headers_mut().insert(MEMBER_HEADER, did);
     }
-    next.run(request).await
+    Ok(next.run(request).await)
 }
 
 /// The member that a request names, and its input.

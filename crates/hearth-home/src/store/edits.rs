@@ -328,7 +328,11 @@ pub(crate) fn waiting(db: &Connection) -> Result<Vec<(Did, GroupId)>, Error> {
     })
 }
 
-fn select(db: &Connection, rest: &str, params: impl Params) -> Result<Vec<Stored>, Error> {
+pub(super) fn select(
+    db: &Connection,
+    rest: &str,
+    params: impl Params,
+) -> Result<Vec<Stored>, Error> {
     let sql = format!("SELECT run, seq, reason, cause, refusal FROM edits {rest}");
     rows(db, &sql, params, |row| {
         Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)

@@ -39,7 +39,7 @@ CREATE TABLE edits (
     refusal TEXT,
     -- Whether it was pending here, and only another device has given its verdict. It is still sent.
     hearsay INTEGER NOT NULL DEFAULT 0,
-    -- Whether it is a revoked device's retraction that the member chose not to sign again.
+    -- Whether it failed, and the member has since sent it again or chosen not to.
     dismissed INTEGER NOT NULL DEFAULT 0,
     pending INTEGER AS (coalesce(seq, reason, refusal) IS NULL)
 );
@@ -47,6 +47,7 @@ CREATE INDEX edits_by_author ON edits (author, place);
 CREATE INDEX edits_by_post ON edits (post, place) WHERE post IS NOT NULL;
 CREATE INDEX shaping_edits ON edits (author, grp, place) WHERE shapes;
 CREATE INDEX pending_edits ON edits (author, grp, place) WHERE pending;
+CREATE INDEX unsaved_edits ON edits (author, place) WHERE seq IS NULL AND NOT dismissed;
 CREATE INDEX hearsay_edits ON edits (place) WHERE hearsay;
 CREATE INDEX failed_withdrawals ON edits (author, place)
     WHERE withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed;
@@ -90,6 +91,23 @@ CREATE TABLE memberships (
 
 -- Each group's view, with other people's bodies, which all the members here share.
 CREATE TABLE views (grp BLOB PRIMARY KEY, slot INTEGER NOT NULL, size INTEGER NOT NULL);
+
+-- The hashes of browsers' sessions, and of the keys in sign-in links.
+CREATE TABLE sessions (
+    hash BLOB PRIMARY KEY,
+    member TEXT NOT NULL,
+    is_link INTEGER NOT NULL,
+    expires_ms INTEGER NOT NULL
+) WITHOUT ROWID;
+
+-- How many posts of a channel a member has seen.
+CREATE TABLE read_marks (
+    member TEXT NOT NULL,
+    grp BLOB NOT NULL,
+    channel INTEGER NOT NULL,
+    posts INTEGER NOT NULL,
+    PRIMARY KEY (member, grp, channel)
+) WITHOUT ROWID;
 
 -- The peers that a member added or paired with, and where to dial them.
 CREATE TABLE peers (

@@ -162,7 +162,11 @@ impl Home {
 
     /// Posts as they are shown. Those of the members here are filled in from their records; and if
     /// one turns out to be retracted, by an entry that the view skipped, its records are erased.
-    async fn shown(&self, group: GroupId, mut posts: Vec<PostView>) -> Result<Vec<Post>, Error> {
+    pub(crate) async fn shown(
+        &self,
+        group: GroupId,
+        mut posts: Vec<PostView>,
+    ) -> Result<Vec<Post>, Error> {
         let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
         let names = held_names(&mut self.link.lock(), group, &authors).0;
         let own: Vec<_> = {

@@ -7,11 +7,12 @@ use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
-use crate::api::{EditState, ListOutbox, Outbox, PAGE_ITEMS, Settle, Status};
+use crate::api::{Done, EditState, ListOutbox, Outbox, PAGE_ITEMS, Settle, Status};
 use crate::home::Home;
 use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
+use crate::store::web;
 
 impl Home {
     pub(crate) async fn outbox(
@@ -58,6 +59,13 @@ impl Home {
                 .collect::<Result<Vec<_>, _>>()
         });
         Ok(self.states(&stored.await?))
+    }
+
+    /// Stops showing a rejected edit as one that needs attention. Its text is kept.
+    pub(crate) async fn dismiss(&self, member: &Member, id: EditId) -> Result<Done, Error> {
+        let did = member.did;
+        self.db.write(move |db| web::dismiss(db, &did, id)).await?;
+        Ok(Done {})
     }
 
     /// One of a member's own edits.

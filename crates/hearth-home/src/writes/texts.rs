@@ -62,7 +62,9 @@ impl Home {
             Action::Join { .. } if needs_approval => writing(Action::RequestJoin {}),
             action => writing(action),
         };
-        Ok(self.submit(member, group, writing).await?.into())
+        let edits = self.submit(member, group, writing).await?;
+        self.dismiss(member, request.edit).await?;
+        Ok(edits.into())
     }
 
     /// A post does not wait for the host if its channel is known to be open.

@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::plan::{Plan, Ports};
 use self::processes::Processes;
+use self::sample::Sample;
 use crate::output;
 
 /// What `hearth dev` takes.
@@ -63,11 +64,11 @@ async fn supervise(folder: &Path, as_typed: &Path) -> Result<()> {
 async fn serve(plan: Plan, processes: &mut Processes, as_typed: &Path) -> Result<()> {
     processes.start(&plan.processes)?;
     let ready = tokio::task::spawn_blocking(move || sample::prepare(&plan));
-    let group = tokio::select! {
-        group = ready => group??,
+    let sample = tokio::select! {
+        sample = ready => sample??,
         ended = processes.next_end() => return Err(processes.failure(&ended)),
     };
-    welcome(as_typed, &group)?;
+    welcome(as_typed, sample)?;
     loop {
         let ended = processes.next_end().await;
         output::note(format!(
@@ -90,18 +91,23 @@ fn stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
-fn welcome(folder: &Path, group: &str) -> Result<()> {
+fn welcome(folder: &Path, Sample { group, links }: Sample) -> Result<()> {
     let (program, here) = (std::env::current_exe()?, std::env::current_dir()?);
     let program = program
         .strip_prefix(&here)
         .map_or(program.clone(), |rest| Path::new(".").join(rest));
     let [a, b] = ["home-a", "home-b"]
         .map(|home| format!("{} --home {}", quoted(&program), quoted(&folder.join(home))));
-    let folder = folder.display();
+    let (folder, [link_a, link_b]) = (folder.display(), links);
     let text = format!(
         "ready: three nodes and two personal servers are running in {folder}
 
-Two members share a sample group. In another terminal, try:
+Two members share a sample group. Each link opens the web app as one of them, once:
+
+  {link_a}
+  {link_b}
+
+Or, in another terminal, try:
 
   {b} read {group} general
   {a} post {group} general \"hello\"

@@ -4,14 +4,23 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::Profile;
-use hearth_home::api::{Change, Client, EditState, GetStatus, ListOutbox, Settle, Status, Write};
+use hearth_home::api::{
+    Change, Client, EditState, GetStatus, ListOutbox, MakeWebLink, Settle, Status, Write,
+};
 
 use super::plan::Plan;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Returns the sample group's id once the cluster is ready and the group is there.
-pub(super) fn prepare(plan: &Plan) -> Result<String> {
+/// What there is to try.
+pub(super) struct Sample {
+    pub(super) group: String,
+    /// A link that signs in each member.
+    pub(super) links: [String; 2],
+}
+
+/// Returns once the cluster is ready and the sample group is there.
+pub(super) fn prepare(plan: &Plan) -> Result<Sample> {
     let config = ureq::Agent::config_builder().proxy(None);
     let agent: ureq::Agent = config.timeout_global(Some(PATIENCE)).build().into();
     for node in &plan.processes {
@@ -29,10 +38,13 @@ pub(super) fn prepare(plan: &Plan) -> Result<String> {
     });
     let homes = homes.collect::<Result<Vec<_>>>()?;
     let earlier = homes[0].call(&ListOutbox::default())?.edits;
-    match earlier.first() {
-        Some(founding) => Ok(founding.group.to_string()),
-        None => make_group(&homes[0], &homes[1]).context("cannot make the sample group"),
-    }
+    let group = match earlier.first() {
+        Some(founding) => founding.group.to_string(),
+        None => make_group(&homes[0], &homes[1]).context("cannot make the sample group")?,
+    };
+    let link = |home: &Client| home.call(&MakeWebLink {}).map(|made| made.link);
+    let links = [link(&homes[0])?, link(&homes[1])?];
+    Ok(Sample { group, links })
 }
 
 fn wait_for<T>(name: &str, mut ready: impl FnMut() -> Option<T>) -> Result<T> {
@@ -66,6 +78,9 @@ fn make_group(a: &Client, b: &Client) -> Result<String> {
     let welcome = "Welcome! This post has its number, so a majority of the nodes has it on disk.";
     let welcome = save(a, Some(&group), post(welcome, None))?.uri;
     save(b, Some(&group), Change::Join {})?;
+    for (home, name) in [(a, "Ash"), (b, "Birch")] {
+        save(home, Some(&group), Change::SetName { name: name.into() })?;
+    }
     let answer = "And this text is mine. If I retract it, every server erases it.";
     save(b, Some(&group), post(answer, welcome))?;
     Ok(group)

@@ -9,6 +9,7 @@ mod peers;
 mod posts;
 mod reading;
 mod roles;
+mod web;
 
 use std::io;
 use std::path::PathBuf;
@@ -85,6 +86,8 @@ pub(crate) enum Command {
     Ownership(ownership::Command),
     #[command(flatten)]
     Peers(peers::Command),
+    #[command(flatten)]
+    Web(web::Command),
 }
 
 impl Command {
@@ -104,6 +107,7 @@ impl Command {
             Self::Identity(command) => command.run(session),
             Self::Ownership(command) => command.run(session),
             Self::Peers(command) => command.run(session),
+            Self::Web(command) => command.run(session),
         }
     }
 }

@@ -1,0 +1,119 @@
+//! What the web app keeps and looks up: sessions, read marks, and a member's edits by the page.
+
+use std::collections::HashMap;
+
+use hearth_core::{ChannelNo, Did, EditId, GroupId, Hash, Seq};
+use rusqlite::Connection;
+
+use super::edits::{self, Stored};
+use super::{did, execute, rows};
+use crate::Error;
+
+/// How many posts of each channel a member has seen.
+pub(crate) type ReadMarks = HashMap<(GroupId, ChannelNo), u32>;
+
+/// Adds a session or a link's key, and drops those that have ended.
+pub(crate) fn add_session(
+    db: &Connection,
+    hash: Hash,
+    member: &Did,
+    is_link: bool,
+    (now_ms, lasts_ms): (u64, u64),
+) -> Result<(), Error> {
+    execute(db, "DELETE FROM sessions WHERE expires_ms <= ?", [now_ms])?;
+    let row = (hash.0, member.as_str(), is_link, now_ms + lasts_ms);
+    execute(db, "INSERT INTO sessions VALUES (?, ?, ?, ?)", row).map(drop)
+}
+
+/// Uses up a link's key, and returns whose it was.
+pub(crate) fn take_link(db: &Connection, hash: Hash, now_ms: u64) -> Result<Option<Did>, Error> {
+    let sql = "DELETE FROM sessions WHERE hash = ? AND is_link AND expires_ms > ? RETURNING member";
+    Ok(rows(db, sql, (hash.0, now_ms), |row| did(row, "member"))?.pop())
+}
+
+/// Whose session this is.
+pub(crate) fn session(db: &Connection, hash: Hash, now_ms: u64) -> Result<Option<Did>, Error> {
+    let sql = "SELECT member FROM sessions WHERE hash = ? AND NOT is_link AND expires_ms > ?";
+    Ok(rows(db, sql, (hash.0, now_ms), |row| did(row, "member"))?.pop())
+}
+
+pub(crate) fn end_sessions(db: &Connection, member: &Did) -> Result<(), Error> {
+    execute(
+        db,
+        "DELETE FROM sessions WHERE member = ?",
+        [member.as_str()],
+    )
+    .map(drop)
+}
+
+pub(crate) fn read_marks(db: &Connection, member: &Did) -> Result<ReadMarks, Error> {
+    let sql = "SELECT grp, channel, posts FROM read_marks WHERE member = ?";
+    let marks = rows(db, sql, [member.as_str()], |row| {
+        Ok(((GroupId(row.get(0)?), row.get(1)?), row.get(2)?))
+    });
+    Ok(marks?.into_iter().collect())
+}
+
+pub(crate) fn put_read_marks(
+    db: &Connection,
+    member: &Did,
+    marks: &ReadMarks,
+) -> Result<(), Error> {
+    marks.iter().try_for_each(|((group, channel), posts)| {
+        let row = (member.as_str(), group.0, channel, posts);
+        execute(db, "REPLACE INTO read_marks VALUES (?, ?, ?, ?)", row).map(drop)
+    })
+}
+
+/// A member's newest edits that are pending, or rejected and not dismissed, oldest first.
+pub(crate) fn unsaved(
+    db: &Connection,
+    author: &Did,
+    group: Option<GroupId>,
+    limit: usize,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY unsaved_edits WHERE author = ? AND seq IS NULL AND NOT dismissed
+               AND (pending OR NOT withdraws) AND (?2 IS NULL OR grp = ?2) ORDER BY place DESC LIMIT ?";
+    let mut found = edits::select(db, sql, (author.as_str(), group.map(|it| it.0), limit))?;
+    found.reverse();
+    Ok(found)
+}
+
+/// Those of a member's last few edits that are saved, but that a view at `seq` does not show yet.
+pub(crate) fn saved_after(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    seq: Seq,
+) -> Result<Vec<Stored>, Error> {
+    let sql =
+        "WHERE place IN (SELECT place FROM edits WHERE author = ? ORDER BY place DESC LIMIT 50)
+               AND grp = ? AND seq > ? ORDER BY seq";
+    edits::select(db, sql, (author.as_str(), group.0, seq))
+}
+
+/// A withdrawal is left out: dismissing one of those is a choice about signing it again.
+pub(crate) fn dismiss(db: &Connection, author: &Did, id: EditId) -> Result<(), Error> {
+    let sql = "UPDATE edits SET dismissed = 1
+               WHERE id = ? AND author = ? AND seq IS NULL AND NOT pending AND NOT withdraws";
+    execute(db, sql, (id.0, author.as_str())).map(drop)
+}
+
+/// A member's newest edits that have a record, newest first, after skipping some. Only those whose
+/// record has `word` count, whatever the case of its ASCII letters.
+pub(crate) fn with_records(
+    db: &Connection,
+    author: &Did,
+    group: Option<GroupId>,
+    word: &str,
+    (skip, limit): (u32, usize),
+) -> Result<Vec<Stored>, Error> {
+    let sql =
+        "INDEXED BY edits_by_author WHERE author = ?1 AND (?2 IS NULL OR grp = ?2) AND EXISTS (
+                   SELECT 1 FROM records AS r JOIN slots USING (slot)
+                   WHERE r.post = edits.post AND r.owner = ?1 AND r.grp = edits.grp
+                   AND instr(CAST(lower(substr(bytes, 1, size)) AS BLOB), CAST(lower(?3) AS BLOB)))
+               ORDER BY place DESC LIMIT ?4 OFFSET ?5";
+    let params = (author.as_str(), group.map(|it| it.0), word, limit, skip);
+    edits::select(db, sql, params)
+}

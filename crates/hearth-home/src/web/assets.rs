@@ -1,0 +1,29 @@
+//! The files in `web/` that a browser loads, built into the program.
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+
+macro_rules! files {
+    ($($kind:literal => $($path:literal)+;)+) => {
+        [$($((concat!("/", $path), $kind, include_str!(concat!("../../web/", $path))),)+)+]
+    };
+}
+
+pub(super) fn router() -> Router {
+    let files = files! {
+        "text/html; charset=utf-8" => "index.html";
+        "image/svg+xml" => "icon.svg";
+        "text/css" => "style/controls.css" "style/layout.css" "style/posts.css" "style/theme.css";
+        "text/javascript" =>
+            "app/actions.js" "app/api.js" "app/composer.js" "app/dialogs.js" "app/dom.js"
+            "app/files.js" "app/keys.js" "app/live.js" "app/main.js" "app/mentions.js"
+            "app/morph.js" "app/notices.js" "app/place.js" "app/saving.js" "app/scrolling.js"
+            "app/session.js" "app/times.js";
+    };
+    let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
+        let path = path.trim_end_matches("index.html");
+        router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
+    };
+    files.into_iter().fold(Router::new(), serve)
+}

@@ -1,0 +1,95 @@
+//! Reading what a page shows. What the server lacks is asked for, and shown by a later rendering.
+
+mod group;
+mod own;
+mod posts;
+mod search;
+mod thread;
+mod unread;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use maud::Markup;
+use parking_lot::Mutex;
+
+pub(super) use self::group::{Group, Seated};
+pub(super) use self::own::OwnEdit;
+pub(super) use self::posts::{Body, Shown};
+pub(super) use self::search::{FOUND, Query};
+pub(super) use self::unread::{Reading, Unread};
+use super::html::stand_in;
+use super::place::Place;
+use super::tab::Tab;
+use crate::Error;
+use crate::home::Home;
+use crate::members::Member;
+
+/// One rendering, for one member.
+pub(super) struct Look<'a> {
+    pub(super) home: &'a Arc<Home>,
+    pub(super) me: &'a Arc<Member>,
+    pub(super) tab: &'a Tab,
+    pub(super) place: Place,
+    /// Whether the tab can be seen.
+    pub(super) watching: bool,
+    parts: Mutex<HashMap<String, String>>,
+    loading: AtomicBool,
+}
+
+impl<'a> Look<'a> {
+    pub(super) fn new(
+        home: &'a Arc<Home>,
+        me: &'a Arc<Member>,
+        tab: &'a Tab,
+        place: Place,
+        watching: bool,
+    ) -> Self {
+        Self {
+            home,
+            me,
+            tab,
+            place,
+            watching,
+            parts: Mutex::default(),
+            loading: AtomicBool::new(false),
+        }
+    }
+
+    /// Marks an element with this id as a part, which is sent only when it has changed. Parts do
+    /// not nest.
+    pub(super) fn part(&self, id: &str, element: Markup) -> Markup {
+        self.parts.lock().insert(id.into(), element.0);
+        stand_in(id)
+    }
+
+    pub(super) fn take_parts(&self) -> HashMap<String, String> {
+        std::mem::take(&mut self.parts.lock())
+    }
+
+    /// Whether something on the page is still on its way.
+    pub(super) fn is_loading(&self) -> bool {
+        self.loading.load(Ordering::Relaxed)
+    }
+
+    fn note_loading(&self, loading: bool) {
+        self.loading.fetch_or(loading, Ordering::Relaxed);
+    }
+
+    /// [`Tab::fetch`], of something that the page waits for.
+    pub(super) fn fetch<T: Clone + Send + 'static, F>(
+        &self,
+        name: String,
+        version: u64,
+        work: impl FnOnce(Arc<Home>, Arc<Member>) -> F,
+    ) -> Option<Result<T, Error>>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let work = work(self.home.clone(), self.me.clone());
+        let result = self.tab.fetch(name, version, work);
+        self.note_loading(result.is_none());
+        result
+    }
+}

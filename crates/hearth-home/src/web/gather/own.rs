@@ -1,0 +1,95 @@
+//! The member's own edits, with their texts.
+
+use hearth_core::{Action, GroupId, PostUri};
+use rusqlite::Connection;
+
+use super::{FOUND, Group, Look, Query};
+use crate::Error;
+use crate::api::{EditState, Status};
+use crate::store::edits::{self, Stored};
+use crate::store::web;
+use crate::views::text_of;
+
+/// Edits in a list.
+const LISTED: usize = 100;
+
+pub(in crate::web) struct OwnEdit {
+    pub(in crate::web) state: EditState,
+    pub(in crate::web) action: Action,
+    /// What its record says, unless it has none or is retracted.
+    pub(in crate::web) text: Option<String>,
+}
+
+impl Look<'_> {
+    /// The newest edits that are pending, or rejected and not yet dealt with.
+    pub(in crate::web) async fn unsaved(
+        &self,
+        group: Option<GroupId>,
+    ) -> Result<Vec<OwnEdit>, Error> {
+        let did = self.me.did;
+        self.own(move |db| web::unsaved(db, &did, group, LISTED))
+            .await
+    }
+
+    pub(in crate::web) async fn newest_saved(&self) -> Result<Vec<OwnEdit>, Error> {
+        let (did, limit) = (self.me.did, Some(FOUND as u32));
+        self.own(move |db| edits::newest(db, &did, Some(Status::Saved), limit))
+            .await
+    }
+
+    /// The versions of one of the member's posts that are here, oldest first.
+    pub(in crate::web) async fn versions(&self, uri: PostUri) -> Result<Vec<OwnEdit>, Error> {
+        let owner = self.me.did;
+        let mut all = self
+            .own(move |db| edits::of_post(db, &PostUri { owner, ..uri }))
+            .await?;
+        all.retain(|edit| edit.text.is_some());
+        Ok(all)
+    }
+
+    /// A page of the member's records that match, newest first, and where the next page begins.
+    pub(in crate::web) async fn records(
+        &self,
+        group: Option<GroupId>,
+        query: &Query,
+        skip: u32,
+    ) -> Result<(Vec<OwnEdit>, Option<u32>), Error> {
+        let (did, hint) = (self.me.did, query.hint());
+        let page = move |db: &_| web::with_records(db, &did, group, &hint, (skip, FOUND));
+        let mut found = self.own(page).await?;
+        let next = (found.len() == FOUND).then_some(skip.saturating_add(FOUND as u32));
+        found.retain(|edit| edit.text.as_ref().is_some_and(|text| query.matches(text)));
+        Ok((found, next))
+    }
+
+    async fn own(
+        &self,
+        select: impl FnOnce(&Connection) -> Result<Vec<Stored>, Error> + Send + 'static,
+    ) -> Result<Vec<OwnEdit>, Error> {
+        let found = self.home.db.read(move |db| {
+            let with_record = |stored: Stored| Ok((stored.record(db)?, stored));
+            select(db)?
+                .into_iter()
+                .map(with_record)
+                .collect::<Result<Vec<_>, _>>()
+        });
+        let found = found.await?.into_iter().map(|(record, stored)| OwnEdit {
+            state: self.home.link.lock().state_of(&stored),
+            text: record.and_then(|record| text_of(&record.bytes)),
+            action: stored.edit.action,
+        });
+        Ok(found.collect())
+    }
+}
+
+impl Group<'_> {
+    /// The member's edits that the view does not show: saved just now, pending or rejected.
+    pub(in crate::web) async fn unshown(&self) -> Result<Vec<OwnEdit>, Error> {
+        let (did, group, seq) = (self.look.me.did, self.id, self.as_of.seq);
+        let both = move |db: &_| {
+            let saved = web::saved_after(db, &did, group, seq)?;
+            Ok([saved, web::unsaved(db, &did, Some(group), LISTED)?].concat())
+        };
+        self.look.own(both).await
+    }
+}

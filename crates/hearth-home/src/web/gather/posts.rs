@@ -1,0 +1,153 @@
+//! Posts, as they are shown. Every text of a group that reaches a page comes through here.
+
+use std::ops::Range;
+
+use hearth_client::View;
+use hearth_core::wire::{PostStatus, PostView};
+use hearth_core::{ChannelNo, EditId, PageKey, PostAt};
+
+use super::Group;
+use crate::Error;
+use crate::api::Post;
+use crate::store::records;
+
+/// What stands where a post's text does.
+#[derive(Clone, Debug, PartialEq)]
+pub(in crate::web) enum Body {
+    Text(String),
+    /// It is being asked for, for the first time.
+    Loading,
+    Unavailable,
+    Hidden,
+    Retracted,
+    /// The member has retracted it, and the group does not show that yet.
+    Retracting,
+}
+
+/// A post. Its text is in `body` alone.
+pub(in crate::web) struct Shown {
+    pub(in crate::web) post: Post,
+    pub(in crate::web) channel: EditId,
+    pub(in crate::web) body: Body,
+    /// Those of its reactions that the member gives.
+    pub(in crate::web) given: Vec<String>,
+}
+
+/// A post in the view, and whether its body is still to come.
+pub(super) type Held = (ChannelNo, PostView, bool);
+
+impl Group<'_> {
+    /// The newest of these posts that are held without a gap, oldest first.
+    pub(in crate::web) async fn posts(
+        &self,
+        channel: ChannelNo,
+        indexes: Range<u32>,
+    ) -> Result<Vec<Shown>, Error> {
+        self.show(self.held(channel, indexes)).await
+    }
+
+    /// Those of these posts that are held.
+    pub(in crate::web) async fn posts_at(
+        &self,
+        places: impl IntoIterator<Item = PostAt>,
+    ) -> Result<Vec<Shown>, Error> {
+        let held = |at: PostAt| self.held(at.channel, at.index..at.index.saturating_add(1));
+        let held = places.into_iter().flat_map(held).collect();
+        self.show(held).await
+    }
+
+    fn held(&self, channel: ChannelNo, indexes: Range<u32>) -> Vec<Held> {
+        let (before, limit) = (Some(indexes.end), indexes.len() as u32);
+        let mut link = self.look.home.link.lock();
+        if link.view_for(self.id, &self.look.me.did).is_none() {
+            return Vec::new();
+        }
+        let online = link.trouble().is_none();
+        let client = link.client();
+        let (posts, settled) = match client.posts(self.id, channel, before, limit) {
+            Some(window) => (Some(window.posts), window.settled),
+            None => {
+                let held = |view: &View| view.posts(channel, before, limit);
+                (client.view(self.id).map(held), !online)
+            }
+        };
+        self.look.note_loading(!settled);
+        let posts = posts.into_iter().flatten();
+        let posts = posts.filter(|post| indexes.contains(&post.index));
+        posts.map(|post| (channel, post, !settled)).collect()
+    }
+
+    pub(super) async fn show(&self, held: Vec<Held>) -> Result<Vec<Shown>, Error> {
+        let (home, did, group) = (self.look.home, self.look.me.did, self.id);
+        let (about, posts): (Vec<_>, Vec<_>) = (held.into_iter())
+            .map(|(channel, post, loading)| ((channel, loading), post))
+            .unzip();
+        if posts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let own = posts.iter().map(|post| post.uri);
+        let own: Vec<_> = own.filter(|uri| uri.owner == did).collect();
+        let erased = home.db.read(move |db| {
+            let gone = |uri| Ok(records::is_retracted(db, group, &uri)?.then_some(uri));
+            own.into_iter().map(gone).collect::<Result<Vec<_>, Error>>()
+        });
+        let (posts, erased) = tokio::try_join!(home.shown(group, posts), erased)?;
+        let show = |(mut post, (channel, loading)): (Post, (ChannelNo, bool))| {
+            let text = post.text.take().unwrap_or_default();
+            let body = match post.status {
+                PostStatus::Retracted => Body::Retracted,
+                _ if erased.contains(&Some(post.uri)) => Body::Retracting,
+                PostStatus::Hidden => Body::Hidden,
+                PostStatus::Unavailable if loading => Body::Loading,
+                PostStatus::Unavailable => Body::Unavailable,
+                PostStatus::Available => Body::Text(text),
+            };
+            Some(Shown {
+                given: self.given(channel, &post).unwrap_or_default(),
+                channel: self
+                    .view(|view| Some(view.core()?.channels.get(usize::from(channel))?.id))?,
+                post,
+                body,
+            })
+        };
+        Ok(posts.into_iter().zip(about).filter_map(show).collect())
+    }
+
+    /// The member's reactions to a post. Those to a popular one may be on a page of their own.
+    fn given(&self, channel: ChannelNo, post: &Post) -> Option<Vec<String>> {
+        let (me, _) = *self.me.as_ref().filter(|_| !post.reactions.is_empty())?;
+        let index = post.index;
+        let at = PostAt { channel, index };
+        let all =
+            self.view(|view| Some(view.page(PageKey::marks(at))?.mark(at)?.reactions.clone()))?;
+        let listed = all.iter().filter(|it| it.members.contains(&me));
+        let mut given: Vec<_> = listed.map(|it| it.emoji.to_string()).collect();
+        let more = PageKey::reactors(at, me);
+        if all.iter().any(|it| it.count as usize > it.members.len()) && self.load(&[more]) {
+            self.view(|view| {
+                let mine = view
+                    .page(more)?
+                    .reactors()
+                    .iter()
+                    .filter(|it| it.member == me);
+                given.extend(mine.map(|it| it.emoji.clone()));
+                Some(())
+            });
+        }
+        Some(given)
+    }
+}
+
+impl Shown {
+    pub(in crate::web) fn text(&self) -> Option<&str> {
+        match &self.body {
+            Body::Text(text) => Some(text),
+            _ => None,
+        }
+    }
+
+    /// Whether it is neither retracted nor hidden.
+    pub(in crate::web) fn stands(&self) -> bool {
+        matches!(self.body, Body::Text(_) | Body::Loading | Body::Unavailable)
+    }
+}

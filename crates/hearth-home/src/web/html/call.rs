@@ -1,0 +1,98 @@
+//! Buttons and forms that call the local API. The request is written here, whole and type-checked,
+//! and the browser only fills in the fields: each one's name is a path in the request.
+
+use hearth_core::GroupId;
+use maud::{Markup, Render, html};
+
+use crate::api::{Change, Method, Write};
+
+#[derive(Default)]
+pub(in crate::web) struct Call {
+    method: &'static str,
+    input: String,
+    confirm: Option<String>,
+    then: Option<&'static str>,
+    reveal: Option<&'static str>,
+    save: Option<&'static str>,
+    quiet: bool,
+    clear: bool,
+    pressed: Option<bool>,
+}
+
+impl Call {
+    pub(in crate::web) fn of<M: Method>(input: &M) -> Self {
+        Self {
+            method: M::NAME,
+            input: serde_json::to_string(input).expect("plain data"),
+            ..Self::default()
+        }
+    }
+
+    pub(in crate::web) fn write(group: GroupId, change: Change) -> Self {
+        let group = Some(group.to_string());
+        Self::of(&Write { group, change })
+    }
+
+    /// Asks first.
+    pub(in crate::web) fn confirm(self, question: impl Into<String>) -> Self {
+        let confirm = Some(question.into());
+        Self { confirm, ..self }
+    }
+
+    /// Goes to this address afterwards, with the edit's group, if there is one, at its end.
+    pub(in crate::web) fn then(self, address: &'static str) -> Self {
+        let then = Some(address);
+        Self { then, ..self }
+    }
+
+    /// Shows the reply's link or code, under this sentence.
+    pub(in crate::web) fn reveal(self, about: &'static str) -> Self {
+        let reveal = Some(about);
+        Self { reveal, ..self }.quiet()
+    }
+
+    /// Saves the reply's items in a file of this name.
+    pub(in crate::web) fn save(self, name: &'static str) -> Self {
+        let save = Some(name);
+        Self { save, ..self }
+    }
+
+    /// Says nothing if the edit is saved, since the page shows that.
+    pub(in crate::web) fn quiet(self) -> Self {
+        Self {
+            quiet: true,
+            ..self
+        }
+    }
+
+    /// Empties the form afterwards.
+    pub(in crate::web) fn clear(self) -> Self {
+        Self {
+            clear: true,
+            ..self
+        }
+    }
+
+    /// Makes the button one that is on or off.
+    pub(in crate::web) fn pressed(self, on: bool) -> Self {
+        let pressed = Some(on);
+        Self { pressed, ..self }
+    }
+
+    pub(in crate::web) fn button(self, class: &str, label: impl Render) -> Markup {
+        html! {
+            button class=(class) type="button" data-call=(self.method) data-input=(self.input)
+                data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
+                data-save=[self.save] data-quiet[self.quiet] aria-pressed=[self.pressed] { (label) }
+        }
+    }
+
+    /// With `autocomplete` off, a browser writes none of the fields to its disk.
+    pub(in crate::web) fn form(self, class: &str, fields: Markup) -> Markup {
+        html! {
+            form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
+                data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
+                data-quiet[self.quiet] data-clear[self.clear] { (fields) }
+        }
+    }
+}

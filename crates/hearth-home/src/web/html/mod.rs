@@ -1,0 +1,152 @@
+//! The pieces that pages are made of. `maud` escapes every value, and only `markdown` turns a
+//! member's text into tags.
+
+mod call;
+mod drawn;
+mod markdown;
+pub(super) mod post;
+pub(super) mod unsent;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use hearth_core::Did;
+use maud::{Markup, Render, html};
+
+pub(super) use self::call::Call;
+pub(super) use self::drawn::{Drawn, stand_in};
+pub(super) use self::markdown::{markdown, plain};
+use super::gather::Group;
+use crate::Error;
+
+/// Colours that the style sheet has for avatars.
+const HUES: u64 = 8;
+
+/// One of the symbols in `index.html`.
+pub(super) fn icon(name: &str) -> Markup {
+    html! { svg.icon aria-hidden="true" { use href={ "#i-" (name) } {} } }
+}
+
+/// A button with only an icon, which changes the passing keys of the place.
+pub(super) fn tool(symbol: &str, label: &str, adjust: &str) -> Markup {
+    html! {
+        button.tool type="button" title=(label) aria-label=(label) data-adjust=(adjust) { (icon(symbol)) }
+    }
+}
+
+/// A first letter, on a colour that follows from `id`.
+pub(super) fn avatar(id: impl Hash, name: &str) -> Markup {
+    let mut hasher = DefaultHasher::new();
+    id.hash(&mut hasher);
+    let letter = name.trim().chars().next().unwrap_or('?');
+    html! {
+        span class={ "avatar hue-" (hasher.finish() % HUES) } aria-hidden="true" {
+            (letter.to_uppercase().to_string())
+        }
+    }
+}
+
+/// Someone's name, which opens their dialog.
+pub(super) fn person(group: &Group, did: &Did) -> Markup {
+    let (name, tag) = (group.name(did), Group::tag(did));
+    html! {
+        button.author.clip type="button" tabindex="-1" aria-keyshortcuts="p"
+            data-adjust={ "dialog=member&member=" (did) } { bdi { (name) } }
+        @if name != tag { " " small title=(did) { (tag) } }
+    }
+}
+
+/// A time, which the browser writes out.
+pub(super) fn time(ms: u64) -> Markup {
+    html! { time data-ms=(ms) {} }
+}
+
+/// "1 post" or "2 posts".
+pub(super) fn counted(count: impl TryInto<u64>, one: &str, many: &str) -> String {
+    match count.try_into().unwrap_or(u64::MAX) {
+        1 => format!("1 {one}"),
+        count => format!("{count} {many}"),
+    }
+}
+
+/// A labelled field.
+pub(super) fn field(label: &str, control: Markup) -> Markup {
+    html! { label.field { span { (label) } (control) } }
+}
+
+/// A checkbox, for the value at `path` in its form's request.
+pub(super) fn check(path: &str, on: bool, label: &str, about: &str) -> Markup {
+    html! {
+        label.check { input type="checkbox" name=(path) checked[on]; span { (label) small { (about) } } }
+    }
+}
+
+/// A choice among lengths of time, or other numbers.
+pub(super) fn choice(path: &str, options: &[(u64, &str)], chosen: u64) -> Markup {
+    html! {
+        select name=(path) {
+            @for (value, label) in options { option value=(value) selected[*value == chosen] { (label) } }
+            @if options.iter().all(|(value, _)| *value != chosen) { option selected { (chosen) } }
+        }
+    }
+}
+
+/// A field that the page follows as it is typed in.
+pub(super) fn search_box(label: &str) -> Markup {
+    html! {
+        form role="search" autocomplete="off" {
+            input type="search" data-key="q" data-focus maxlength="200" placeholder=(label) aria-label=(label);
+        }
+    }
+}
+
+pub(super) fn card(title: &str, content: Markup) -> Markup {
+    html! { section.card.stack aria-label=(title) { h2 { (title) } (content) } }
+}
+
+/// What a page says in place of a list.
+pub(super) fn empty(symbol: &str, title: &str, content: impl Render) -> Markup {
+    html! { div.empty { (icon(symbol)) h2 { (title) } p { (content) } } }
+}
+
+/// What was fetched, or what stands in its place.
+pub(super) fn fetched<T>(
+    result: Option<Result<T, Error>>,
+    show: impl FnOnce(T) -> Markup,
+) -> Markup {
+    match result {
+        Some(Ok(value)) => show(value),
+        Some(Err(error)) => html! { p.muted { "This cannot be shown now: " (error) "." } },
+        None => html! { p.muted { "Loading…" } },
+    }
+}
+
+/// Whether a text has `@` and then the member's name, their tag or their DID.
+pub(super) fn mentions(text: &str, did: &Did, name: &str) -> bool {
+    if !text.contains('@') {
+        return false;
+    }
+    let text = text.to_lowercase();
+    let apart = |letter: Option<char>| letter.is_none_or(|it| !it.is_alphanumeric());
+    [name, Group::tag(did), did.as_str()].iter().any(|word| {
+        let word = format!("@{}", word.to_lowercase());
+        text.match_indices(&word).any(|(at, _)| {
+            apart(text[..at].chars().next_back()) && apart(text[at + word.len()..].chars().next())
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Device, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_mention_is_a_whole_name_after_an_at_sign() {
+        let did = Device::root(SecretKey::from_seed(&[1; 32])).author;
+        let is_for_me = |text: &str| mentions(text, &did, "Émile B");
+        assert!(is_for_me("hi @émile b!") && is_for_me(&format!("@{did}")));
+        assert!(is_for_me(&format!("(@{})", Group::tag(&did))));
+        assert!(!is_for_me("@Émile Bx") && !is_for_me("x@Émile B") && !is_for_me("Émile B"));
+    }
+}

@@ -1,0 +1,215 @@
+//! A post of a group.
+
+use hearth_core::{Action, Did};
+use maud::{Markup, html};
+
+use super::{Call, avatar, counted, icon, markdown, mentions, person, plain, time, unsent};
+use crate::api::{Change, Status};
+use crate::web::gather::{Body, Group, OwnEdit, Shown};
+use crate::web::place::Place;
+
+/// Bytes of a post that a list shows. Its dialog shows the rest.
+const SHOWN_BYTES: usize = 4000;
+/// Bytes of a post that a reply quotes.
+const QUOTED_BYTES: usize = 160;
+/// A post that comes this soon after its author's last needs no header.
+const PAUSE_MS: u64 = 5 * 60_000;
+
+/// Consecutive posts, with what the member can do to them.
+pub(in crate::web) struct Posts<'a> {
+    group: &'a Group<'a>,
+    /// Tells these elements from those of the same posts elsewhere on the page.
+    pane: &'a str,
+    /// The member's name.
+    my_name: String,
+    /// The member's edits that the view does not show.
+    unshown: &'a [OwnEdit],
+}
+
+impl<'a> Posts<'a> {
+    pub(in crate::web) fn new(group: &'a Group, pane: &'a str, unshown: &'a [OwnEdit]) -> Self {
+        let my_name = group.name(&group.look.me.did);
+        Self {
+            group,
+            pane,
+            my_name,
+            unshown,
+        }
+    }
+
+    /// `parent` is the post that it answers, if that is to be quoted and is at hand.
+    pub(in crate::web) fn post(
+        &self,
+        shown: &Shown,
+        previous: Option<&Shown>,
+        parent: Option<&Shown>,
+    ) -> Markup {
+        let (group, post, me) = (self.group, &shown.post, self.group.look.me.did);
+        let id = format!("{}-{}", self.pane, post.uri.post);
+        let follows = previous.is_some_and(|previous| {
+            previous.post.author == post.author
+                && post.time.saturating_sub(previous.post.time) < PAUSE_MS
+                && parent.is_none()
+        });
+        let answers_me = parent.is_some_and(|parent| parent.post.author == me);
+        let for_me = post.author != me
+            && shown
+                .text()
+                .is_some_and(|text| answers_me || mentions(text, &me, &self.my_name));
+        let spotlight = self.pane == "main" && group.look.place.at == Some(post.index);
+        let here = Place::channel(group.id, Some(shown.channel));
+        let thread = here.clone().thread(post.index).href();
+        let state = html! {
+            @if post.author == me && shown.stands() { (unsent::state(Status::Saved, Some(post.seq))) }
+        };
+        let element = html! {
+            article.post.follows[follows].mentions[for_me].spotlight[spotlight] id=(id) tabindex="-1" {
+                @if let Some(parent) = parent { (quote(group, parent, here)) }
+                @if !follows { (avatar(post.author, &group.name(&post.author))) }
+                div.content {
+                    @if follows { (state) } @else { (header(group, &post.author, post.time, state)) }
+                    (body(shown))
+                    @for edit in self.changes_to(shown) { (unsent::change(edit)) }
+                    div.marks {
+                        @if post.revised && shown.stands() { small { "revised" } }
+                        @if shown.stands() { (reactions(group, shown)) }
+                        @if post.replies > 0 && self.pane == "main" {
+                            a.replies href=(thread) { (counted(post.replies, "reply", "replies")) }
+                        }
+                    }
+                }
+                (tools(group, shown, &thread))
+            }
+        };
+        group.look.part(&id, element)
+    }
+
+    fn changes_to(&self, shown: &Shown) -> impl Iterator<Item = &OwnEdit> {
+        let (id, stands) = (shown.post.uri.post, shown.stands());
+        self.unshown.iter().filter(move |edit| {
+            matches!(edit.action, Action::Revise { post, .. } | Action::React { post, .. } if post == id)
+                && edit.state.status != Status::Saved
+                && stands
+        })
+    }
+}
+
+/// A post away from its channel, with a way there and any `more` buttons.
+pub(in crate::web) fn excerpt(group: &Group, shown: &Shown, more: Markup) -> Markup {
+    let post = &shown.post;
+    let channel = group.core.channel(&shown.channel).map(|(_, it)| &*it.name);
+    let there = Place::channel(group.id, Some(shown.channel)).at(post.index);
+    html! {
+        article.post tabindex="-1" {
+            (avatar(post.author, &group.name(&post.author)))
+            div.content {
+                (header(group, &post.author, post.time, html! {}))
+                (body(shown))
+                div.marks {
+                    a.replies href=(there.href()) aria-keyshortcuts="Enter" {
+                        "Show in #" (channel.unwrap_or_default())
+                    }
+                    (more)
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn header(group: &Group, author: &Did, time_ms: u64, state: Markup) -> Markup {
+    html! { header { (person(group, author)) small { (time(time_ms)) } (state) } }
+}
+
+/// The start of a text, and whether that is all of it.
+pub(super) fn clipped(text: &str) -> (&str, bool) {
+    (
+        &text[..text.floor_char_boundary(SHOWN_BYTES)],
+        text.len() <= SHOWN_BYTES,
+    )
+}
+
+fn body(shown: &Shown) -> Markup {
+    let Some((text, whole)) = shown.text().map(clipped) else {
+        let (class, symbol, words) = placeholder(&shown.body);
+        return html! { p class={ "placeholder " (class) } { (icon(symbol)) (words) } };
+    };
+    html! {
+        div.text dir="auto" { (markdown(text)) }
+        @if !whole {
+            button.replies type="button"
+                data-adjust={ "dialog=post&object=" (shown.channel) "&post=" (shown.post.index) } { "Read all" }
+        }
+    }
+}
+
+/// A class, an icon and words, for a post with no text to show.
+fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
+    match body {
+        Body::Retracted => ("retracted", "erase", "Retracted by its author"),
+        Body::Retracting => (
+            "pending",
+            "clock",
+            "Retraction pending: others still see this post",
+        ),
+        Body::Hidden => ("hidden", "shield", "Hidden by a moderator"),
+        Body::Unavailable => (
+            "unavailable",
+            "cloud",
+            "Unavailable: no server that has it can be reached",
+        ),
+        Body::Loading | Body::Text(_) => ("loading", "clock", "Loading…"),
+    }
+}
+
+fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
+    let start = |text: &str| plain(&text[..text.floor_char_boundary(QUOTED_BYTES)]);
+    html! {
+        a.quote href=(here.thread(parent.post.index).href()) tabindex="-1" {
+            (icon("reply"))
+            b.clip { bdi { (group.name(&parent.post.author)) } }
+            @match parent.text() {
+                Some(text) => span.clip dir="auto" { (start(text)) },
+                None => i.clip { (placeholder(&parent.body).2) },
+            }
+        }
+    }
+}
+
+fn reactions(group: &Group, shown: &Shown) -> Markup {
+    html! {
+        @for reaction in &shown.post.reactions {
+            (react(group, shown, &reaction.emoji)
+                .button("reaction", html! { bdi { (reaction.emoji) } " " (reaction.count) }))
+        }
+    }
+}
+
+/// Gives a reaction, or takes it back.
+pub(in crate::web) fn react(group: &Group, shown: &Shown, emoji: &str) -> Call {
+    let given = shown.given.iter().any(|given| given == emoji);
+    let (post, emoji, on) = (shown.post.uri, emoji.into(), !given);
+    Call::write(group.id, Change::React { post, emoji, on })
+        .quiet()
+        .pressed(given)
+}
+
+fn tools(group: &Group, shown: &Shown, thread: &str) -> Markup {
+    let tool = |symbol, label, key, dialog| {
+        html! {
+            button.tool type="button" title=(label) aria-label=(label) aria-keyshortcuts=(key)
+                data-adjust={ "dialog=" (dialog) "&object=" (shown.channel) "&post=" (shown.post.index) } {
+                (icon(symbol))
+            }
+        }
+    };
+    html! {
+        div.tools {
+            @if shown.stands() && group.is_inside() { (tool("smile", "React", "a", "react")) }
+            a.tool href=(thread) title="Reply" aria-label="Reply" aria-keyshortcuts="r" { (icon("reply")) }
+            @if shown.post.author == group.look.me.did && shown.text().is_some() {
+                (tool("pen", "Revise", "e", "revise"))
+            }
+            (tool("more", "More", "Enter", "post"))
+        }
+    }
+}

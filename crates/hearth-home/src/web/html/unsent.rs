@@ -1,0 +1,123 @@
+//! The member's own edits, and what became of them.
+
+use hearth_core::{Action, Seq};
+use maud::{Markup, html};
+
+use super::post::{clipped, header};
+use super::{Call, avatar, icon, markdown, time};
+use crate::api::{Change, Dismiss, Resend, Status};
+use crate::web::gather::{Group, OwnEdit};
+
+/// Pending, saved or rejected.
+pub(in crate::web) fn state(status: Status, seq: Option<Seq>) -> Markup {
+    let (word, symbol) = match status {
+        Status::Saved => ("saved", "check"),
+        Status::Pending => ("pending", "clock"),
+        Status::Rejected => ("rejected", "alert"),
+    };
+    let title = seq.map(|seq| format!("Entry {seq} of the group's log"));
+    html! { span class={ "state " (word) } title=[title] { (icon(symbol)) (word) } }
+}
+
+/// A post that the view does not show. It has the id that it will have there.
+pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup {
+    let (me, id) = (group.look.me.did, format!("{pane}-{}", edit.state.id));
+    let Some(text) = &edit.text else {
+        return html! {};
+    };
+    let state = state(edit.state.status, edit.state.seq);
+    let element = html! {
+        article.post.unsent id=(id) tabindex="-1" {
+            (avatar(me, &group.name(&me)))
+            div.content {
+                (header(group, &me, edit.state.id.created_us() / 1000, state))
+                div.text dir="auto" { (markdown(clipped(text).0)) }
+                @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
+            }
+        }
+    };
+    group.look.part(&id, element)
+}
+
+/// A revision or a reaction that is not saved, under its post.
+pub(super) fn change(edit: &OwnEdit) -> Markup {
+    html! {
+        @if edit.state.why.as_deref() != Some("unanswered") {
+            div.row { small { (what(edit)) } (state(edit.state.status, None)) }
+            @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(clipped(text).0)) } }
+            (fate(edit))
+        }
+    }
+}
+
+/// An edit in a list, with the name of its group and any `more` buttons.
+pub(in crate::web) fn line(edit: &OwnEdit, group: &str, more: Markup) -> Markup {
+    html! {
+        div.line id={ "edit-" (edit.state.id) } {
+            div.grow {
+                div.row {
+                    (state(edit.state.status, edit.state.seq))
+                    small {
+                        (what(edit))
+                        @if !group.is_empty() { " in " bdi { (group) } }
+                        " · " (time(edit.state.id.created_us() / 1000))
+                    }
+                }
+                @if let Some(text) = &edit.text { p.plain dir="auto" { (clipped(text).0) } }
+                (fate(edit))
+            }
+            (more)
+        }
+    }
+}
+
+fn what(edit: &OwnEdit) -> String {
+    match &edit.action {
+        Action::Revise { .. } => "Revision".into(),
+        Action::React { emoji, .. } => format!("Reaction {emoji}"),
+        Action::Retract { .. } => "Retraction".into(),
+        Action::Found { .. } => "Founding".into(),
+        _ => {
+            let spaced = |letter: char| match letter {
+                'A'..='Z' => format!(" {}", letter.to_ascii_lowercase()),
+                '_' => " ".into(),
+                _ => letter.into(),
+            };
+            let (first, rest) = edit.state.action.split_at(1);
+            first.to_uppercase() + &rest.chars().map(spaced).collect::<String>()
+        }
+    }
+}
+
+/// Why an edit is not saved, and what can be done about that.
+fn fate(edit: &OwnEdit) -> Markup {
+    let state = &edit.state;
+    let again = Resend {
+        edit: state.id,
+        channel: None,
+    };
+    let is_post = matches!(edit.action, Action::Post { .. });
+    html! {
+        @match state.status {
+            Status::Saved => {}
+            Status::Pending => div.fate.pending {
+                @if state.why.as_deref() == Some("offline") {
+                    span title=[&state.message] { "It is sent when the group's server can be reached." }
+                } @else { span { (state.message.as_deref().unwrap_or_default()) } }
+                @if let Some(post) = state.uri.filter(|_| is_post && edit.text.is_some()) {
+                    (Call::write(state.group, Change::Retract { post })
+                        .confirm("Retract this post? Its text is erased for good.")
+                        .button("replies", "Retract"))
+                }
+                @if state.why.as_deref() == Some("waiting") {
+                    (Call::write(state.group, Change::Abandon { edit: state.id }).button("replies", "Abandon"))
+                }
+            },
+            Status::Rejected => div.fate.rejected {
+                span { (state.message.as_deref().unwrap_or_default()) }
+                (Call::of(&again).quiet().button("button small", "Send again"))
+                (Call::of(&Dismiss { edit: state.id }).button("button small", "Dismiss"))
+            },
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The socket that keeps one browser tab current.
+//!
+//! The tab asks, and gets one answer: when its page looks different, or else after a short while. It
+//! asks again when it has drawn that. So nothing queues up, a busy group costs a bounded number of
+//! renderings, and a tab can tell from its own clock that it has lost its server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade};
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::gather::Look;
+use super::html::Drawn;
+use super::pages;
+use super::place::Place;
+use super::tab::Tab;
+use crate::home::Home;
+use crate::members::Member;
+
+const QUESTION_BYTES: usize = 16 << 10;
+/// How long a tab may take to ask, or to take an answer.
+const SILENCE: Duration = Duration::from_secs(90);
+/// When an unchanged page is confirmed.
+const HEARTBEAT: Duration = Duration::from_secs(2);
+/// How long a new place is held back while its posts load, so that it does not flicker.
+const LOADING: Duration = Duration::from_millis(300);
+/// The pause between renderings: the least, the most, and in between so many times their cost.
+const REST: (Duration, Duration, u32) = (Duration::from_millis(100), Duration::from_secs(1), 8);
+/// The code to close with when the session is over.
+const SIGNED_OUT: u16 = 4401;
+
+#[derive(Deserialize)]
+struct Question {
+    ask: u64,
+    token: String,
+    place: String,
+    /// Whether the tab can be seen, so that what it shows counts as read.
+    watching: bool,
+}
+
+#[derive(Serialize)]
+struct Answer {
+    ask: u64,
+    title: String,
+    address: String,
+    html: Option<String>,
+}
+
+pub(super) async fn open(State(home): State<Arc<Home>>, upgrade: WebSocketUpgrade) -> Response {
+    let upgrade = upgrade.max_message_size(QUESTION_BYTES);
+    let upgrade = upgrade.max_frame_size(QUESTION_BYTES);
+    upgrade.on_upgrade(async |socket| converse(home, socket).await.unwrap_or_default())
+}
+
+async fn converse(home: Arc<Home>, mut socket: WebSocket) -> Option<()> {
+    let mut question = next_question(&mut socket).await?;
+    let mut screen: Option<Screen> = None;
+    loop {
+        let member = home.signed_in(question.token.as_bytes()).await.ok()?;
+        let same = |member: &Arc<Member>| screen.as_ref().is_none_or(|it| it.tab.did == member.did);
+        let Some(member) = member.filter(same) else {
+            let (code, reason) = (SIGNED_OUT, "signed out".into());
+            let close = Message::Close(Some(CloseFrame { code, reason }));
+            return socket.send(close).await.ok();
+        };
+        let screen = screen.get_or_insert_with(|| Screen {
+            tab: Tab::new(home.clone(), member.did),
+            drawn: Drawn::default(),
+            place: None,
+            rested: Instant::now(),
+        });
+        let answer = tokio::select! {
+            biased;
+            newer = next_question(&mut socket) => { question = newer?; continue }
+            answer = screen.answer(&home, &member, &question) => answer,
+        };
+        let answer = Message::text(serde_json::to_string(&answer).expect("plain data"));
+        timeout(SILENCE, socket.send(answer)).await.ok()?.ok()?;
+        question = next_question(&mut socket).await?;
+    }
+}
+
+async fn next_question(socket: &mut WebSocket) -> Option<Question> {
+    loop {
+        if let Message::Text(text) = timeout(SILENCE, socket.recv()).await.ok()??.ok()? {
+            return serde_json::from_str(&text).ok();
+        }
+    }
+}
+
+/// What one tab shows.
+struct Screen {
+    tab: Tab,
+    drawn: Drawn,
+    place: Option<Place>,
+    /// When it may be rendered again.
+    rested: Instant,
+}
+
+impl Screen {
+    /// It may be dropped at any wait, for a newer question.
+    async fn answer(&mut self, home: &Arc<Home>, member: &Arc<Member>, asked: &Question) -> Answer {
+        let place: Place = serde_urlencoded::from_str(&asked.place).unwrap_or_default();
+        let (began, moved) = (Instant::now(), self.place.as_ref() != Some(&place));
+        loop {
+            if !moved {
+                sleep_until(self.rested).await;
+            }
+            let (changed, settled) = (home.changed.notified(), home.settled.notified());
+            let started = Instant::now();
+            let look = Look::new(home, member, &self.tab, place.clone(), asked.watching);
+            let page = pages::render(&look).await;
+            self.rested = Instant::now() + (started.elapsed() * REST.2).clamp(REST.0, REST.1);
+            let patience = if moved { LOADING } else { HEARTBEAT };
+            let overdue = began.elapsed() >= patience;
+            if overdue || !(moved && look.is_loading()) {
+                let html = self.drawn.update(page.body, look.take_parts());
+                if html.is_some() || overdue || moved {
+                    self.place = Some(place);
+                    return Answer {
+                        ask: asked.ask,
+                        title: page.title,
+                        address: page.place.href(),
+                        html,
+                    };
+                }
+            }
+            tokio::select! {
+                () = changed => {}
+                () = settled => {}
+                () = self.tab.news() => {}
+                () = sleep(patience.saturating_sub(began.elapsed()).min(REST.1)) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! The web app.
+//!
+//! Every view is rendered here, from what the server holds at that moment. A browser says where its
+//! member is (`place`) over a socket (`live`), and gets that page again whenever it looks different.
+//! `gather` reads what a page shows, and `pages` and `html` write it. Forms call the local API.
+//!
+//! Rendering never waits for the network, and nothing that is kept between two renderings is a
+//! source of posts' text. So a retraction needs no code of its own: the next rendering lacks the post.
+
+mod assets;
+mod gather;
+mod html;
+mod live;
+mod pages;
+mod place;
+mod sessions;
+mod site;
+mod tab;
+
+use std::sync::Arc;
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::{get, post};
+use axum::{Router, middleware};
+
+pub(crate) use self::site::{Origin, Site};
+use crate::home::Home;
+
+/// Bytes in the key of a sign-in link, at most.
+const KEY_BYTES: usize = 256;
+
+/// The web app beside the local API, and both behind the checks against other sites.
+pub(crate) fn around(home: Arc<Home>, api: Router) -> Router {
+    let sign_in = post(sessions::sign_in).layer(DefaultBodyLimit::max(KEY_BYTES));
+    Router::new()
+        .route("/sign-in", sign_in)
+        .route("/live", get(live::open))
+        .with_state(home.clone())
+        .merge(assets::router())
+        .merge(api)
+        .layer(middleware::from_fn_with_state(home, site::guard))
+}

@@ -1,0 +1,151 @@
+//! A channel's timeline: a window of bounded size, which the browser moves as the member scrolls.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use hearth_core::page::Channel;
+use hearth_core::{Action, Permission, PostAt};
+use maud::{Markup, html};
+
+use super::{Pane, composer, thread};
+use crate::Error;
+use crate::web::gather::{Group, OwnEdit, Shown};
+use crate::web::html::post::Posts;
+use crate::web::html::{empty, icon, tool, unsent};
+use crate::web::place::{Page, Place};
+
+/// Posts shown at a channel's end, and added by scrolling.
+const STEP: u32 = 50;
+/// Posts shown at most.
+const WINDOW: u32 = 3 * STEP;
+
+pub(super) fn symbol(channel: &Channel) -> &'static str {
+    match channel.closed.or(channel.read_only) {
+        Some(_) => "lock",
+        None => "hash",
+    }
+}
+
+pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error> {
+    let (look, channels) = (group.look, &group.core.channels);
+    let named = place
+        .channel
+        .and_then(|id| Some(group.core.channel(&id)?.1));
+    let first = channels
+        .iter()
+        .min_by_key(|channel| channel.closed.is_some());
+    let Some(channel) = named.or(first) else {
+        let content = empty("hash", "No channels yet", "A moderator can open one.");
+        return Ok(Pane::sheet("hash", "Channels", content));
+    };
+    place.channel = Some(channel.id);
+
+    // The outbox is read first, so a post that is saved meanwhile is in one list or the other.
+    let mut unshown = group.unshown().await?;
+    let extent = group.extent(channel.id);
+    let (number, count) = extent.unwrap_or_default();
+    let window = window(place, count);
+    let at_end = window.end == count;
+    let mut shown = Vec::new();
+    let mut first_new = None;
+    if extent.is_some() {
+        shown = group.posts(number, window.clone()).await?;
+        let reads = look.watching && at_end;
+        first_new = look.tab.reading.open((group.id, number), count, reads);
+    }
+    unshown.retain(|edit| shown.iter().all(|it| it.post.uri.post != edit.state.id));
+    let first = shown.first().map_or(window.end, |it| it.post.index);
+    let earlier = shown
+        .iter()
+        .filter_map(|it| it.post.parent)
+        .filter(|&index| index < first);
+    let earlier = earlier.collect::<BTreeSet<_>>().into_iter();
+    let earlier = group
+        .posts_at(earlier.map(|index| PostAt {
+            channel: number,
+            index,
+        }))
+        .await?;
+    let parent_of = |reply: &Shown| {
+        let mut all = earlier.iter().chain(&shown);
+        all.find(|it| Some(it.post.index) == reply.post.parent)
+    };
+
+    let posts = Posts::new(group, "main", &unshown);
+    let older = (first == window.start && first > 0).then(|| first.saturating_sub(STEP));
+    let content = html! {
+        div.timeline id={ "timeline-" (channel.id) } role="log" aria-label="Posts" data-first=(window.start)
+            data-older=[older] data-newer=[(!at_end).then_some(window.start + STEP)] {
+            div.start { (start(group, channel, first, older.is_some())) }
+            @for (at, post) in shown.iter().enumerate() {
+                @let is_new = first_new == Some(post.post.index);
+                @if is_new { div.divider.new #new { "New" } }
+                (posts.post(post, shown[..at].last().filter(|_| !is_new), parent_of(post)))
+            }
+            @for edit in unshown.iter().filter(|edit| at_end && is_post_to(edit, channel)) {
+                (unsent::post(group, "main", edit))
+            }
+        }
+        div.foot {
+            @if !at_end { button.button.to-newest type="button" { (icon("down")) "Newest posts" } }
+            (composer::composer(group, channel, None))
+        }
+    };
+    let beside = match place.thread.filter(|&index| index < count) {
+        Some(index) => {
+            let root = PostAt {
+                channel: number,
+                index,
+            };
+            thread::pane(group, channel, root, count, &unshown).await?
+        }
+        None => html! {},
+    };
+    Ok(Pane {
+        symbol: symbol(channel),
+        title: channel.name.clone(),
+        tools: tools(group, channel),
+        content,
+        beside,
+    })
+}
+
+/// The indexes to show.
+fn window(place: &Place, count: u32) -> Range<u32> {
+    let around = place.at.filter(|_| place.from.is_none());
+    let newest = count.saturating_sub(STEP);
+    let start = place.start().or(around.map(|at| at.saturating_sub(STEP)));
+    let start = start.unwrap_or(newest).min(newest);
+    start..count.min(start.saturating_add(WINDOW))
+}
+
+fn is_post_to(edit: &OwnEdit, to: &Channel) -> bool {
+    matches!(edit.action, Action::Post { channel, .. } if channel == to.id)
+}
+
+/// What stands above the post with the index `first`.
+fn start(group: &Group, channel: &Channel, first: u32, more: bool) -> Markup {
+    html! {
+        @if more || group.look.is_loading() && first > 0 {
+            p.muted { "Loading earlier posts…" }
+        } @else if first > 0 {
+            p.muted { "Earlier posts are not on your server, and cannot be fetched now." }
+        } @else {
+            h2 { "#" bdi { (channel.name) } }
+            p.muted { "This is the start of the channel." }
+        }
+    }
+}
+
+fn tools(group: &Group, channel: &Channel) -> Markup {
+    let link = |page, symbol, label: &str| {
+        html! { a.tool href=(Place::page(Some(group.id), page).href()) title=(label) aria-label=(label) { (icon(symbol)) } }
+    };
+    html! {
+        (link(Page::Search, "search", "Search this group"))
+        (link(Page::Pins, "pin", "Pinned posts"))
+        @if group.may(Permission::Channels) && channel.closed.is_none() {
+            (tool("settings", "Channel settings", &format!("dialog=channel&object={}", channel.id)))
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The box that a post is written in, or what stands in its place. These are hints from the view:
+//! the group decides each post when it arrives.
+
+use hearth_core::page::Channel;
+use hearth_core::{Permission, PostUri, Standing};
+use maud::{Markup, html};
+
+use super::outside;
+use crate::api::Change;
+use crate::web::gather::Group;
+use crate::web::html::{Call, icon, time};
+
+pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
+    let exempt = group.may(Permission::Announce);
+    let notice = if !group.is_inside() {
+        join(group)
+    } else if channel.closed.is_some() {
+        html! { "This channel is closed." }
+    } else if channel.read_only.is_some() && !exempt {
+        html! { "This channel is read-only." }
+    } else {
+        let timeout = group.me.as_ref().and_then(|(_, row)| row.timeout);
+        return html! {
+            @if let Some(timeout) = timeout.filter(|timeout| timeout.until_ms > group.now_ms) {
+                small.rejected { "You are timed out until " (time(timeout.until_ms)) "." }
+            } @else if channel.slow > 0 && !exempt {
+                small { "Slow mode: one post every " (channel.slow) " s. Others wait their turn." }
+            }
+            (form(group, channel, parent))
+        };
+    };
+    html! { div.notice { (notice) } }
+}
+
+fn join(group: &Group) -> Markup {
+    let label = match (group.standing, group.core.door.approval) {
+        (Some(Standing::Banned | Standing::Requested), _) => None,
+        (_, true) => Some("Ask to join"),
+        _ => Some("Join this group").filter(|_| group.core.profile.open),
+    };
+    html! {
+        (outside::standing(group.standing))
+        @if let Some(label) = label { (Call::write(group.id, Change::Join {}).button("button primary", label)) }
+    }
+}
+
+fn form(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
+    let post = Change::Post {
+        channel: channel.id.to_string(),
+        text: String::new(),
+        parent,
+        uncached: false,
+    };
+    let (id, label) = match parent {
+        Some(parent) => (parent.post, "Write a reply".into()),
+        None => (channel.id, format!("Post to #{}", channel.name)),
+    };
+    let fields = html! {
+        div.offers data-own {}
+        div.chosen data-own {}
+        div.entry {
+            button.tool.attach type="button" title="Attach files" aria-label="Attach files" { (icon("plus")) }
+            input type="file" multiple hidden;
+            textarea name="change/post/text" rows="1" dir="auto" data-focus placeholder=(label) aria-label=(label) {}
+            button.tool.primary title="Send" aria-label="Send" { (icon("send")) }
+        }
+    };
+    html! { div.draft id={ "draft-" (id) } { (Call::write(group.id, post).form("composer", fields)) } }
+}

@@ -1,0 +1,144 @@
+//! "My data": records, devices, peers, export and retract-all.
+
+use maud::{Markup, html};
+
+use super::{Pane, group_name, pager};
+use crate::Error;
+use crate::api::{
+    AddPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary, OfferPairing,
+    PeerKind, PeerList, RemovePeer, RetractAll, RevokeDevice, SyncPeers,
+};
+use crate::web::gather::{Look, Query};
+use crate::web::html::{Call, card, counted, field, search_box, time, unsent};
+use crate::web::place::{Page, Place};
+
+const PAIRING_MS: u64 = 600_000;
+
+pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
+    let (home, me) = (look.home, look.me);
+    let (known, others, disowned) = tokio::try_join!(
+        home.devices(me),
+        home.list_peers(me),
+        home.disowned_retractions(me)
+    )?;
+    let records = html! {
+        p { "You are " code { (me.did) } }
+        p.muted { "What you write is kept on this server. An export has all of it, signed, and no secret key." }
+        div.row {
+            a.button href=(Place::page(None, Page::Records).href()) { "Browse my records" }
+            (Call::of(&Export {}).save("hearth-export.jsonl").button("button", "Export"))
+        }
+    };
+    let content = html! {
+        (card("Records", records))
+        @if !disowned.edits.is_empty() { (card("Retractions by a revoked device", retractions(disowned.edits.len()))) }
+        (card("Devices", devices(&known, home.identity(me).root_key_here)))
+        (card("Peers", peers(&others, home.peer_address(me).ok().map(|it| it.address))))
+        (card("Retract everything", retract_all(groups)))
+    };
+    Ok(Pane::sheet("file", "My data", content))
+}
+
+pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
+    let (query, skip) = (Query::new(&look.place.q), look.place.start().unwrap_or(0));
+    let (found, next) = look.records(None, &query, skip).await?;
+    let list = html! {
+        div {
+            @for edit in &found {
+                @let retract = edit.state.uri.map(|post| Call::write(edit.state.group, Change::Retract { post })
+                    .confirm("Retract this post? Every version of it is erased for good.")
+                    .button("button small danger", "Retract"));
+                (unsent::line(edit, group_name(groups, edit.state.group), retract.unwrap_or_default()))
+            }
+        }
+        @if found.is_empty() { p.muted { "There are none." } }
+    };
+    let content = html! {
+        (search_box("Search my records"))
+        (card("Every version that you have not retracted", list))
+        (pager(look, next))
+    };
+    Ok(Pane::sheet("pen", "My records", content))
+}
+
+fn retractions(count: usize) -> Markup {
+    html! {
+        p { (counted(count, "retraction is", "retractions are")) " not saved, because the device that signed was revoked." }
+        div.row {
+            (Call::of(&DecideRetractions { sign: true }).button("button primary", "Sign again"))
+            (Call::of(&DecideRetractions { sign: false }).button("button", "They are not mine"))
+        }
+    }
+}
+
+fn devices(known: &Devices, root_key_here: bool) -> Markup {
+    let (lasts_ms, name, phrase) = (PAIRING_MS, String::new(), None);
+    let pair = Call::of(&OfferPairing { lasts_ms, name, phrase })
+        .reveal("On the new server, run “hearth pair” with this code within ten minutes. Whoever uses it can act as you.");
+    html! {
+        div {
+            @for device in &known.devices {
+                div.line {
+                    span.grow.clip { b { @if device.name.is_empty() { "Unnamed" } @else { bdi { (device.name) } } } small.clip { (device.key) } }
+                    @if device.key == known.this { span.tag { "this server" } }
+                    @if device.revoked { span.tag.rejected { "revoked" } } @else if device.key != known.this && root_key_here {
+                        (Call::of(&RevokeDevice { key: device.key, phrase: None })
+                            .confirm("Revoke this device, in all your groups and for good?")
+                            .button("button small danger", "Revoke"))
+                    }
+                }
+            }
+        }
+        div.row {
+            @if root_key_here { (pair.button("button", "Pair another server")) }
+            (Call::of(&FindDevices {}).button("button", "Look for lost devices"))
+        }
+        @if !root_key_here { small { "Pairing and revoking take your recovery phrase, which belongs on the command line." } }
+    }
+}
+
+fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
+    let add = html! {
+        (field("A fellow member's address", html! { input name="address" required placeholder="KEY@HOST:PORT" spellcheck="false"; }))
+        button.button { "Add" }
+    };
+    html! {
+        p.muted { "Peers carry your edits when you cannot reach the host. This server carries " (counted(list.carrying, "edit", "edits")) " for others." }
+        div {
+            @for peer in &list.peers {
+                @let (key, endpoint) = peer.address.split_once('@').unwrap_or_default();
+                div.line {
+                    span.grow {
+                        b { (endpoint) }
+                        @if let Some(last) = &peer.last {
+                            small { (time(last.time)) ": " (last.error.as_deref().unwrap_or("synced")) }
+                        }
+                    }
+                    span.tag { @match peer.kind { PeerKind::Own => "yours", PeerKind::Added => "added", PeerKind::Published => "published" } }
+                    @if let (Ok(key), false) = (key.parse(), peer.kind == PeerKind::Published) {
+                        (Call::of(&RemovePeer { key }).button("button small", "Remove"))
+                    }
+                }
+            }
+        }
+        (Call::of(&AddPeer { address: String::new() }).clear().form("row fields", add))
+        div.row {
+            (Call::of(&SyncPeers {}).button("button", "Sync now"))
+            @if let Some(address) = own_address { button.button type="button" data-copy=(address) { "Copy my address" } }
+        }
+    }
+}
+
+fn retract_all(groups: &[GroupSummary]) -> Markup {
+    let scope = html! {
+        select name="group" {
+            @for it in groups { option value=(it.group) { (group_name(groups, it.group)) } }
+            option value="" { "Every group" }
+        }
+    };
+    let fields = html! { (field("Where", scope)) button.button.danger { "Retract all my posts" } };
+    html! {
+        p.muted { "Your posts are hidden from everyone, and their texts are erased here and in every cache." }
+        (Call::of(&RetractAll { group: None }).confirm("Retract all your posts there? This cannot be undone.").form("row fields", fields))
+    }
+}

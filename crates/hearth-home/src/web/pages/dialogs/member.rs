@@ -1,0 +1,116 @@
+//! The dialogs about one member.
+
+use hearth_core::{Did, Permission, Standing};
+use maud::{Markup, html};
+
+use super::{Content, submit};
+use crate::api::Change;
+use crate::web::gather::{Group, Seated};
+use crate::web::html::{Call, choice, field, icon};
+use crate::web::pages::members::tags;
+
+const TIMEOUTS_MS: [(u64, &str); 5] = [
+    (60_000, "1 minute"),
+    (600_000, "10 minutes"),
+    (3_600_000, "1 hour"),
+    (86_400_000, "1 day"),
+    (604_800_000, "1 week"),
+];
+
+pub(super) fn own_name(group: &Group) -> Content {
+    let did = group.look.me.did;
+    let now = Some(group.name(&did)).filter(|name| name != Group::tag(&did));
+    let fields = html! {
+        (field("Display name", html! { input name="change/set_name/name" value=[now]; }))
+        small { "It is written in this group's log for good, and only its newest is shown." }
+        (submit("Save"))
+    };
+    let change = Change::SetName {
+        name: String::new(),
+    };
+    (
+        "Your name here".into(),
+        Call::write(group.id, change).form("stack", fields),
+    )
+}
+
+pub(super) fn dialog(group: &Group, did: Did) -> Content {
+    let seated = group.member(did);
+    let content = html! {
+        p { code { (did) } }
+        div.row {
+            button.button.small type="button" data-copy=(did) { "Copy" }
+            @if let Some(seated) = &seated { (tags(group, seated)) }
+        }
+        @if let Some(seated) = seated.filter(|seated| group.outranks(seated)) {
+            @if seated.1.standing == Standing::Active { (roles(group, &seated)) (timeout(group, &seated)) }
+            div { (measures(group, &seated)) }
+        }
+    };
+    (group.name(&did), content)
+}
+
+fn roles(group: &Group, (_, row): &Seated) -> Markup {
+    html! {
+        @if group.may(Permission::Roles) && !group.core.roles.is_empty() {
+            div.row {
+                b { "Roles" }
+                @for (number, role) in (0..).zip(&group.core.roles) {
+                    @let has = row.roles.contains(&number);
+                    (Call::write(group.id, Change::AssignRole { role: role.id.to_string(), member: row.did, on: !has })
+                        .pressed(has).button("button small", html! { (icon(if has { "check" } else { "plus" })) (role.spec.name) }))
+                }
+            }
+        }
+    }
+}
+
+fn timeout(group: &Group, (_, row): &Seated) -> Markup {
+    let call = || {
+        Call::write(
+            group.id,
+            Change::Timeout {
+                member: row.did,
+                lasts_ms: 0,
+            },
+        )
+    };
+    let fields = html! {
+        (field("Time out for", choice("change/timeout/lasts_ms", &TIMEOUTS_MS, TIMEOUTS_MS[1].0)))
+        button.button { "Time out" }
+        @if row.timeout.is_some_and(|timeout| timeout.until_ms > group.now_ms) { (call().button("button", "Lift the timeout")) }
+    };
+    html! { @if group.may(Permission::Remove) { (call().form("row fields", fields)) } }
+}
+
+fn measures(group: &Group, (_, row): &Seated) -> Markup {
+    let (member, name) = (row.did, group.name(&row.did));
+    let (active, banned) = (
+        row.standing == Standing::Active,
+        row.standing == Standing::Banned,
+    );
+    let measure = |change, symbol, label: &str, question: &str| {
+        let call = Call::write(group.id, change)
+            .confirm(format!("{name} ({}) {question}", Group::tag(&member)));
+        call.button("item danger", html! { (icon(symbol)) (label) })
+    };
+    html! {
+        @if active && group.may(Permission::Remove) {
+            (measure(Change::Remove { member }, "close", "Remove", "will be out of the group, but may join again."))
+        }
+        @if group.may(Permission::Ban) {
+            @if banned {
+                (Call::write(group.id, Change::Ban { member, on: false }).button("item", html! { (icon("check")) "Lift the ban" }))
+            } @else {
+                (measure(Change::Ban { member, on: true }, "lock", "Ban", "will be out of the group, and cannot join again."))
+            }
+            @if group.core.hides(&member).is_none() {
+                (measure(Change::BanAndHide { member }, "shield", "Ban and hide all their posts",
+                    "will be banned, and all their posts hidden until the ban is lifted."))
+            }
+        }
+        @if active && group.is_owner() {
+            (measure(Change::HandOver { member }, "tray", "Hand over the group", "will own the group. Only they can hand it back."))
+        }
+    }
+}

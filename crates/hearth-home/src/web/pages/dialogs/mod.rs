@@ -1,0 +1,67 @@
+//! Dialogs. They are rendered with the page, so they are as current as it is.
+
+mod manage;
+mod member;
+mod post;
+
+use maud::{Markup, html};
+
+pub(super) use self::manage::permission;
+use crate::Error;
+use crate::web::gather::{Group, Look};
+use crate::web::html::icon;
+use crate::web::place::Dialog;
+
+/// A title, and what is under it.
+type Content = (String, Markup);
+
+const KEYS: [(&[&str], &str); 12] = [
+    (&["Enter"], "Send"),
+    (&["Shift", "Enter"], "A new line"),
+    (&["Alt", "↑ ↓"], "Another channel"),
+    (&["Alt", "Shift", "↑ ↓"], "Another group"),
+    (&["Ctrl", "K"], "Search"),
+    (&["↑ ↓"], "Move among the posts, from an empty box"),
+    (&["R"], "Reply to that post"),
+    (&["A"], "Add a reaction"),
+    (&["E"], "Revise it"),
+    (&["P"], "Show its author"),
+    (&["Enter"], "Its menu"),
+    (&["Esc"], "Back to the box, or close"),
+];
+
+pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result<Markup, Error> {
+    let place = &look.place;
+    let content = match (place.dialog, group) {
+        (Some(Dialog::Keys), _) => Some(keys()),
+        (None, _) | (_, None) => None,
+        (Some(kind @ (Dialog::Post | Dialog::React | Dialog::Revise)), Some(group)) => {
+            post::dialog(group, kind).await?
+        }
+        (Some(Dialog::Member), Some(group)) => place.member.map(|did| member::dialog(group, did)),
+        (Some(Dialog::Name), Some(group)) => Some(member::own_name(group)),
+        (Some(Dialog::Channel), Some(group)) => Some(manage::channel(group)),
+        (Some(Dialog::Role), Some(group)) => Some(manage::role(group)),
+        (Some(Dialog::Invite), Some(group)) => Some(manage::invite(group)),
+    };
+    Ok(html! {
+        @if let (Some(kind), Some((title, content))) = (place.dialog, content) {
+            dialog id=(format!("dialog-{kind:?}")) aria-label=(title) {
+                div.stack { h2 { bdi { (title) } } (content) }
+                button.tool.dismiss type="button" aria-label="Close" data-adjust="dialog=" { (icon("close")) }
+            }
+        }
+    })
+}
+
+fn keys() -> Content {
+    let list = html! {
+        dl.keys { @for (keys, what) in KEYS { dt { @for key in keys { kbd { (key) } " " } } dd { (what) } } }
+    };
+    ("Keyboard".into(), list)
+}
+
+/// The button that sends a dialog's form.
+fn submit(label: &str) -> Markup {
+    html! { div.row.end { button.button.primary { (label) } } }
+}

@@ -1,0 +1,110 @@
+//! The dialogs about one post.
+
+use hearth_core::{Permission, PostAt, limits};
+use maud::{Markup, html};
+
+use super::{Content, submit};
+use crate::Error;
+use crate::api::Change;
+use crate::web::gather::{Body, Group, Shown};
+use crate::web::html::post::react;
+use crate::web::html::{Call, field, icon, markdown, time, unsent};
+use crate::web::place::Dialog;
+
+const EMOJIS: [&str; 24] = [
+    "👍", "❤️", "😂", "🎉", "🔥", "👀", "🙏", "✅", "😊", "😮", "😢", "🤔", "👏", "🙌", "💯", "🚀",
+    "👋", "💡", "⭐", "☕", "🌱", "❓", "👎", "❌",
+];
+/// The list that is offered while a group has none.
+const FIRST_LIST: &str = "pinned";
+/// The newest versions of one's own post that are listed.
+const VERSIONS: usize = 20;
+
+pub(super) async fn dialog(group: &Group<'_>, kind: Dialog) -> Result<Option<Content>, Error> {
+    let place = &group.look.place;
+    let channel = place.object.and_then(|id| group.extent(id));
+    let at = channel
+        .zip(place.post)
+        .map(|((channel, _), index)| PostAt { channel, index });
+    let Some(shown) = group.posts_at(at).await?.pop() else {
+        return Ok(None);
+    };
+    Ok(match kind {
+        Dialog::React => Some(reactions(group, &shown)),
+        Dialog::Revise => revise(group, &shown),
+        _ => Some(menu(group, &shown).await?),
+    })
+}
+
+fn reactions(group: &Group, shown: &Shown) -> Content {
+    let (post, emoji, on) = (shown.post.uri, String::new(), true);
+    let other = html! {
+        (field("Any other", html! { input name="change/react/emoji" required maxlength=(limits::EMOJI_BYTES); }))
+        button.button { "React" }
+    };
+    let content = html! {
+        div.emojis { @for emoji in EMOJIS { (react(group, shown, emoji).button("", emoji)) } }
+        (Call::write(group.id, Change::React { post, emoji, on }).quiet().form("row fields", other))
+    };
+    ("React".into(), content)
+}
+
+fn revise(group: &Group, shown: &Shown) -> Option<Content> {
+    let (post, text) = (shown.post.uri, String::new());
+    let fields = html! {
+        // A parser drops a line break that follows the tag.
+        textarea name="change/revise/text" required data-enter dir="auto" aria-label="Text" { "\n" (shown.text()?) }
+        (submit("Save"))
+    };
+    let form = Call::write(group.id, Change::Revise { post, text })
+        .quiet()
+        .form("stack", fields);
+    Some(("Revise your post".into(), form))
+}
+
+async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
+    let (post, own) = (shown.post.uri, shown.post.author == group.look.me.did);
+    let mut versions = Vec::new();
+    if own && shown.stands() {
+        versions = group.look.versions(post).await?;
+    }
+    let hidden = shown.body == Body::Hidden;
+    let content = html! {
+        small { "Entry " (shown.post.seq) " of the group's log, " (time(shown.post.time)) }
+        @if let Some(text) = shown.text() { div.text.whole dir="auto" { (markdown(text)) } }
+        div {
+            button.item type="button" data-copy=(post) autofocus { (icon("link")) "Copy its address" }
+            button.item type="button" data-adjust={ "dialog=member&member=" (post.owner) } { (icon("people")) "Show its author" }
+            @if group.may(Permission::Hide) && (shown.stands() || hidden) {
+                (Call::write(group.id, Change::Hide { post, on: !hidden })
+                    .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
+            }
+            @if own && (shown.stands() || hidden) {
+                (Call::write(group.id, Change::Retract { post })
+                    .confirm("Retract this post? Every version of it is erased for good.").quiet()
+                    .button("item danger", html! { (icon("erase")) "Retract" }))
+            }
+        }
+        @if group.may(Permission::Pin) && shown.stands() { (pin(group, shown)) }
+        @if versions.len() > 1 {
+            h3 { "Your versions" }
+            div { @for version in versions.iter().rev().take(VERSIONS) { (unsent::line(version, "", html! {})) } }
+        }
+    };
+    Ok((format!("Post by {}", group.name(&post.owner)), content))
+}
+
+fn pin(group: &Group, shown: &Shown) -> Markup {
+    let (list, post, below) = (String::new(), shown.post.uri, None);
+    let first = group
+        .core
+        .lists
+        .first()
+        .map_or(FIRST_LIST, |list| &list.name);
+    let name = html! {
+        input name="change/pin/list" required list="lists" value=(first) maxlength=(limits::NAME_BYTES);
+        datalist #lists { @for list in &group.core.lists { option value=(list.name) {} } }
+    };
+    let fields = html! { (field("Pin it to the list", name)) button.button { "Pin" } };
+    Call::write(group.id, Change::Pin { list, post, below }).form("row fields", fields)
+}

@@ -1,0 +1,150 @@
+//! The rail of groups and the sidebar, which a phone shows as a drawer.
+
+use hearth_core::Permission;
+use maud::{Markup, html};
+
+use super::group_name;
+use crate::Error;
+use crate::api::{GroupSummary, SignOut, Status};
+use crate::web::gather::{Group, Look, Unread};
+use crate::web::html::{Call, avatar, icon, tool};
+use crate::web::place::{Page, Place};
+
+pub(super) struct Menu {
+    pub(super) markup: Markup,
+    /// Unread mentions, in all groups.
+    pub(super) mentions: u32,
+}
+
+pub(super) async fn menu(
+    look: &Look<'_>,
+    place: &Place,
+    groups: &[GroupSummary],
+    open: Option<&Group<'_>>,
+) -> Result<Menu, Error> {
+    let unsaved = look.unsaved(None).await?;
+    let rejected = unsaved.iter().any(|it| it.state.status == Status::Rejected);
+    let unread: Vec<_> = groups.iter().map(|it| look.unread(it.group)).collect();
+    let own = |page, symbol, label: &str, badge: Markup| {
+        let current = (place.group.is_none() && place.page == Some(page)).then_some("page");
+        html! { a href=(Place::page(None, page).href()) title=(label) aria-label=(label) aria-current=[current] { (icon(symbol)) (badge) } }
+    };
+    let rail = html! {
+        nav #rail aria-label="Groups" {
+            @for (summary, unread) in groups.iter().zip(&unread) {
+                @let (name, Unread { posts, mentions }) = (group_name(groups, summary.group), total(unread));
+                a.group.unread[posts > 0] href=(Place::channel(summary.group, None).href()) title=(name)
+                    aria-label=(name) aria-current=[(place.group == Some(summary.group)).then_some("page")] {
+                    (avatar(summary.group, summary.name.as_deref().unwrap_or("?"))) (count(mentions, "@", true))
+                }
+            }
+            (own(Page::Groups, "plus", "Add a group", html! {}))
+            span.grow {}
+            (own(Page::Outbox, "tray", "Outbox", count(unsaved.len() as u32, "", rejected)))
+            (own(Page::Data, "file", "My data", html! {}))
+        }
+    };
+    let side = match open {
+        Some(group) => {
+            let listed = groups.iter().position(|it| it.group == group.id);
+            group_side(group, place, listed.map_or(&[], |at| &unread[at]))
+        }
+        None => own_side(look, place),
+    };
+    let markup = html! {
+        div #menu .open[place.menu] { (look.part("rail", rail)) (look.part("side", side)) }
+        @if place.menu { button.scrim type="button" aria-label="Close the menu" data-adjust="menu=" {} }
+    };
+    let mentions = unread.iter().map(|group| total(group).mentions).sum();
+    Ok(Menu { markup, mentions })
+}
+
+fn total(channels: &[Unread]) -> Unread {
+    channels.iter().fold(Unread::default(), |sum, it| Unread {
+        posts: sum.posts.saturating_add(it.posts),
+        mentions: sum.mentions + it.mentions,
+    })
+}
+
+fn count(count: u32, prefix: &str, urgent: bool) -> Markup {
+    html! {
+        @if count > 0 { span.count.urgent[urgent] { (prefix) (count.min(99)) @if count > 99 { "+" } } }
+    }
+}
+
+fn item(place: &Place, to: Place, symbol: &str, label: &str, badge: Markup) -> Markup {
+    let current = (place.group == to.group && place.page == to.page).then_some("page");
+    let id = (to.page == Some(Page::Search)).then_some("search-link");
+    html! { a.item id=[id] href=(to.href()) aria-current=[current] { (icon(symbol)) span.grow { (label) } (badge) } }
+}
+
+fn group_side(group: &Group, place: &Place, unread: &[Unread]) -> Markup {
+    let (did, name) = (group.look.me.did, group.name(&group.look.me.did));
+    let page = |page, symbol, label, badge| {
+        item(
+            place,
+            Place::page(Some(group.id), page),
+            symbol,
+            label,
+            badge,
+        )
+    };
+    let requests = group.core.door.requests.len() as u32 * u32::from(group.may(Permission::Invite));
+    let mut channels: Vec<_> = group.core.channels.iter().enumerate().collect();
+    channels.sort_by_key(|(_, channel)| channel.closed.is_some());
+    html! {
+        aside #side {
+            header.bar {
+                h2.clip.grow { bdi { (group.core.profile.name) } }
+                @if group.may(Permission::Invite) { (tool("link", "Invite people", "dialog=invite")) }
+            }
+            nav aria-label="Channels and pages" {
+                h3 { "Channels" @if group.may(Permission::Channels) { (tool("plus", "New channel", "dialog=channel&object=")) } }
+                @for (number, channel) in channels {
+                    @let Unread { posts, mentions } = unread.get(number).copied().unwrap_or_default();
+                    a.item.channel.unread[posts > 0] href=(Place::channel(group.id, Some(channel.id)).href())
+                        aria-current=[(place.channel == Some(channel.id)).then_some("page")] {
+                        (icon(super::channel::symbol(channel)))
+                        span.clip.grow { bdi { (channel.name) } }
+                        @if channel.closed.is_some() { span.tag { "closed" } }
+                        @if mentions > 0 { (count(mentions, "@", true)) } @else { (count(posts, "", false)) }
+                    }
+                }
+                h3 { "Group" }
+                (page(Page::Search, "search", "Search", html! {}))
+                (page(Page::Pins, "pin", "Pinned", html! {}))
+                (page(Page::Members, "people", "Members", count(requests, "", true)))
+                (page(Page::Audit, "list", "Audit log", html! {}))
+                (page(Page::Settings, "settings", "Settings", html! {}))
+            }
+            footer {
+                button.item type="button" data-adjust="dialog=name" {
+                    (avatar(did, &name))
+                    span.clip { b { bdi { (name) } } small { @if name == Group::tag(&did) { "Set your name" } @else { (Group::tag(&did)) } } }
+                }
+                (tool("keys", "Keyboard", "dialog=keys"))
+            }
+        }
+    }
+}
+
+fn own_side(look: &Look, place: &Place) -> Markup {
+    let page = |page, symbol, label| item(place, Place::page(None, page), symbol, label, html! {});
+    let name = look.me.name();
+    html! {
+        aside #side {
+            header.bar { img src="/icon.svg" alt="" width="22" height="22"; h2 { "Hearth" } }
+            nav aria-label="Pages" {
+                h3 { "Yours" }
+                (page(Page::Groups, "plus", "Add a group"))
+                (page(Page::Outbox, "tray", "Outbox"))
+                (page(Page::Records, "pen", "My records"))
+                (page(Page::Data, "file", "My data"))
+            }
+            footer {
+                div.item { (avatar(look.me.did, name)) span.clip { b { (name) } small { (Group::tag(&look.me.did)) } } }
+                (Call::of(&SignOut {}).confirm("Sign out, in every browser?").button("button small", "Sign out"))
+            }
+        }
+    }
+}

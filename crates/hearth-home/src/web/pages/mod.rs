@@ -1,0 +1,161 @@
+//! The app's pages. Each fills the main pane; the menu and any dialog are added here.
+
+mod audit;
+mod channel;
+mod composer;
+mod data;
+mod dialogs;
+mod groups;
+mod members;
+mod menu;
+mod outbox;
+mod outside;
+mod pins;
+mod search;
+mod settings;
+mod thread;
+
+use hearth_core::GroupId;
+use maud::{Markup, html};
+
+use super::gather::{Group, Look};
+use super::html::{empty, icon};
+use super::place::{Page, Place};
+use crate::Error;
+use crate::api::GroupSummary;
+
+/// A whole page.
+pub(super) struct Rendered {
+    pub(super) title: String,
+    /// The place, with whatever was left open filled in.
+    pub(super) place: Place,
+    pub(super) body: Markup,
+}
+
+/// The main pane.
+struct Pane {
+    symbol: &'static str,
+    title: String,
+    /// Buttons at the end of its bar.
+    tools: Markup,
+    content: Markup,
+    /// A second pane.
+    beside: Markup,
+}
+
+impl Pane {
+    /// A pane that scrolls as a whole.
+    fn sheet(symbol: &'static str, title: &str, content: Markup) -> Self {
+        Self {
+            symbol,
+            title: title.into(),
+            tools: html! {},
+            content: html! { div.sheet.stack id={ "sheet-" (symbol) } { (content) } },
+            beside: html! {},
+        }
+    }
+}
+
+pub(super) async fn render(look: &Look<'_>) -> Rendered {
+    try_render(look).await.unwrap_or_else(|error| Rendered {
+        title: "Hearth".into(),
+        place: look.place.clone(),
+        body: empty("alert", "This page cannot be shown", error.to_string()),
+    })
+}
+
+async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
+    look.tab.reading.refresh().await?;
+    let groups = look.home.groups(look.me).await?.groups;
+    let mut place = look.place.clone();
+    if place.page.is_none() {
+        place.group = place.group.or(groups.first().map(|first| first.group));
+    }
+    let group = match place.group {
+        Some(id) => Some((id, look.group(id).await)),
+        None => None,
+    };
+    let (pane, group) = match group {
+        None => (own_pane(look, &groups).await?, None),
+        Some((_, Some(Ok(group)))) => (group_pane(&group, &mut place).await?, Some(group)),
+        Some((id, seen)) => (
+            outside::pane(look, id, seen.and_then(Result::err)).await?,
+            None,
+        ),
+    };
+    if place.channel.is_none() {
+        look.tab.reading.close();
+    }
+    let menu = menu::menu(look, &place, &groups, group.as_ref()).await?;
+    let dialog = dialogs::dialog(look, group.as_ref()).await?;
+    let body = html! {
+        (menu.markup)
+        main.pane #main {
+            header.bar {
+                button.tool.open-menu type="button" aria-label="Menu" data-adjust="menu=true" { (icon("menu")) }
+                (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } } (pane.tools)
+            }
+            @if let Some(group) = &group { (stale_banner(group)) }
+            (pane.content)
+        }
+        (pane.beside)
+        (dialog)
+    };
+    let mentions = (menu.mentions > 0).then(|| format!("({}) ", menu.mentions));
+    let within = group.as_ref().map_or("Hearth", |it| &it.core.profile.name);
+    let title = format!("{}{} · {within}", mentions.unwrap_or_default(), pane.title);
+    Ok(Rendered { title, place, body })
+}
+
+async fn own_pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
+    match look.place.page {
+        Some(Page::Outbox) => outbox::pane(look, groups).await,
+        Some(Page::Data) => data::pane(look, groups).await,
+        Some(Page::Records) => data::records(look, groups).await,
+        _ => Ok(groups::pane(look)),
+    }
+}
+
+async fn group_pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error> {
+    match place.page {
+        Some(Page::Search) => search::pane(group).await,
+        Some(Page::Pins) => pins::pane(group).await,
+        Some(Page::Members) => Ok(members::pane(group)),
+        Some(Page::Settings) => Ok(settings::pane(group)),
+        Some(Page::Audit) => Ok(audit::pane(group)),
+        _ => channel::pane(group, place).await,
+    }
+}
+
+fn stale_banner(group: &Group) -> Markup {
+    html! {
+        @if group.as_of.stale {
+            div.banner.stale role="alert" {
+                (icon("cloud"))
+                span {
+                    b { "Stale." } " This is the group as of entry " (group.as_of.seq) ". Posts may have "
+                    "been added or retracted since. What you write waits in your outbox."
+                }
+            }
+        }
+    }
+}
+
+fn group_name(groups: &[GroupSummary], id: GroupId) -> &str {
+    let found = groups.iter().find(|it| it.group == id);
+    found
+        .and_then(|it| it.name.as_deref())
+        .unwrap_or("a private group")
+}
+
+/// Buttons that move through a long list.
+fn pager(look: &Look, next: Option<impl ToString>) -> Markup {
+    html! {
+        div.row.end {
+            @if look.place.from.is_some() { button.button.small type="button" data-adjust="from=" { "First page" } }
+            @if let Some(next) = next {
+                button.button.small type="button" data-adjust={ "from=" (next.to_string()) } { "Next page" }
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! A group that the member cannot see, and what became of their edits to it.
+
+use hearth_core::{GroupId, Standing};
+use maud::html;
+
+use super::Pane;
+use crate::Error;
+use crate::api::{Change, ForgetGroup};
+use crate::web::gather::Look;
+use crate::web::html::{Call, card, icon, unsent};
+
+/// Where someone stands who is not in a group.
+pub(super) fn standing(standing: Option<Standing>) -> &'static str {
+    match standing {
+        Some(Standing::Banned) => "You are banned from this group.",
+        Some(Standing::Removed) => "A moderator removed you from this group, or turned you away.",
+        Some(Standing::Left) => "You are no longer in this group.",
+        Some(Standing::Requested) => "You have asked to join. A moderator has yet to answer.",
+        Some(Standing::Active) => "This device is revoked, or you are no longer in this group.",
+        None => "You are not a member of this group.",
+    }
+}
+
+/// `why` is `None` while the host is being asked.
+pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Result<Pane, Error> {
+    let stands = look
+        .home
+        .link
+        .lock()
+        .seat(id, &look.me.did)
+        .and_then(|seat| seat.standing);
+    let (symbol, title, about) = match &why {
+        None => ("clock", "Loading…", ""),
+        Some(Error::Forbidden(_)) => ("lock", "A private group", standing(stands)),
+        Some(Error::NotFound(_)) => (
+            "alert",
+            "No such group",
+            "Your server's host does not know it.",
+        ),
+        Some(_) => (
+            "cloud",
+            "Out of reach",
+            "Your server has no copy of this group, and cannot get one now.",
+        ),
+    };
+    let may_ask = matches!(why, Some(Error::Forbidden(_)))
+        && !matches!(stands, Some(Standing::Banned | Standing::Requested));
+    let unsaved = look.unsaved(Some(id)).await?;
+    let content = html! {
+        div.empty {
+            (icon(symbol)) h2 { (title) } p { (about) }
+            div.row {
+                @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }
+                @if why.is_some() && stands.is_none() {
+                    (Call::of(&ForgetGroup { group: id.to_string() }).then("#page=groups").button("button", "Forget this group"))
+                }
+            }
+        }
+        @if !unsaved.is_empty() {
+            (card("Your edits that are not saved", html! { div { @for edit in &unsaved { (unsent::line(edit, "", html! {})) } } }))
+        }
+    };
+    Ok(Pane::sheet("lock", title, content))
+}

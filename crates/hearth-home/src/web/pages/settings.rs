@@ -1,0 +1,113 @@
+//! A group's profile, its door, invites and roles, as far as the member may change them.
+
+use hearth_core::{Permission, Profile, limits};
+use maud::{Markup, html};
+
+use super::Pane;
+use super::dialogs::permission;
+use crate::api::{Change, ForgetGroup};
+use crate::web::gather::Group;
+use crate::web::html::{Call, card, check, counted, field, time};
+
+pub(super) fn pane(group: &Group) -> Pane {
+    let content = html! {
+        (card("Profile", profile(group)))
+        @if group.may(Permission::Profile) { (card("Joining", door(group))) }
+        @if group.may(Permission::Invite) { (card("Invites", invites(group))) }
+        (card("Roles", roles(group)))
+        (card("Your membership", membership(group)))
+    };
+    Pane::sheet("settings", "Settings", content)
+}
+
+/// The fields of a profile, which is at `path` in a request.
+pub(super) fn profile_fields(path: &str, profile: &Profile) -> Markup {
+    html! {
+        (field("Name", html! { input name={ (path) "/name" } required maxlength=(limits::NAME_BYTES) value=(profile.name); }))
+        (field("About", html! { textarea name={ (path) "/about" } maxlength=(limits::ABOUT_BYTES) { (profile.about) } }))
+        (check(&format!("{path}/public"), profile.public, "Public", "Anyone can find it and read it."))
+        (check(&format!("{path}/open"), profile.open, "Open", "Joining takes no invite."))
+    }
+}
+
+fn profile(group: &Group) -> Markup {
+    let profile = &group.core.profile;
+    let change = Change::SetProfile {
+        name: Some(String::new()),
+        about: Some(String::new()),
+        public: None,
+        open: None,
+    };
+    let fields = html! {
+        (profile_fields("change/set_profile", profile))
+        div.row.end { button.button.primary { "Save the profile" } }
+    };
+    html! {
+        @if group.may(Permission::Profile) { (Call::write(group.id, change).form("stack", fields)) } @else {
+            p { b { bdi { (profile.name) } } " " span.tag { @if profile.public { "public" } @else { "private" } } }
+            p.plain dir="auto" { (profile.about) }
+        }
+        div.row { small { "Its id is " code { (group.id) } } button.replies type="button" data-copy=(group.id) { "Copy" } }
+    }
+}
+
+fn door(group: &Group) -> Markup {
+    let door = &group.core.door;
+    let change = Change::SetDoor {
+        approval: None,
+        joins_per_minute: Some(0),
+    };
+    let limit = html! { input type="number" name="change/set_door/joins_per_minute" min="0" max=(u16::MAX) required value=(door.joins_per_minute); };
+    let fields = html! {
+        (check("change/set_door/approval", door.approval, "Needs approval", "Someone without an invite asks, and a moderator answers."))
+        div.row.fields { (field("Joins a minute (0 for any)", limit)) button.button.primary { "Save" } }
+    };
+    Call::write(group.id, change).form("stack", fields)
+}
+
+fn invites(group: &Group) -> Markup {
+    html! {
+        div {
+            @for invite in group.core.invites.iter().filter(|invite| invite.expires > group.now_ms) {
+                div.line {
+                    span.grow { (counted(invite.uses, "use", "uses")) " left, until " (time(invite.expires)) }
+                    (Call::write(group.id, Change::RevokeInvite { invite: invite.id.to_string() }).button("button small danger", "Revoke"))
+                }
+            }
+        }
+        div.row { button.button type="button" data-adjust="dialog=invite" { "New invite link" } }
+    }
+}
+
+fn roles(group: &Group) -> Markup {
+    let may = group.may(Permission::Roles);
+    html! {
+        div {
+            @for role in &group.core.roles {
+                @let permissions: Vec<_> = role.spec.permissions.iter().map(|it| permission(*it).0).collect();
+                div.line {
+                    span.grow { b { bdi { (role.spec.name) } } small { "Rank " (role.spec.rank) " · " (permissions.join(", ")) } }
+                    @if may { button.button.small type="button" data-adjust={ "dialog=role&object=" (role.id) } { "Change" } }
+                }
+            }
+            @if group.core.roles.is_empty() { p.muted { "There are no roles, so only the owner moderates." } }
+        }
+        @if may { div.row { button.button type="button" data-adjust="dialog=role&object=" { "New role" } } }
+    }
+}
+
+fn membership(group: &Group) -> Markup {
+    html! {
+        div.row {
+            @if group.is_owner() {
+                p.muted { "You own this group. To hand it over, choose someone under Members." }
+            } @else if group.is_inside() {
+                (Call::write(group.id, Change::Leave {})
+                    .confirm("Leave this group? Your posts stay until you retract them.")
+                    .button("button danger", "Leave the group"))
+            } @else if group.standing.is_none() {
+                (Call::of(&ForgetGroup { group: group.id.to_string() }).then("#page=groups").button("button", "Forget this group"))
+            } @else { p.muted { (super::outside::standing(group.standing)) } }
+        }
+    }
+}

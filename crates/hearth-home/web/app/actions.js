@@ -1,0 +1,111 @@
+// Forms and buttons. The server writes the whole request into each (see its `Call`), and a field's
+// name is the path in that request where its value goes.
+
+import { call } from "./api.js";
+import { all, on } from "./dom.js";
+import { ask } from "./live.js";
+import { agrees, copy, reveal, toast } from "./notices.js";
+import { adjust, go } from "./place.js";
+import { saveAs } from "./saving.js";
+
+/**
+ * @typedef {{ id: string, group: string, status: "saved" | "pending" | "rejected", message: string | null }} Edit
+ * @typedef {{ edits?: Edit[], items?: unknown[], unsearched?: string[], code?: string, link?: string }} Output
+ */
+
+/** How long to wait for a verdict, before saying that there is none yet. */
+const VERDICT_MS = 2500;
+/** @type {WeakSet<HTMLElement>} */
+const busy = new WeakSet();
+
+export function handleActions() {
+  on("submit", "form[data-call]", (form, event) => {
+    event.preventDefault();
+    act(form);
+  });
+  on("submit", "form[role=search]", (_, event) => event.preventDefault());
+  on("input", "[data-key]", (field) => {
+    adjust({ [field.dataset.key ?? ""]: /** @type {HTMLInputElement} */ (field).value, from: "" });
+  });
+  on("click", "button[data-call]", act);
+  on("click", "[data-adjust]", (button) => adjust(button.dataset.adjust ?? ""));
+  on("click", "[data-copy]", (button) => copy(button.dataset.copy ?? ""));
+  on("click", "#take-links", () => {
+    navigator.registerProtocolHandler("web+hearth", "/#page=groups&invite=%s");
+  });
+  on("click", "a[href^='#']", (link, event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    go(link.getAttribute("href") ?? "");
+  });
+}
+
+/**
+ * The request of a form or button, with the fields' values in it.
+ * @param {HTMLElement} source
+ * @param {Record<string, unknown>} more Further values, by path.
+ * @returns {unknown}
+ */
+export function inputOf(source, more = {}) {
+  const input = JSON.parse(source.dataset.input ?? "{}");
+  /** @type {(path: string, value: (old: unknown) => unknown) => void} */
+  const put = (path, value) => {
+    const keys = path.split("/");
+    const last = keys.pop() ?? "";
+    const holder = keys.reduce((outer, key) => outer[key], input);
+    holder[last] = value(holder[last]);
+  };
+  for (const field of /** @type {HTMLInputElement[]} */ (all("[name]", source))) {
+    put(field.name, (old) => {
+      if (Array.isArray(old)) return field.checked ? [...old, field.value] : old;
+      if (field.type === "checkbox") return field.checked;
+      if (typeof old === "number") return Number(field.value);
+      return old === null ? field.value.trim() || null : field.value;
+    });
+  }
+  for (const [path, value] of Object.entries(more)) put(path, () => value);
+  return input;
+}
+
+/** @param {unknown} error */
+export function report(error) {
+  toast(error instanceof Error ? error.message : String(error), "rejected");
+}
+
+/** @param {HTMLElement} source */
+async function act(source) {
+  const { call: method = "", confirm, then, reveal: about, save, quiet } = source.dataset;
+  const [input, label] = [inputOf(source), source.querySelector("button") ?? source];
+  if (busy.has(source) || (confirm && !(await agrees(confirm, label.textContent ?? "")))) return;
+  busy.add(source);
+  try {
+    const output = /** @type {Output} */ (await call(method, input));
+    if (source instanceof HTMLFormElement && "clear" in source.dataset) source.reset();
+    if (source.closest("dialog")) adjust({ dialog: "" });
+    ask();
+    const verdict = await verdictOn(output.edits ?? []);
+    if (verdict?.status === "rejected") return toast(`Rejected. ${verdict.message}`, "rejected");
+    if (output.unsearched?.length) toast("Some groups were not searched. Run it again.", "pending");
+    else if (verdict?.status === "pending") toast(`Pending. ${verdict.message}`, "pending");
+    else if (verdict && quiet === undefined) toast("Saved", "saved");
+    if (then) go(then + (verdict?.group ?? ""));
+    if (about) reveal(about, output.link ?? output.code ?? "");
+    if (save) saveAs(save, new Blob(output.items?.map((item) => `${JSON.stringify(item)}\n`)));
+  } catch (error) {
+    report(error);
+  } finally {
+    busy.delete(source);
+  }
+}
+
+/**
+ * The edit that has fared worst, of the last thousand.
+ * @param {Edit[]} made
+ */
+async function verdictOn(made) {
+  if (made.length === 0) return undefined;
+  const input = { edits: made.slice(-1000).map((edit) => edit.id), wait_ms: VERDICT_MS };
+  const { edits = [] } = /** @type {Output} */ (await call("settle", input));
+  const having = (/** @type {Edit["status"]} */ status) => edits.find((it) => it.status === status);
+  return having("rejected") ?? having("pending") ?? having("saved");
+}

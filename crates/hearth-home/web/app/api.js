@@ -1,0 +1,28 @@
+// Requests to the personal server, as the member who is signed in.
+
+import { token } from "./session.js";
+
+/**
+ * Throws the server's own sentence if it refuses.
+ * @param {string} path
+ * @param {BodyInit} body
+ * @returns {Promise<Response>}
+ */
+export async function request(path, body) {
+  const headers = { authorization: `Bearer ${token()}` };
+  const reply = await fetch(path, { method: "POST", headers, body }).catch(() => {
+    throw new Error("Your personal server did not answer. Check the outbox before you try again.");
+  });
+  if (!reply.ok) throw new Error((await reply.json()).message);
+  return reply;
+}
+
+/**
+ * Calls a method of the local API.
+ * @param {string} method
+ * @param {unknown} input
+ * @returns {Promise<unknown>}
+ */
+export async function call(method, input) {
+  return (await request(`/api/${method}`, JSON.stringify(input))).json();
+}

@@ -1,0 +1,121 @@
+// Attachments: choosing them, and showing those of posts.
+
+import { inputOf, report } from "./actions.js";
+import { call } from "./api.js";
+import { all, on, one } from "./dom.js";
+import { inertUrl, saveAs } from "./saving.js";
+
+const RETRY_MS = 3000;
+/** The files that are to go with each form's next post. @type {WeakMap<Element, File[]>} */
+const chosen = new WeakMap();
+/** The previews on the page, and the address of each one's bytes. @type {Map<Element, string>} */
+const previews = new Map();
+/** Only what is in sight is fetched. */
+const sight = new IntersectionObserver((entries) => {
+  for (const { target, isIntersecting } of entries) {
+    if (isIntersecting && target instanceof HTMLElement) preview(target);
+  }
+});
+
+export function handleFiles() {
+  on("click", ".attach", (button) => one("[type=file]", button.parentElement ?? button)?.click());
+  on("change", ".composer [type=file]", (input) => {
+    if (!(input instanceof HTMLInputElement && input.form)) return;
+    choose(input.form, input.files);
+    input.value = "";
+  });
+  on("paste", ".composer", (form, event) => choose(form, event.clipboardData?.files));
+  on("dragover", ".pane:has(.composer)", (_, event) => event.preventDefault());
+  on("drop", ".pane:has(.composer)", (pane, event) => {
+    if (event.dataTransfer?.files.length) event.preventDefault();
+    choose(one(".composer", pane) ?? pane, event.dataTransfer?.files);
+  });
+  on("click", "[data-file]", (button) => {
+    fetchFile(button).then((blob) => saveAs(button.dataset.file ?? "", blob), report);
+  });
+}
+
+/** @param {Element} form */
+export function chosenFiles(form) {
+  return chosen.get(form) ?? [];
+}
+
+/**
+ * @param {Element} form
+ * @param {File[]} files
+ */
+export function setChosen(form, files) {
+  chosen.set(form, files);
+  const chips = files.map((file) =>
+    Object.assign(document.createElement("button"), {
+      type: "button",
+      textContent: `${file.name} ✕`,
+      title: "Take it off",
+      onclick: () => setChosen(form, files.toSpliced(files.indexOf(file), 1)),
+    }),
+  );
+  one(".chosen", form)?.replaceChildren(...chips);
+}
+
+/**
+ * @param {HTMLElement} form
+ * @param {FileList | null | undefined} files
+ */
+function choose(form, files) {
+  const all = [...chosenFiles(form), ...(files ?? [])];
+  const { most, bytes, limit } = one(".attach", form)?.dataset ?? {};
+  const size = all.reduce((sum, file) => sum + file.size, 0);
+  if (all.length > Number(most) || size > Number(bytes)) report(limit);
+  else setChosen(form, all);
+}
+
+/**
+ * Files as the local API takes them.
+ * @param {File[]} files
+ */
+export function encode(files) {
+  const encoded = files.map(async (file) => {
+    const bytes = Array.from(new Uint8Array(await file.arrayBuffer()), (byte) =>
+      String.fromCharCode(byte),
+    );
+    const $bytes = btoa(bytes.join("")).replace(/=+$/, "");
+    return { name: file.name, type: file.type || "application/octet-stream", bytes: { $bytes } };
+  });
+  return Promise.all(encoded);
+}
+
+/** Starts watching new previews, and lets go of the bytes of those that have left the page. */
+export function showImages() {
+  for (const [element, url] of previews) {
+    if (element.isConnected) continue;
+    sight.unobserve(element);
+    URL.revokeObjectURL(url);
+    previews.delete(element);
+  }
+  for (const element of all(".preview").filter((element) => !previews.has(element))) {
+    previews.set(element, "");
+    sight.observe(element);
+  }
+}
+
+/** @param {HTMLElement} element */
+async function preview(element) {
+  sight.unobserve(element);
+  try {
+    const blob = await fetchFile(element);
+    if (!previews.has(element)) return;
+    const [src, alt] = [inertUrl(blob), element.dataset.file ?? ""];
+    previews.set(element, src);
+    element.replaceChildren(Object.assign(new Image(), { src, alt }));
+  } catch {
+    element.textContent = "Unavailable";
+    setTimeout(() => previews.has(element) && sight.observe(element), RETRY_MS);
+  }
+}
+
+/** @param {HTMLElement} element */
+async function fetchFile(element) {
+  const reply = await call("get-attachment", inputOf(element));
+  const text = atob(/** @type {{ bytes: { $bytes: string } }} */ (reply).bytes.$bytes);
+  return new Blob([new Uint8Array(text.length).map((_, at) => text.charCodeAt(at))]);
+}

@@ -1,0 +1,79 @@
+// Keeps the reader's place in a timeline, and moves the server's window as they scroll. The window
+// has a fixed size, so the page's memory does not grow with the group.
+
+import { all, on, one } from "./dom.js";
+import { adjust, place } from "./place.js";
+
+/** How near an edge the next posts are asked for. */
+const AHEAD_PX = 400;
+/** The timelines that the reader has scrolled away from the end of. @type {WeakSet<Element>} */
+const detached = new WeakSet();
+/** Where this module last put each timeline. @type {WeakMap<Element, number>} */
+const placed = new WeakMap();
+let spotlit = "";
+
+export function handleScrolling() {
+  on("scroll", ".timeline", (timeline) => {
+    if (timeline.scrollTop !== placed.get(timeline)) moved(timeline);
+  });
+  on("click", ".to-newest", toNewest);
+  // An image that loads, or a keyboard that opens, must not push the newest post out of sight.
+  document.addEventListener("load", () => keepingPlace(() => {}), { capture: true });
+  addEventListener("resize", () => keepingPlace(() => {}));
+}
+
+export function toNewest() {
+  for (const timeline of all("#main .timeline")) detached.delete(timeline);
+  adjust({ from: place().has("at") ? "end" : "" });
+  keepingPlace(() => {});
+}
+
+/** @param {() => void} change Something that may add posts or take them away. */
+export function keepingPlace(change) {
+  const anchors = new Map(all(".timeline").map((timeline) => [timeline, inSight(timeline)]));
+  change();
+  for (const timeline of all(".timeline")) {
+    const anchor = anchors.get(timeline)?.find(({ post }) => post.isConnected);
+    const target = one(".spotlight", timeline);
+    if (target && target.id !== spotlit) {
+      target.scrollIntoView({ block: "center" });
+      moved(timeline);
+    } else if (!detached.has(timeline)) timeline.scrollTop = timeline.scrollHeight;
+    else if (anchor) timeline.scrollTop += anchor.post.getBoundingClientRect().top - anchor.top;
+    else toNewestOnce(timeline);
+    placed.set(timeline, timeline.scrollTop);
+  }
+  spotlit = one(".spotlight")?.id ?? (place().has("at") ? spotlit : "");
+}
+
+/** @param {HTMLElement} timeline One whose posts are all new to the reader. */
+function toNewestOnce(timeline) {
+  if (place().has("from")) return;
+  detached.delete(timeline);
+  timeline.scrollTop = timeline.scrollHeight;
+}
+
+/** @param {HTMLElement} timeline */
+function inSight(timeline) {
+  if (!detached.has(timeline)) return [];
+  const edge = timeline.getBoundingClientRect().top;
+  const posts = all(".post", timeline).map((post) => ({
+    post,
+    top: post.getBoundingClientRect().top,
+  }));
+  return posts.filter(({ top }, index) => top >= edge || index === posts.length - 1);
+}
+
+/** @param {HTMLElement} timeline */
+function moved(timeline) {
+  const { first, older, newer } = timeline.dataset;
+  const below = timeline.scrollHeight - timeline.scrollTop - timeline.clientHeight;
+  const atEnd = below < 8 && !newer;
+  if (atEnd) detached.delete(timeline);
+  else detached.add(timeline);
+  if (!first) return;
+  if (atEnd) adjust({ from: place().has("at") ? "end" : "" });
+  else if (older && timeline.scrollTop < AHEAD_PX) adjust({ from: older });
+  else if (newer && below < AHEAD_PX) adjust({ from: newer });
+  else if ((place().get("from") ?? "end") === "end") adjust({ from: first });
+}

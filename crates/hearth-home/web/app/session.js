@@ -1,0 +1,27 @@
+// The session's token, which is all that the browser stores. It is no cookie: a cookie would go to
+// every other program that listens on this machine, whatever its port.
+
+const KEY = "session";
+
+/** A tab stays with its member, and a new tab takes the one who signed in last. */
+export function token() {
+  const found = sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "";
+  if (found) sessionStorage.setItem(KEY, found);
+  return found;
+}
+
+export function forgetToken() {
+  if (localStorage.getItem(KEY) === token()) localStorage.removeItem(KEY);
+  sessionStorage.removeItem(KEY);
+}
+
+/** Trades the key of a sign-in link for a session, if the address has one. */
+export async function signIn() {
+  const key = new URLSearchParams(location.hash.slice(1)).get("key");
+  if (!key) return;
+  history.replaceState(null, "", "/");
+  const reply = await fetch("/sign-in", { method: "POST", body: key });
+  if (!reply.ok) return;
+  const granted = await reply.text();
+  for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, granted);
+}

@@ -1,0 +1,66 @@
+// "My data".
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { dev, signIn, together } from "./harness/scene.js";
+
+test("records are listed, searched, exported and all retracted", async () => {
+  const { group, ash, birch } = await together();
+  await dev.b.postAll(group, [
+    "Ärger im Café",
+    ...Array.from({ length: 60 }, (_, at) => `mine ${at}.`),
+  ]);
+  await birch.go("page=records");
+  await birch.sees("mine 59.");
+  await birch.press("Next page");
+  await birch.sees("mine 0.");
+  await birch.fill("Search my records", "ärger CAFÉ");
+  await birch.loses("mine 0.");
+  await birch.sees("Ärger im Café");
+
+  await birch.press("My data");
+  const [download] = await Promise.all([
+    birch.page.waitForEvent("download"),
+    birch.press("Export"),
+  ]);
+  const file = await download.path();
+  assert.match(readFileSync(file, "utf8"), /Ärger im Café/);
+  assert.equal((await dev.b.run("import-records", file)).edits, 0);
+
+  await ash.sees("mine 59.");
+  await birch.page.getByLabel("Where").selectOption(group);
+  await birch.confirm("Retract all my posts");
+  await ash.loses("mine ");
+  await birch.press("Browse my records");
+  await birch.sees("And this text is mine");
+  assert.equal(await birch.page.locator(".line").count(), 1);
+});
+
+test("a device is paired and revoked, and a peer is added and removed", async () => {
+  const [ash, laptop] = await Promise.all([signIn(dev.a), dev.addHome("laptop")]);
+  await ash.press("My data");
+  await ash.press("Pair another server");
+  await laptop.run("pair", await ash.secret());
+  await ash.confirm("Revoke");
+  await ash.sees("revoked");
+  await assert.rejects(laptop.run("post", "Fireside", "general", "me?"), { stdout: /key_revoked/ });
+
+  const { address } = await dev.b.run("peer", "address");
+  await ash.fill("A fellow member's address", address);
+  await ash.press("Add");
+  const peer = ash.page.locator(".line", { hasText: address.split("@")[1] });
+  await peer.getByText("synced").waitFor();
+  await peer.getByText("Remove").click();
+  await peer.waitFor({ state: "detached" });
+});
+
+test("a page finds its server again on the port that it had", async () => {
+  const ash = await signIn(await dev.addHome("desk"));
+  await dev.kill("desk");
+  await ash.lost.waitFor();
+  await dev.restart("desk");
+  await ash.lost.waitFor({ state: "hidden" });
+  await ash.press("Outbox");
+  await ash.sees("Nothing is waiting");
+});

@@ -1,0 +1,131 @@
+// What other sites, other members and hostile text cannot do.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import { test } from "node:test";
+import { filesHolding } from "./harness/dev.js";
+import { browser, dev, open, signIn, together } from "./harness/scene.js";
+
+/**
+ * The status with which a personal server answers.
+ * @param {string} address
+ * @param {string} path
+ * @param {Record<string, string>} headers
+ * @param {unknown} [input]
+ */
+async function status(address, path, headers, input) {
+  const sent = request(`http://${address}${path}`, { method: input ? "POST" : "GET", headers });
+  const [reply] = await once(sent.end(JSON.stringify(input)), "response");
+  return reply.resume().statusCode;
+}
+
+/** @param {import("./harness/tab.js").Tab} tab */
+async function bearer(tab) {
+  return { authorization: `Bearer ${await tab.page.evaluate(() => localStorage.session)}` };
+}
+
+test("members' text stays text, wherever it is shown", async () => {
+  const { group, ash, birch } = await together();
+  const evil = `"'><img src=x onerror=alert(1)><i data-same id="side"></i>`;
+  const { uri } = await dev.a.run(
+    "post",
+    group,
+    "general",
+    `${evil} [go](javascript:alert(1)) ![](/x)`,
+  );
+  for (const command of [
+    ["name", group, evil],
+    ["group", "set", group, "--name", evil, "--about", `</textarea>${evil}`],
+    ["channel", "rename", group, "general", evil],
+    ["role", "create", group, evil],
+    ["react", uri, "<img src=x>"],
+    ["pin", uri, "--list", evil],
+  ]) {
+    await dev.a.run(...command);
+  }
+  await birch.sees("<img src=x> 1");
+  for (const page of ["", "pins", "members", "audit", "settings"]) {
+    for (const tab of [ash, birch]) {
+      await tab.go(`group=${group}${page && `&page=${page}`}`);
+      await tab.page.locator("#main h1", { hasText: page.slice(0, 3) || evil }).waitFor();
+      await tab.page.locator("#main").getByText(evil).first().waitFor();
+      assert.equal(await tab.page.locator("#app :is(img, [onerror], .text a)").count(), 0);
+    }
+  }
+});
+
+test("a link signs in once, and signing out ends every session", async () => {
+  const { link } = await dev.a.run("web");
+  const [first, other] = [await open(link), await signIn(dev.a)];
+  assert.doesNotMatch(first.page.url(), /key=/);
+  await (await open(link)).sees("Sign in to Hearth");
+  const headers = await bearer(first);
+  assert.deepEqual(filesHolding(dev.a.home, headers.authorization.slice(7)), []);
+  await first.press("My data");
+  await first.confirm("Sign out");
+  await Promise.all([first.sees("Sign in to Hearth"), other.loses("Fireside")]);
+  assert.equal(await status(dev.process("home-a").address, "/api/export", headers, {}), 401);
+});
+
+test("a session is for one member, whoever else lives on the server", async () => {
+  const { group } = await dev.a.run("group", "create", "Diary");
+  await dev.a.run("post", group, "general", "dear diary");
+  const [lodger, { did }] = [
+    await signIn(await dev.a.housemate("lodger")),
+    await dev.a.run("whoami"),
+  ];
+  for (const page of ["", "&page=search", "&page=members", "&page=audit"]) {
+    await lodger.go(`group=${group}${page}`);
+    await lodger.sees("You are not a member");
+    assert.doesNotMatch(await lodger.page.content(), /diary/i);
+  }
+  const { address } = dev.process("home-a");
+  const headers = { ...(await bearer(lodger)), "hearth-member": did };
+  const exported = await fetch(`http://${address}/api/export`, {
+    method: "POST",
+    headers,
+    body: "{}",
+  });
+  assert.notEqual((await exported.json()).items[0].did, did);
+  for (const method of ["show-phrase", "list-residents", "add-member", "web-link", "import"]) {
+    assert.equal(await status(address, `/api/${method}`, headers, {}), 403);
+  }
+});
+
+test("another site can neither frame the app, nor reach it under its own name", async () => {
+  const { address } = dev.process("home-a");
+  const headers = await bearer(await signIn(dev.a));
+  assert.equal(await status(address, "/api/export", headers, {}), 200);
+  assert.equal(
+    await status(address, "/api/export", { ...headers, origin: "http://a.test" }, {}),
+    403,
+  );
+  assert.equal(await status(address, "/", { host: `a.test:${address.split(":")[1]}` }), 403);
+
+  const site = createServer((_, reply) =>
+    reply.setHeader("content-type", "text/html").end(`<iframe src="http://${address}/"></iframe>`),
+  );
+  await once(site.listen(0, "127.0.0.1").unref(), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (site.address());
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${port}/`);
+  assert.doesNotMatch(page.frames()[1].url(), new RegExp(address));
+  const socket = await page.evaluate(
+    (address) =>
+      new Promise((resolve) => {
+        const socket = new WebSocket(`ws://${address}/live`);
+        socket.onopen = socket.onerror = (event) => resolve(event.type);
+      }),
+    address,
+  );
+  assert.equal(socket, "error");
+});
+
+test("behind a proxy, links and the checks use its origin", async () => {
+  const proxied = await dev.addHome("proxied", "--web-origin", "https://me.test");
+  assert.match((await proxied.run("web")).link, /^https:\/\/me\.test\/#key=/);
+  const { address } = proxied.contact();
+  assert.equal(await status(address, "/", { host: "me.test", origin: "https://me.test" }), 200);
+  assert.equal(await status(address, "/", { host: "me.test", origin: "http://me.test" }), 403);
+});

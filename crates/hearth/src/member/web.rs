@@ -1,0 +1,32 @@
+//! The way into the web app.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+use hearth_home::api::{MakeWebLink, SignOut};
+
+use super::Session;
+use crate::output;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Print a link that opens the web app signed in. It works once, within a day
+    Web {
+        /// Instead, end your sessions in every browser
+        #[arg(long)]
+        sign_out: bool,
+    },
+}
+
+impl Command {
+    pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
+        let Self::Web { sign_out } = self;
+        if sign_out {
+            let done = session.home.call(&SignOut {})?;
+            return session.show(&done, |_| output::line("signed out everywhere"));
+        }
+        let made = session.home.call(&MakeWebLink {})?;
+        session.show(&made, |made| output::line(&made.link))
+    }
+}
