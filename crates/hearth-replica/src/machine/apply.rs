@@ -1,17 +1,28 @@
 //! Applying one committed command to a shard.
 
 use std::io;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use hearth_core::Run;
 use hearth_core::rules::RULES_VERSION;
-use hearth_store::state::Shard;
+use hearth_store::state::{Ahead, Shard};
 
 use super::{Applied, Command, Entries, Error};
 
+/// Takes cold posts to [read](Ahead::read) on another thread, if one is free.
+pub type Helper<'a> = &'a dyn Fn(&Arc<Ahead>);
+
+/// With a helper, this many runs are opened at a time.
+const AHEAD_RUNS: usize = 1024;
+
 /// Admits a command's runs in order. Bytes that are no command, or no run, change nothing, and do
 /// so on every replica alike.
-pub(super) fn apply(shard: &Shard, command: &[u8]) -> Result<Applied, Error> {
+pub(super) fn apply(
+    shard: &Arc<Shard>,
+    command: &[u8],
+    helper: Option<Helper>,
+) -> Result<Applied, Error> {
     let mut applied = Applied::default();
     let Some(command) = Command::decode(command) else {
         return Ok(applied);
@@ -24,19 +35,36 @@ pub(super) fn apply(shard: &Shard, command: &[u8]) -> Result<Applied, Error> {
         ))));
     }
     let mut places = HashMap::default();
-    for run in command.runs() {
-        let Ok(run) = Run::open(run) else {
-            applied.answers.push(Vec::new());
-            continue;
-        };
-        let place = *places.entry(run.group).or_insert_with(|| {
-            applied.groups.push((run.group, Entries::default()));
-            applied.groups.len() - 1
+    let (mut runs, mut opened) = (command.runs().map(Run::open), Vec::new());
+    loop {
+        opened.extend(runs.by_ref().take(helper.map_or(1, |_| AHEAD_RUNS)));
+        if opened.is_empty() {
+            break;
+        }
+        let ahead = helper.map(|helper| {
+            let ahead = Arc::new(Ahead::new(shard, opened.iter().flatten()));
+            helper(&ahead);
+            ahead
         });
-        let entries = &mut applied.groups[place].1;
-        applied
-            .answers
-            .push(shard.admit(&run, &mut admission, entries)?);
+        let mut turn = 0;
+        for run in opened.drain(..) {
+            let Ok(run) = run else {
+                applied.answers.push(Vec::new());
+                continue;
+            };
+            if let Some(ahead) = &ahead {
+                ahead.deliver(turn);
+                turn += 1;
+            }
+            let place = *places.entry(run.group).or_insert_with(|| {
+                applied.groups.push((run.group, Entries::default()));
+                applied.groups.len() - 1
+            });
+            let entries = &mut applied.groups[place].1;
+            applied
+                .answers
+                .push(shard.admit(&run, &mut admission, entries)?);
+        }
     }
     applied.groups.retain(|(_, entries)| !entries.is_empty());
     applied.strangers = command.admission.strangers - admission.strangers;

@@ -20,10 +20,11 @@ use hearth_core::GroupId;
 pub use hearth_store::Error;
 use hearth_store::disk::Disk;
 pub use hearth_store::log::Entries;
-pub use hearth_store::state::{Flushed as Checkpointed, GroupReader, Post, ProvenPages};
+pub use hearth_store::state::{Ahead, Flushed as Checkpointed, GroupReader, Post, ProvenPages};
 use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
 
+pub use self::apply::Helper;
 pub use self::command::Command;
 pub use self::io::{Applied, Budget, Digest, Listener, Outcome};
 use self::replica::Replica;
@@ -84,6 +85,11 @@ impl Machine {
     ///
     /// It waits for the disk only to discard a shard or end an import, and to read cold state.
     pub fn run(&self, id: ShardId, task: Task) -> Result<Outcome, Error> {
+        self.run_helped(id, task, &|_| {})
+    }
+
+    /// The same, and has `helper` read the cold state that a command is about to need.
+    pub fn run_helped(&self, id: ShardId, task: Task, helper: Helper) -> Result<Outcome, Error> {
         let replica = self.replica(id);
         let shard = replica.lock().shard.clone();
         let token = match task {
@@ -91,7 +97,7 @@ impl Machine {
             Task::Read(token) => Some(token),
             _ => None,
         };
-        match self.attempt(id, &replica, &shard, task) {
+        match self.attempt(id, &replica, &shard, task, helper) {
             Err(Error::Damaged(_)) => {
                 replica.lock().report_damage(&*self.listener);
                 Ok(token.map_or(Outcome::Done, Outcome::Refused))
@@ -106,6 +112,7 @@ impl Machine {
         replica: &Mutex<Replica>,
         shard: &Arc<Shard>,
         task: Task,
+        helper: Helper,
     ) -> Result<Outcome, Error> {
         let job = match task {
             Task::Apply {
@@ -113,7 +120,9 @@ impl Machine {
                 command,
                 token,
             } => {
-                let applied = apply::apply(shard, &command)?;
+                // A short log's posts are mostly in memory.
+                let is_long = shard.log_bytes() >= self.budget.cache_bytes as u64 / 8;
+                let applied = apply::apply(shard, &command, is_long.then_some(helper))?;
                 let mut replica = replica.lock();
                 replica.unreported = Some(index);
                 // Otherwise a flush is waiting, and the one that ends the pressure reports this.

@@ -1,5 +1,7 @@
 //! Applying and reading, with nothing failing.
 
+use std::cell::Cell;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -8,7 +10,7 @@ use hearth_core::{
     Action, Answer, Blob, Device, Edit, GroupId, Nonce, PageKey, Run, SecretKey, Wait,
 };
 use hearth_replica::consensus::{Report, Task};
-use hearth_replica::machine::{Budget, Command};
+use hearth_replica::machine::{Ahead, Budget, Command, Outcome};
 use rand::Rng;
 
 use crate::model::Model;
@@ -43,6 +45,41 @@ fn answers_and_roots_do_not_depend_on_what_is_cached_or_when_flushes_end() {
         }
         assert_eq!(tight.machine.digests(), roomy.machine.digests());
     }
+}
+
+#[test]
+fn what_was_read_ahead_is_never_used_once_a_later_flush_has_changed_it() {
+    let mut model = Model::new(5);
+    let (node, cold_posts) = (Node::new(TIGHT), Cell::new(0));
+    for step in 0..60 {
+        let helper = |ahead: &Arc<Ahead>| {
+            cold_posts.set(cold_posts.get() + ahead.post_count());
+            ahead.read();
+            // The last command's changes are stored and forgotten between the reading and its use.
+            if step % 2 == 0 {
+                node.work().unwrap();
+                (0..2).for_each(|_| node.machine.upkeep().unwrap());
+            }
+        };
+        let (command, answers) = model.commands[step].clone();
+        let (index, token) = (2 * step as u64 + 1, None);
+        let task = Task::Apply {
+            index,
+            command,
+            token,
+        };
+        let outcome = node.machine.run_helped(SHARD, task, &helper).unwrap();
+        assert!(matches!(outcome, Outcome::Applied(it) if it.answers == answers));
+        let index = index + 1;
+        node.machine.run(SHARD, Task::Checkpoint { index }).unwrap();
+        if step < 59 {
+            model.grow(1);
+        }
+    }
+    node.work().unwrap();
+    model.check(&node.machine);
+    model.check_checkpoints(&node.machine);
+    assert!(cold_posts.get() > 100, "{cold_posts:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use hearth_replica::consensus::Task;
-use hearth_replica::machine::Outcome;
+use hearth_replica::machine::{Ahead, Outcome};
 
 use super::Node;
 use super::agenda::Agenda;
@@ -19,6 +19,8 @@ use super::strangers::Strangers;
 const GATHER: Duration = Duration::from_millis(3);
 /// Consensus is woken to hand out more after commands of this size.
 const REPORT_BYTES: usize = 1 << 20;
+/// Fewer cold posts than this are not worth waking a thread to read ahead.
+const AHEAD_POSTS: usize = 4;
 /// How often the background thread sees to the machine's upkeep.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
@@ -28,6 +30,8 @@ pub(super) struct Applier {
     pub(super) strangers: Arc<Strangers>,
     /// Wakes the background thread.
     pub(super) background: SyncSender<()>,
+    /// Takes cold posts to the thread that reads ahead.
+    pub(super) ahead: SyncSender<Arc<Ahead>>,
 }
 
 impl Applier {
@@ -82,7 +86,12 @@ impl Applier {
             handed_out,
         } = work;
         let queued = handed_out.elapsed();
-        match (self.node.machine.run(shard, task)?, waiter) {
+        let helper = |ahead: &Arc<Ahead>| {
+            if ahead.post_count() >= AHEAD_POSTS {
+                self.ahead.try_send(ahead.clone()).ok();
+            }
+        };
+        match (self.node.machine.run_helped(shard, task, &helper)?, waiter) {
             (Outcome::Applied(applied), waiter) => {
                 self.herald
                     .announce(|observer| observer.applied(shard, &applied));

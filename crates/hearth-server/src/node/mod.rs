@@ -7,6 +7,7 @@
 //! | `consensus` | Runs Raft for all shards, and itself reads and writes the quick links. |
 //! | `wal` | Writes and syncs the write-ahead log. |
 //! | `apply` | Decides and applies committed commands, and answers proposals. Several share out the shards. |
+//! | `ahead` | Reads the old posts that a command is about to need, in a large shard. |
 //! | `flush` | Makes checkpoints durable, and moves snapshots. |
 //! | `bulk` | Reads and writes the bulk links. |
 //!

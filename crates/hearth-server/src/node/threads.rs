@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use hearth_replica::consensus::Consensus;
-use hearth_replica::machine::{Budget, Machine};
+use hearth_replica::machine::{Ahead, Budget, Machine};
 use hearth_store::disk::Disk;
 use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
@@ -142,6 +142,11 @@ impl Opened {
 
         // Applying is at most half of a node's work.
         let appliers = super::half_the_cores();
+        let (ahead, wanted) = mpsc::sync_channel::<Arc<Ahead>>(appliers);
+        threads.spawn("ahead", Priority::Relaying, |_| {
+            wanted.into_iter().for_each(|posts| posts.read());
+            Ok(())
+        })?;
         let mut work = Vec::new();
         for _ in 0..appliers {
             let (sender, waiting_work) = mpsc::channel();
@@ -151,6 +156,7 @@ impl Opened {
                 herald: herald.clone(),
                 strangers: strangers.clone(),
                 background: background.clone(),
+                ahead: ahead.clone(),
             };
             threads.spawn("apply", Priority::Working, move |_| {
                 applier.run(waiting_work)

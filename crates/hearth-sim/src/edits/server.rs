@@ -69,7 +69,10 @@ impl crate::Machine for Server {
     }
 
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
-        if let Outcome::Applied(applied) = self.machine.run(shard, task)? {
+        if let Outcome::Applied(applied) = self
+            .machine
+            .run_helped(shard, task, &|ahead| ahead.read())?
+        {
             self.applied.push(applied);
         }
         Ok(())

@@ -21,6 +21,8 @@ use crate::disk::{Disk, File};
 
 /// Past this many unwritten bytes, new bodies are dropped.
 const UNWRITTEN_BYTES: usize = 32 << 20;
+/// Linux caches a longer write as one larger page, and goes through all of it for each erasure.
+const WRITE_BYTES: usize = 32 << 10;
 /// Bodies count as at least this long on average, which bounds the index's memory.
 const LEAST_BODY_BYTES: usize = 128;
 /// How many erasures a [`Ticket`] may fall behind and still be honoured.
@@ -301,7 +303,12 @@ impl Shelf {
             segment.writing = mem::take(&mut segment.unwritten).into();
             (segment.written, segment.writing.clone())
         });
-        file.write_at(offset as u64, &records)?;
+        for (piece, at) in records
+            .chunks(WRITE_BYTES)
+            .zip((offset..).step_by(WRITE_BYTES))
+        {
+            file.write_at(at as u64, piece)?;
+        }
         self.with_segment(number, |segment| {
             segment.file = Some(file);
             segment.written += mem::take(&mut segment.writing).len();

@@ -222,7 +222,7 @@ fn clean<T>(row: T) -> Slot<T> {
 }
 
 /// About how much memory a page takes.
-fn size_bytes(page: &Page) -> usize {
+pub(super) fn size_bytes(page: &Page) -> usize {
     128 + match page {
         Page::Core(core) => {
             let pins: usize = core.lists.iter().map(|list| list.places.len()).sum();

@@ -12,6 +12,7 @@ use hearth_core::rules::{Barred, Decided, Tombstone};
 use hearth_core::{Did, EditId, GroupId, Page, PageKey, Seq};
 
 use super::cache::Cache;
+use super::desk::size_bytes;
 use super::keys::GroupNo;
 use super::rows::{AuthorRow, GroupRow};
 use super::sheaf::{Sheaf, Sheaves};
@@ -87,6 +88,12 @@ pub(super) struct Group {
     pub(super) young_bytes: usize,
 }
 
+/// What is stored of an edit: its verdict and, for a post, its page of marks.
+pub(super) struct Recalled {
+    pub(super) decided: Decided,
+    pub(super) marks: Option<(PageKey, Arc<Page>)>,
+}
+
 /// What one flush stores of one group, beside its head.
 #[derive(Default)]
 pub(super) struct Changes {
@@ -147,6 +154,23 @@ impl Group {
     pub(super) fn decided(&self, id: &EditId) -> Option<Decided> {
         let recalled = || self.recalled.peek(id).copied();
         self.verdicts.get(id).or_else(recalled)
+    }
+
+    /// Whether an edit is likely to have a verdict that memory lacks.
+    pub(super) fn is_cold(&self, id: &EditId) -> bool {
+        self.verdicts.are_newer_than(id) && self.decided(id).is_none()
+    }
+
+    /// Takes what it lacks of what the newest flush holds. Returns about how much memory that takes.
+    pub(super) fn take_in(&mut self, id: EditId, Recalled { decided, marks }: Recalled) -> usize {
+        let mut grown_bytes = Cache::<EditId, Decided>::ROW_BYTES;
+        self.recalled.insert(id, decided);
+        if let Some((key, page)) = marks.filter(|(key, _)| self.pages.peek(key).is_none()) {
+            grown_bytes += size_bytes(&page);
+            self.pages.insert(key, Held::Shared(page));
+        }
+        self.young_bytes += grown_bytes;
+        grown_bytes
     }
 
     /// Whether anything has changed since the last checkpoint. Every change comes with a verdict.

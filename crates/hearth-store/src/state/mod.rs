@@ -8,6 +8,7 @@
 //! All that one copy of a shard has on disk is in a *space* of its own, which shares no file with
 //! any other. A snapshot is imported into a new space, and one rename then switches to it.
 
+mod ahead;
 mod cache;
 mod desk;
 mod flush;
@@ -27,6 +28,7 @@ mod stored;
 mod transfer;
 mod verdicts;
 
+pub use self::ahead::Ahead;
 pub use self::flush::{Flush, Flushed};
 pub use self::merges::Merges;
 pub use self::proven::ProvenPages;

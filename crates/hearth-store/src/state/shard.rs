@@ -70,6 +70,11 @@ impl Shard {
         self.live.lock().head
     }
 
+    /// The length of its groups' logs, as of that flush.
+    pub fn log_bytes(&self) -> u64 {
+        self.head().log.size_bytes
+    }
+
     /// Damage that a reader or the scrub has met. The copy goes on, but should be rebuilt.
     pub fn flaw(&self) -> Option<&'static str> {
         self.space.flaw.get().copied()

@@ -101,6 +101,12 @@ impl Sheaves {
         })
     }
 
+    /// Whether an edit is older than the last checkpoint's newest, if there has been one.
+    pub(super) fn are_newer_than(&self, id: &EditId) -> bool {
+        let newest = self.closed.front();
+        newest.is_none_or(|(times_us, _)| id.created_us() < *times_us.end())
+    }
+
     /// Adds the verdict on an edit that had none.
     #[inline]
     pub(super) fn push(&mut self, id: EditId, decided: Decided) {
