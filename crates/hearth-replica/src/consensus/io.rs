@@ -146,6 +146,15 @@ pub struct Route {
     /// Whether this node may answer reads from its state, which may be stale. It may not if it
     /// has no replica, or one that has yet to catch up after being new or in doubt.
     pub answers: bool,
+    /// Whether it follows a leader, and is a second or more behind in applying what is committed.
+    pub lags: bool,
+}
+
+impl Route {
+    /// Whether readers are best served from this node's own state.
+    pub fn serves(self) -> bool {
+        self.answers && !self.lags
+    }
 }
 
 /// Why a proposal or read was refused.

@@ -217,7 +217,7 @@ impl Consensus {
             Some(replica) => replica.route(&self.host),
             None => Route {
                 leader: self.hints.get(&shard).map(|hint| hint.leader),
-                answers: false,
+                ..Route::default()
             },
         };
         if self.routes.insert(shard, route).unwrap_or_default() != route {

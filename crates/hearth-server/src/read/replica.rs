@@ -62,7 +62,7 @@ impl Replicas {
 
     pub(super) fn answers_for(&self, group: &GroupId) -> bool {
         let shard = self.node.shard_of(group);
-        shard.is_some_and(|shard| self.node.route(shard).answers)
+        shard.is_some_and(|shard| self.node.route(shard).serves())
     }
 
     pub(super) async fn locate(self: &Arc<Self>, group: GroupId) -> Result<Place, Problem> {
@@ -75,7 +75,7 @@ impl Replicas {
             }
         };
         let route = self.node.route(shard);
-        if route.answers {
+        if route.serves() {
             return Ok(Place::Here(Replica {
                 all: self.clone(),
                 shard,
@@ -136,9 +136,9 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    /// Whether this node may still answer from it.
+    /// Whether this node should still answer from it.
     pub(crate) fn answers(&self) -> bool {
-        self.all.node.route(self.shard).answers
+        self.all.node.route(self.shard).serves()
     }
 
     pub(crate) fn epoch(&self) -> u32 {
@@ -289,7 +289,7 @@ impl Replica {
     ) -> Result<T, Problem> {
         let group = self.all.node.machine().group(self.shard, self.group);
         let result = work(self, &group.map_err(unreadable)?);
-        if !self.answers() {
+        if !self.all.node.route(self.shard).answers {
             return Err(unreadable("it is being rebuilt"));
         }
         result

@@ -223,6 +223,28 @@ fn a_node_that_needs_a_new_log_starts_on_a_full_disk_and_catches_up_when_space_r
 }
 
 #[test]
+fn a_follower_that_cannot_apply_leaves_reads_to_others_unless_it_has_no_leader() {
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        let route = |cluster: &Cluster, id| cluster.view(id).unwrap().route(SHARD);
+        for id in cluster.ids() {
+            assert!(route(cluster, id).serves());
+        }
+        // Its next checkpoint, and all after that, must wait for room.
+        cluster.set_free_bytes(B, Some(10_000));
+        write(cluster, A);
+        cluster.wait_until("it lags", |cluster| route(cluster, B).lags);
+        assert!(route(cluster, B).answers && route(cluster, A).serves());
+        cluster.isolate(B);
+        cluster.wait_until("it serves alone", |cluster| route(cluster, B).serves());
+        cluster.mend_cuts();
+        cluster.wait_until("it lags again", |cluster| route(cluster, B).lags);
+        cluster.heal();
+        cluster.wait_until("it has caught up", |cluster| route(cluster, B).serves());
+    });
+}
+
+#[test]
 fn a_checkpoint_waits_for_space_and_the_node_stays_up() {
     with_3_and_5(|cluster| {
         for id in cluster.ids() {

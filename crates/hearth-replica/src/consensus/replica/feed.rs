@@ -9,6 +9,10 @@ use crate::consensus::log::kind;
 
 /// What a command counts for in the machine's backlog, beside its bytes.
 const OVERHEAD_BYTES: usize = 128;
+/// A machine lags once it takes this long to apply what is committed.
+const LAG_MS: u64 = 1_000;
+/// It has caught up when it takes less than this.
+const CAUGHT_UP_MS: u64 = 250;
 
 pub(super) struct Feed {
     /// The machine has been given every task up to here.
@@ -20,6 +24,9 @@ pub(super) struct Feed {
     unapplied: VecDeque<(u64, usize)>,
     /// When the first of them became the first.
     waiting_since_ms: u64,
+    /// A committed index that was not applied at the last heartbeat, and when it was first seen.
+    timed: Option<(u64, u64)>,
+    pub(super) lags: bool,
 }
 
 impl Feed {
@@ -30,6 +37,8 @@ impl Feed {
             checkpoint_index: 0,
             unapplied: VecDeque::new(),
             waiting_since_ms: 0,
+            timed: None,
+            lags: false,
         }
     }
 
@@ -44,6 +53,19 @@ impl Feed {
     pub(super) fn skip_to(&mut self, host: &mut Host, flushed_index: u64, base_index: u64) {
         self.on_applied(host, u64::MAX);
         *self = Self::new(flushed_index, base_index);
+    }
+
+    /// Times one committed item after another until it is applied. Call it at each heartbeat.
+    pub(super) fn watch_lag(&mut self, commit_index: u64, now_ms: u64) {
+        if let Some((index, since_ms)) = self.timed {
+            if !self.has_applied(index) {
+                self.lags |= now_ms - since_ms >= LAG_MS;
+                return;
+            }
+            self.lags &= now_ms - since_ms >= CAUGHT_UP_MS;
+        }
+        self.timed = (!self.has_applied(commit_index)).then_some((commit_index, now_ms));
+        self.lags &= self.timed.is_some();
     }
 
     pub(super) fn has_applied(&self, index: u64) -> bool {

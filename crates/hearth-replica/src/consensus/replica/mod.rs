@@ -257,6 +257,8 @@ impl Replica {
     pub(super) fn beat(&mut self, host: &mut Host) {
         // After a restart with no majority, a replica answers from what it knows to be committed.
         self.must_save |= self.saved_commit < self.raft.raft_log.committed;
+        self.feed
+            .watch_lag(self.raft.raft_log.committed, host.now_ms);
         self.watch_leader(host);
         self.beat_as_leader(host);
         self.beat_reads(host);
@@ -356,6 +358,7 @@ impl Replica {
         Route {
             leader: self.leader(),
             answers: host.vouched && self.caught_up && self.fetch.is_none(),
+            lags: self.feed.lags && self.leader().is_some() && !self.is_leading(),
         }
     }
 
