@@ -44,7 +44,8 @@ impl Bodies {
                     self.inherit(shard, *group).await;
                 }
                 // The old replica is dropped once this one is filled, so memory is not enough.
-                let write = move |this: &Self| this.with_shelf(shard, |_| this.cache.tend());
+                let write =
+                    move |this: &Self| this.with_shelf(shard, |_| this.cache.tend().map(drop));
                 if self.read(Line::Relays, write).await.is_ok() && self.node.route(shard).answers {
                     self.filled.lock().insert(shard);
                 }

@@ -116,12 +116,15 @@ impl Bodies {
         let this = bodies.clone();
         tokio::spawn(async move {
             loop {
-                tokio::time::sleep(TEND_PERIOD).await;
                 let tender = this.clone();
-                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || tender.tend()).await {
-                    this.node
-                        .fail(format!("cannot erase from the body cache: {error}"));
+                match tokio::task::spawn_blocking(move || tender.tend()).await {
+                    Ok(Ok(true)) => continue,
+                    Ok(Err(error)) => this
+                        .node
+                        .fail(format!("cannot erase from the body cache: {error}")),
+                    _ => {}
                 }
+                tokio::time::sleep(TEND_PERIOD).await;
             }
         });
         Ok(bodies)
@@ -282,7 +285,7 @@ impl Bodies {
         reader.pages(&[PageKey::Core]).ok()?.1.pop()
     }
 
-    fn tend(&self) -> io::Result<()> {
+    fn tend(&self) -> io::Result<bool> {
         self.cache_latecomers();
         self.erase_purged()?;
         self.cache.tend()
@@ -343,7 +346,7 @@ impl Observer for Bodies {
     }
 
     fn before_flush(&self, shard: ShardId) -> io::Result<()> {
-        self.cache.shelf(shard)?.settle()
+        self.cache.shelf(shard)?.secure()
     }
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {

@@ -3,8 +3,9 @@
 //! Each shard has a [`Shelf`]: append-only files, and an index in memory. A post has at most one
 //! body there, its current one. Nothing in the cache is needed, so a write is never synced, a full
 //! buffer drops the body, and damage only costs what follows it in the file. An *erasure* is
-//! different: it overwrites the bytes in place, and [`Shelf::settle`] makes it durable.
+//! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable.
 
+mod debts;
 mod index;
 mod segment;
 mod shelf;
@@ -53,15 +54,19 @@ impl BodyCache {
     }
 
     /// Does the disk work that has built up, and keeps within the limit by dropping the oldest
-    /// files of the largest shelf. Call it often, on a thread that may block.
-    pub fn tend(&self) -> io::Result<()> {
+    /// files of the largest shelf. Call it often, on a thread that may block, and again at once if
+    /// it gives `true`: after a start, each call reads one more old file of each shelf.
+    pub fn tend(&self) -> io::Result<bool> {
         let shelves: Vec<_> = self.shelves.read().values().cloned().collect();
-        shelves.iter().try_for_each(|shelf| shelf.tend())?;
+        let mut has_more = false;
+        for shelf in &shelves {
+            has_more |= shelf.tend()?;
+        }
         while shelves.iter().map(|shelf| shelf.size_bytes()).sum::<u64>() > self.limit_bytes {
             let largest = shelves.iter().max_by_key(|shelf| shelf.size_bytes());
             largest.expect("a size needs a shelf").evict()?;
         }
-        Ok(())
+        Ok(has_more)
     }
 }
 

@@ -1,10 +1,10 @@
 //! One shard's cached bodies.
 //!
 //! Safety: every body in a file is either in the index, or queued to be zeroed, or in a file that
-//! is still to be read, whose records are then checked against all erasures since the start. So
-//! once `settle` returns, no file holds a body that was erased before it was called. `put` and
-//! `erase` touch only memory. All disk writes happen under the `files` lock, in order, so a
-//! record is always written before it is zeroed.
+//! is still to be read, whose records are then checked against all erasures since the start and
+//! the [`debts`] of earlier starts. So once `settle` returns, no file holds a body that was erased
+//! before it was called. `put` and `erase` touch only memory. All disk writes happen under the
+//! `files` lock, in order, so a record is always written before it is zeroed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,8 +13,9 @@ use std::{io, mem};
 use bytes::Bytes;
 use foldhash::HashSet;
 use hearth_core::EditId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
+use super::debts;
 use super::index::Index;
 use super::segment::{self, LENGTH_BYTES, Place, SEGMENT_BYTES};
 use crate::disk::{Disk, File};
@@ -54,6 +55,9 @@ struct State {
     unread: Vec<u32>,
     /// The keys erased while there are unread files.
     erased_unread: HashSet<u64>,
+    /// Those of them that are not yet in the file of debts, and whether there may be such a file.
+    new_debts: Vec<u64>,
+    has_debts: bool,
     /// The last keys erased, and how many ever were.
     recent: VecDeque<u64>,
     erasures: u64,
@@ -96,6 +100,9 @@ impl Shelf {
                 .filter(|&number: &u32| number < Place::SEGMENTS / 2 && name == number.to_string())
             {
                 Some(number) => state.unread.push(number),
+                None if name == debts::NAME => {
+                    (state.erased_unread, state.has_debts) = (debts::read(&*disk)?, true);
+                }
                 None => disk.remove(&name)?,
             }
         }
@@ -151,6 +158,8 @@ impl Shelf {
         }
         if !state.unread.is_empty() {
             state.erased_unread.insert(key);
+            state.new_debts.push(key);
+            state.has_debts = true;
         }
         if state.recent.len() == REMEMBERED_ERASURES {
             state.recent.pop_front();
@@ -182,15 +191,35 @@ impl Shelf {
         (owner == *post).then(|| record.slice_ref(body))
     }
 
-    /// Makes every erasure so far durable. A shard calls this before its flush commits, since
-    /// after that a restart no longer replays the retractions.
-    pub fn settle(&self) -> io::Result<()> {
+    /// Makes sure that no crash undoes an erasure so far. A shard calls this before its flush
+    /// commits, since after that a restart no longer replays the retractions.
+    pub fn secure(&self) -> io::Result<()> {
         let mut unsynced = self.files.lock();
-        self.erase_from_files(&mut unsynced)?;
-        for number in mem::take(&mut *unsynced) {
+        let keys = mem::take(&mut self.state.lock().new_debts);
+        if !keys.is_empty() && debts::add(&*self.disk, &keys).is_err() {
+            while self.read_newest_unread(&mut unsynced)? {}
+        }
+        self.sync_erasures(&mut unsynced)
+    }
+
+    /// Takes every body that was erased so far out of the files, durably.
+    pub fn settle(&self) -> io::Result<()> {
+        while self.read_newest_unread(&mut self.files.lock())? {}
+        self.sync_erasures(&mut self.files.lock())
+    }
+
+    fn sync_erasures(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
+        self.zero_erased(unsynced)?;
+        for number in mem::take(unsynced) {
             if self.file(number).is_some_and(|file| file.sync().is_err()) {
                 self.remove(number)?;
             }
+        }
+        let mut state = self.state.lock();
+        if state.unread.is_empty() && mem::take(&mut state.has_debts) {
+            drop(state);
+            // If it stays or comes back, it only erases again.
+            self.disk.remove(debts::NAME).ok();
         }
         Ok(())
     }
@@ -221,9 +250,11 @@ impl Shelf {
         size_bytes.max(state.index.len() * LEAST_BODY_BYTES) as u64
     }
 
-    pub(super) fn tend(&self) -> io::Result<()> {
+    /// Says whether it read an old file, and so may have more to read.
+    pub(super) fn tend(&self) -> io::Result<bool> {
         let mut unsynced = self.files.lock();
-        self.erase_from_files(&mut unsynced)?;
+        let has_read = self.read_newest_unread(&mut unsynced)?;
+        self.zero_erased(&mut unsynced)?;
         let state = self.state.lock();
         let waiting = state.segments.iter();
         let waiting = waiting.filter(|(_, segment)| !segment.unwritten.is_empty());
@@ -232,7 +263,9 @@ impl Shelf {
         for number in numbers {
             self.write_out(number).or_else(|_| self.remove(number))?;
         }
-        Ok(())
+        // A checkpoint may be waiting, and the next call may follow at once.
+        MutexGuard::unlock_fair(unsynced);
+        Ok(has_read)
     }
 
     /// Drops the oldest file.
@@ -242,19 +275,25 @@ impl Shelf {
         oldest.map_or(Ok(()), |oldest| self.remove(oldest))
     }
 
-    /// Reads the old files, and zeroes the erased records. A file that fails is removed, so a full
-    /// or faulty disk costs bodies but never an erasure.
-    fn erase_from_files(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
-        while let Some(number) = { self.state.lock().unread.last().copied() } {
-            // What the last run zeroed may not have been synced.
-            unsynced.insert(number);
-            self.read_old(number).or_else(|_| self.remove(number))?;
-            let mut state = self.state.lock();
-            state.unread.pop();
-            if state.unread.is_empty() {
-                state.erased_unread = HashSet::default();
-            }
+    /// Reads one file from before the start, and says whether there was one.
+    fn read_newest_unread(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<bool> {
+        let Some(number) = self.state.lock().unread.last().copied() else {
+            return Ok(false);
+        };
+        // What the last run zeroed may not have been synced.
+        unsynced.insert(number);
+        self.read_old(number).or_else(|_| self.remove(number))?;
+        let mut state = self.state.lock();
+        state.unread.pop();
+        if state.unread.is_empty() {
+            (state.erased_unread, state.new_debts) = Default::default();
         }
+        Ok(true)
+    }
+
+    /// Zeroes the erased records. A file that fails is removed, so a full or faulty disk costs
+    /// bodies but never an erasure.
+    fn zero_erased(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
         let erased = self.state.lock().take_erased();
         for place in erased {
             let Some(file) = self.file(place.segment()) else {
@@ -287,7 +326,7 @@ impl Shelf {
                 match state.index.get(key(post)) {
                     _ if state.erased_unread.contains(&key(post)) => state.erased.push(*place),
                     Some(later) => state.erased.extend((later != *place).then_some(*place)),
-                    None => _ = state.index.set(key(post), Some(*place)),
+                    None => state.index.add(key(post), *place),
                 }
             }
         }

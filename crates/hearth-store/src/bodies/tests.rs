@@ -93,6 +93,47 @@ fn a_retraction_replayed_before_the_files_are_read_still_erases() {
 }
 
 #[test]
+fn a_secured_erasure_waits_for_no_old_file_and_outlasts_any_number_of_power_cuts() {
+    for seed in 0..100 {
+        let (mut rng, disk) = (StdRng::seed_from_u64(seed), MemoryDisk::default());
+        let text = |number: u32| format!("<body {number}>").into_bytes();
+        // Each start begins a file of its own.
+        for first in (0..40).step_by(5) {
+            let (cache, shelf) = open(&disk, u64::MAX);
+            (first..first + 5).for_each(|number| shelf.put_first(&post(number), &text(number)));
+            drop(cache);
+        }
+        open(&disk, u64::MAX).1.settle().unwrap();
+        disk.folder("0").unwrap().sync().unwrap();
+
+        let mut erased = Vec::new();
+        for _ in 0..4 {
+            let (cache, shelf) = open(&disk, u64::MAX);
+            for _ in 0..3 {
+                erased.push(rng.random_range(0..40));
+                shelf.erase(&post(erased[erased.len() - 1]));
+                (0..rng.random_range(0..3)).for_each(|_| _ = cache.tend().unwrap());
+            }
+            shelf.secure().unwrap();
+            assert_eq!(shelf.get(&post(0)), None, "the oldest file is unread");
+            std::mem::forget(cache);
+            disk.lose_power(&mut rng);
+        }
+
+        let (cache, shelf) = open(&disk, u64::MAX);
+        while cache.tend().unwrap() {}
+        shelf.secure().unwrap();
+        let raw = raw(&disk);
+        for number in 0..40 {
+            let stays = !erased.contains(&number);
+            assert_eq!(holds(&raw, &text(number)), stays, "seed {seed}");
+            assert_eq!(shelf.get(&post(number)).is_some(), stays, "seed {seed}");
+        }
+        assert_eq!(disk.paths().len(), 8);
+    }
+}
+
+#[test]
 fn the_oldest_bodies_go_when_the_cache_is_full() {
     let disk = MemoryDisk::default();
     let (cache, shelf) = open(&disk, 20 << 20);
@@ -151,7 +192,7 @@ fn no_settled_erasure_is_undone_by_power_loss_or_damage() {
                         shelf.erase(&post(number));
                         erased.push(number);
                     }
-                    7 => cache.tend().unwrap(),
+                    7 => _ = cache.tend().unwrap(),
                     _ => assert!(
                         shelf
                             .get(&post(number))
