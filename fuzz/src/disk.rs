@@ -78,12 +78,7 @@ fn machine(reports: Arc<Reports>) -> Machine {
         cache_bytes: 1 << 20,
         ..Budget::default()
     };
-    Machine::open(
-        Arc::new(MemoryDisk::default()),
-        budget,
-        reports,
-    )
-    .unwrap()
+    Machine::open(Arc::new(MemoryDisk::default()), budget, reports).unwrap()
 }
 
 fn perform(machine: &Machine, task: Task) {
@@ -120,7 +115,15 @@ pub const SNAPSHOTS: Target = Target {
                     panic!("it exports")
                 };
                 chunks.push(chunk.to_vec());
-                perform(&receiver, Task::Import { index: 2, chunk, number, last });
+                perform(
+                    &receiver,
+                    Task::Import {
+                        index: 2,
+                        chunk,
+                        number,
+                        last,
+                    },
+                );
                 match reports.0.lock().unwrap().pop() {
                     _ if last => return chunks,
                     Some(Report::Imported { next: Some(next) }) => number = next,

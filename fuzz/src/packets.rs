@@ -28,6 +28,7 @@ impl Cluster {
         let info = || NodeInfo {
             address: String::new(),
             zone: String::new(),
+            url: None,
         };
         let plan = Plan {
             nodes: NODES.map(|node| (node, info())).into(),

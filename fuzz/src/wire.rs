@@ -57,6 +57,9 @@ fn hello() -> ServerMessage {
         host: SAMPLE.host.public(),
         challenge: vec![1].into(),
         credit: 9,
+        epoch: Some(1),
+        warrant: None,
+        revoked: Vec::new(),
     })
 }
 
@@ -119,8 +122,6 @@ pub const MESSAGES: Target = Target {
                 group,
                 token: 1,
                 epoch: 1,
-warrant: None,
-revoked: Vec::new(),
                 seq: 1,
             })
             .encode(),
