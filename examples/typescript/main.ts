@@ -12,7 +12,7 @@ import type { LexValue } from "@atproto/lex-data";
 import { Lexicons, parseLexiconDoc } from "@atproto/lexicon";
 import { XrpcClient } from "@atproto/xrpc";
 import { follow } from "./feed.ts";
-import { idFromText, idToText, Member } from "./member.ts";
+import { idFromText, Member } from "./member.ts";
 
 const [server, group] = process.argv.slice(2);
 assert(server && group, "usage: npm start -- http://HOST:PORT GROUP");
@@ -78,11 +78,4 @@ const retraction = await save({ retract: { post: post.id } });
 assert.equal((await shownAt(retraction.seq, post.seq)).status, "retracted");
 assert.deepEqual(await fetchBodies(), []);
 await feed.return(undefined);
-
-// The remaining calls.
-const { verdicts } = await procedure("getVerdicts", { group, ids: [idToText(post.id)] });
-assert.deepEqual(verdicts[0].verdict, { saved: post.seq });
-assert.equal((await query("getMembers", { group, did: member.did })).members[0].since, joined.seq);
-assert((await query("getLog", { group, after: joined.seq, evidence: true })).evidence.length > 0);
-assert.equal((await procedure("getPages", { group, keys: ["0000000000000000"] })).pages.length, 1);
 console.log(`posted and retracted ${uri}`);

@@ -24,18 +24,33 @@ export class Member {
     "base58btc",
   )}`;
 
-  /** Signs one edit as a run of its own. */
-  sign(group: Uint8Array, action: LexValue): { id: Uint8Array; run: Uint8Array } {
+  /** Signs one edit as a run of its own. A founding edit has no group. */
+  sign(group: Uint8Array | undefined, action: LexValue): { id: Uint8Array; run: Uint8Array } {
     const key = this.device.publicKey;
     const created = Date.now() * 1000;
     const edit = encode({ created, nonce: randomBytes(8), action });
 
     const id = Buffer.alloc(28);
     id.writeBigUInt64BE(BigInt(created));
-    id.set(hash("hearth.edit.1\0", group, key, this.did, "\0", edit).subarray(0, 20), 8);
+    const scope = group ?? new Uint8Array(20);
+    id.set(hash("hearth.edit.1\0", scope, key, this.did, "\0", edit).subarray(0, 20), 8);
 
-    const grant = ed25519.sign(hash("hearth.grant.1\0", key), this.root.secretKey);
     const sig = ed25519.sign(hash("hearth.run.1\0", id), this.device.secretKey);
-    return { id, run: encode({ v: 1, group, author: this.did, key, grant, edits: [edit], sig }) };
+    return {
+      id,
+      run: encode({ v: 1, ...(group && { group }), ...this.signer(), edits: [edit], sig }),
+    };
+  }
+
+  /** Answers a host's challenge, to read a private group or to offer bodies. */
+  pass(host: Uint8Array, challenge: Uint8Array) {
+    const message = hash("hearth.pass.1\0", host, this.did, "\0", challenge);
+    return { ...this.signer(), challenge, sig: ed25519.sign(message, this.device.secretKey) };
+  }
+
+  private signer() {
+    const key = this.device.publicKey;
+    const grant = ed25519.sign(hash("hearth.grant.1\0", key), this.root.secretKey);
+    return { author: this.did, key, grant };
   }
 }

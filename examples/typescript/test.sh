@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Type-checks and lints the example, then runs it against a fresh `hearth dev`.
+# Type-checks and lints the example, then runs it and the check of the Lexicons against a fresh `hearth dev`.
 set -euo pipefail
 cd "$(dirname "$0")"
 npm ci --no-audit --no-fund
@@ -20,3 +20,4 @@ json() { node -p "JSON.parse(fs.readFileSync(0, 'utf8'))$1"; }
 server=$(json '.processes.find((p) => p.role === "server").address' <"$dir/dev/dev.json")
 group=$("$hearth" --home "$dir/dev/home-a" --json group create Example --public | json .group)
 timeout 120 npm start -- "http://${server#*://}" "$group"
+timeout 120 npm run contract -- "http://${server#*://}"

@@ -43,6 +43,8 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! `examples/greeter.rs` is a whole program: a bot that follows a group and answers newcomers.
 
 mod client;
 mod config;

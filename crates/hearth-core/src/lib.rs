@@ -13,6 +13,7 @@ pub mod proof;
 pub mod rules;
 pub mod wire;
 
+pub use format::attachment::Attachment;
 pub use format::cbor::{self, Blob};
 pub use format::cid::Cid;
 pub use format::did::Did;

@@ -10,6 +10,16 @@ pub const RUN_EDITS: usize = 256;
 pub const RUN_BYTES: usize = 128 << 10;
 /// Bytes in one encoded record.
 pub const BODY_BYTES: usize = 64 << 10;
+/// Files attached to one post.
+pub const ATTACHMENTS: usize = 4;
+/// Bytes in those files together.
+pub const ATTACHED_BYTES: usize = 5 << 20;
+/// Bytes of a file in one of its parts.
+pub const PART_BYTES: usize = 60_000;
+/// Parts of one post's files together.
+pub const PARTS: usize = ATTACHED_BYTES / PART_BYTES + ATTACHMENTS;
+/// Parts asked for in one call.
+pub const CALL_PARTS: usize = 16;
 /// Bytes in one message or request from a client.
 pub const CLIENT_MESSAGE_BYTES: usize = 1 << 20;
 /// Bytes in one message or reply from a server.

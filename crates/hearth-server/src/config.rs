@@ -45,6 +45,8 @@ pub struct Config {
     pub lagging_log_mib: u32,
     /// The disk space for cached bodies. The oldest go first, and are then fetched from their owners.
     pub body_cache_mib: u32,
+    /// The same for attachments.
+    pub attachment_cache_mib: u32,
     /// The certificate for clients.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<Tls>,
@@ -82,6 +84,7 @@ impl Default for Config {
             log_mib: (consensus.log_bytes >> 20) as u32,
             lagging_log_mib: (consensus.lagging_log_bytes >> 20) as u32,
             body_cache_mib: 4096,
+            attachment_cache_mib: 4096,
             tls: None,
             peers: BTreeMap::new(),
         }

@@ -1,7 +1,9 @@
 //! An edit as it passes between peers, and the check that nobody made it up.
 
 use foldhash::HashSet;
-use hearth_core::{Action, Blob, Claim, Did, EditId, GroupId, Invalid, PostUri, Run, Verdict};
+use hearth_core::{
+    Action, Blob, Claim, Content, Did, EditId, GroupId, Invalid, PostUri, Record, Run, Verdict,
+};
 use serde::{Deserialize, Serialize};
 
 /// A batch takes no further item once it has this many bytes.
@@ -15,6 +17,9 @@ pub struct Item {
     /// The record that it pins.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub body: Option<Blob>,
+    /// The parts of that record's attachments.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<Blob>,
     /// Whether the owner forbids others to keep that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub uncached: bool,
@@ -30,9 +35,10 @@ pub struct Item {
 }
 
 impl Item {
-    /// The bytes of its run and its body.
+    /// The bytes of its run, its body and its parts.
     pub fn bytes(&self) -> usize {
-        self.run.len() + self.body.as_ref().map_or(0, |body| body.len())
+        let bodies = self.body.iter().chain(&self.parts);
+        self.run.len() + bodies.map(|body| body.len()).sum::<usize>()
     }
 }
 
@@ -85,6 +91,16 @@ impl Genuine {
         let pins = |body: &Blob| edit.action.content().is_some_and(|it| it.matches(body));
         if !item.body.as_ref().is_none_or(pins) {
             return Err(Invalid::Mismatch("an edit's record"));
+        }
+        if !item.parts.is_empty() {
+            let pinned = Record::parts_of(item.body.as_deref().unwrap_or_default());
+            if !item
+                .parts
+                .iter()
+                .all(|part| pinned.contains(&Content::of(part)))
+            {
+                return Err(Invalid::Mismatch("a part of an attachment"));
+            }
         }
         Ok(Self {
             id,

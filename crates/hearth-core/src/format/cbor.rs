@@ -55,6 +55,7 @@ impl std::ops::Deref for Blob {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct JsonBytes {
     #[serde(rename = "$bytes")]
     base64: String,

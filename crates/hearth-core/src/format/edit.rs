@@ -435,7 +435,7 @@ fn time(value: u64) -> Result<(), Invalid> {
     Ok(())
 }
 
-fn name(text: &str) -> Result<(), Invalid> {
+pub(super) fn name(text: &str) -> Result<(), Invalid> {
     Invalid::within("a name's length in bytes", text.len(), limits::NAME_BYTES)?;
     if text.is_empty() || text.trim() != text || text.contains(char::is_control) {
         return Err(Invalid::Shape(

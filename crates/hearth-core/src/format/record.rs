@@ -1,11 +1,11 @@
 //! A member's content, and its address. The encoded record is the post's *body*: group servers
-//! pass it on and cache it, but never read it and never put it in a log.
+//! pass it on and cache it, but read only its list of attachments, and never put it in a log.
 
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Action, Did, EditId, Invalid, Salt};
+use crate::{Action, Attachment, Content, Did, EditId, Invalid, Salt, cbor};
 
 /// The Lexicon of a post's record, and the collection in its URI.
 pub const POST_COLLECTION: &str = "example.hearth.post";
@@ -20,6 +20,9 @@ pub struct Record {
     pub salt: Salt,
     /// What the member wrote.
     pub text: String,
+    /// The files that go with it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attachments: Vec<Attachment>,
 }
 
 impl Record {
@@ -29,7 +32,28 @@ impl Record {
             kind: POST_COLLECTION.into(),
             salt,
             text,
+            attachments: Vec::new(),
         }
+    }
+
+    /// The record in a body, unless that is of some other kind. Attachments that break a limit are
+    /// left out, all of them.
+    pub fn read(body: &[u8]) -> Option<Self> {
+        let mut record: Self = cbor::decode(body).ok()?;
+        if Attachment::validate(&record.attachments).is_err() {
+            record.attachments.clear();
+        }
+        Some(record)
+    }
+
+    /// What pins each part of each of a body's attachments, in order.
+    pub fn parts_of(body: &[u8]) -> Vec<Content> {
+        let attachments = Self::read(body).map(|record| record.attachments);
+        attachments
+            .iter()
+            .flatten()
+            .flat_map(Attachment::contents)
+            .collect()
     }
 }
 

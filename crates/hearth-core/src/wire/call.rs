@@ -19,6 +19,8 @@ macro_rules! calls {
         #[serde(rename_all = "camelCase")]
         pub enum Call {
             $($(#[$doc])* $name($name),)*
+            /// The host's public groups.
+            ListGroups(ListGroups),
         }
 
         /// The reply to a [`Call`]: under the same name, or a problem.
@@ -26,15 +28,21 @@ macro_rules! calls {
         #[serde(rename_all = "camelCase")]
         pub enum Reply {
             $($(#[$doc])* $name(Box<$output>),)*
+            /// The host's public groups.
+            ListGroups(Box<Groups>),
             /// The call was refused.
             Problem(Problem),
         }
 
         impl Call {
-            /// The group that is asked about.
-            pub fn group(&self) -> GroupId {
+            /// The name of every variant.
+            pub const NAMES: &[&str] = &[$(stringify!($name),)* "ListGroups"];
+
+            /// The group that is asked about, unless the call is about the host.
+            pub fn group(&self) -> Option<GroupId> {
                 match self {
-                    $(Self::$name(input) => input.group,)*
+                    $(Self::$name(input) => Some(input.group),)*
+                    Self::ListGroups(_) => None,
                 }
             }
         }
@@ -44,6 +52,7 @@ macro_rules! calls {
             pub fn is_stale(&self) -> bool {
                 match self {
                     $(Self::$name(output) => output.stale,)*
+                    Self::ListGroups(output) => output.stale,
                     Self::Problem(_) => false,
                 }
             }
@@ -52,11 +61,15 @@ macro_rules! calls {
             pub fn mark_stale(&mut self) {
                 match self {
                     $(Self::$name(output) => output.stale = true,)*
+                    Self::ListGroups(output) => output.stale = true,
                     Self::Problem(_) => {}
                 }
             }
         }
 
+        calls!(@methods $($name -> $output,)* ListGroups -> Groups,);
+    };
+    (@methods $($name:ident -> $output:ident,)*) => {
         $(impl Method for $name {
             type Output = $output;
 
@@ -100,6 +113,8 @@ calls! {
     GetLog -> Log,
     /// Bodies, from the cache or their holders.
     GetBodies -> Bodies,
+    /// Parts of a post's attachments, from the cache or their holders.
+    GetParts -> Parts,
     /// Stored verdicts.
     GetVerdicts -> Verdicts,
 }
@@ -401,6 +416,84 @@ pub struct Bodies {
     pub stale: bool,
     /// The bodies, in no order.
     pub bodies: Vec<Body>,
+}
+
+/// Asks for parts of the attachments of a post's current version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetParts {
+    /// The group.
+    pub group: GroupId,
+    /// The version whose record pins them.
+    pub post: BodyRef,
+    /// Their hashes.
+    pub parts: Vec<Cid>,
+    /// Whether only to have every replica cache them, and send back no bytes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub warm: bool,
+}
+
+/// The parts that could be had and may be shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The parts, in no order.
+    pub parts: Vec<Part>,
+}
+
+/// One part of an attachment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Its hash.
+    pub cid: Cid,
+    /// Its encoding, unless the call was only to warm the caches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<Blob>,
+}
+
+/// Asks for the host's public groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListGroups {
+    /// Only those with this in their name or description, in either case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub query: Option<String>,
+    /// Where an earlier reply stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<u32>,
+    /// How many at most; 50 if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// Public groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Groups {
+    /// Whether some group could not be read, or not confirmed to be current.
+    pub stale: bool,
+    /// The groups, by id. There may be few or none, and yet a cursor.
+    pub groups: Vec<ListedGroup>,
+    /// Where to go on, unless this is the end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<u32>,
+}
+
+/// A public group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedGroup {
+    /// Its id.
+    pub group: GroupId,
+    /// Its name.
+    pub name: String,
+    /// What it is for.
+    pub about: String,
+    /// How many members it has.
+    pub members: u32,
+    /// Whether people may join without an invite.
+    pub open: bool,
+    /// Whether they must ask, and be approved.
+    pub approval: bool,
 }
 
 /// Asks what became of edits: by id, for a reader of the group, or by showing the signed run.

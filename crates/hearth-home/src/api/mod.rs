@@ -4,6 +4,7 @@
 //! `api.json` in the server's folder as its bearer token, and may name one of the server's members
 //! in the `Hearth-Member` header. A refusal is an [`Error`](crate::Error) with a 4xx or 5xx status.
 
+mod attachments;
 mod client;
 mod identity;
 mod log;
@@ -17,6 +18,7 @@ mod writing;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::attachments::*;
 pub use self::client::Client;
 pub use self::identity::*;
 pub use self::log::*;
@@ -88,6 +90,8 @@ methods! {
     "list-members" ListMembers -> Members,
     "list-requests" ListRequests -> Requests,
     "list-audit" ListAudit -> Audit,
+    "get-attachment" GetAttachment -> File,
+    "find-groups" FindGroups -> hearth_core::wire::call::Groups,
     "list-pins" ListPins -> Pins,
     "locate-log" LocateLog -> LogLocation,
     "read" Read -> Timeline,

@@ -8,7 +8,7 @@ use hearth_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::EditState;
+use super::{EditState, FileInfo};
 
 /// How current a reply is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +70,10 @@ pub struct GroupSummary {
     #[serde(flatten)]
     pub as_of: AsOf,
 }
+
+/// Asks for the host's public groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindGroups(pub hearth_core::wire::call::ListGroups);
 
 /// Stops following a group that the member never joined, and drops their pending edits to it if
 /// the host knows of no such group.
@@ -257,6 +261,8 @@ pub struct Post {
     pub status: PostStatus,
     /// Its text, if it is available and has any.
     pub text: Option<String>,
+    /// Its attachments, if it is available.
+    pub attachments: Vec<FileInfo>,
     /// Its owner.
     pub author: Did,
     /// Its owner's display name.
@@ -285,6 +291,8 @@ pub struct PendingPost {
     pub edit: EditState,
     /// Its newest text.
     pub text: String,
+    /// Its attachments.
+    pub attachments: Vec<FileInfo>,
 }
 
 /// Asks for a group's entries as they come. The reply is one [`Update`] on each line.
@@ -336,6 +344,8 @@ pub struct NewEntry {
     pub uri: Option<PostUri>,
     /// The text that it brings.
     pub text: Option<String>,
+    /// The attachments that go with that text.
+    pub attachments: Vec<FileInfo>,
     /// What its author did, in words.
     pub summary: String,
     /// What it changes.
@@ -357,6 +367,7 @@ impl NewEntry {
             channel: None,
             uri: post.map(|post| PostUri { owner, post }),
             text: None,
+            attachments: Vec::new(),
             summary: String::new(),
             effect: entry.effect.clone(),
         }

@@ -7,7 +7,7 @@ use hearth_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::KnownDevice;
+use super::{File, KnownDevice};
 
 /// Makes an edit. The reply comes once it is synced to the server's disk, with or without a network.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,17 +101,19 @@ pub enum Change {
     BanAndHide { member: Did },
     /// Silences a member. Zero lifts a timeout.
     Timeout { member: Did, lasts_ms: u64 },
-    /// Posts. `uncached` forbids other servers to keep the text.
+    /// Posts. `uncached` forbids other servers to keep the text and the files.
     Post {
         channel: String,
         text: String,
         parent: Option<PostUri>,
         #[serde(default)]
         uncached: bool,
+        #[serde(default)]
+        files: Vec<File>,
     },
     /// Posts the address where this server listens for peers.
     Publish {},
-    /// Gives one's own post a new text.
+    /// Gives one's own post a new text. Its attachments stay.
     Revise { post: PostUri, text: String },
     /// Adds a reaction, or takes it away.
     React {
@@ -283,12 +285,14 @@ pub enum Item {
     Tombstone { group: GroupId, post: EditId },
     /// A group that they have had to do with.
     Group { group: GroupId },
-    /// A signed edit with what became of it, and its record. `text` is only for people to read.
+    /// A signed edit with what became of it, its record and its attachments' parts. `text` is only for people to read.
     Edit {
         run: Blob,
         verdict: Option<Verdict>,
         refusal: Option<String>,
         body: Option<Blob>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        parts: Vec<Blob>,
         uncached: bool,
         text: Option<String>,
     },

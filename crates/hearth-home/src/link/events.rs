@@ -176,6 +176,7 @@ impl Link {
                 ..
             } => self.advanced(group, last, entries),
             Event::Reset { group, seq, .. } => {
+                self.files.forget(group);
                 let epoch = self.client().view(group)?.epoch();
                 self.learn_epoch(epoch);
                 self.followed(group)?.reset(seq);
@@ -267,6 +268,7 @@ impl Link {
     fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) {
         for Applied { entry, .. } in &entries {
             let author = entry.author;
+            self.files.observe(group, entry);
             match entry.effect {
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {
                     self.learn_standing(group, did, to, entry.seq);

@@ -285,6 +285,7 @@ impl Link {
         let subscribed = std::mem::replace(&mut followed.reader, best).is_some();
         let Some(reader) = best else {
             self.cargo.forget(group);
+            self.files.forget(group);
             if client.unfollow(group).is_some_and(|view| view.seq() > 0) {
                 self.notes.push(Note::ViewLost(group));
             }

@@ -7,6 +7,7 @@
 mod epoch;
 mod errands;
 mod events;
+mod files;
 mod following;
 mod saving;
 
@@ -55,6 +56,7 @@ pub(crate) struct Link {
     errands: Errands,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
+    pub(crate) files: files::Files,
     /// The members who have had a new edit or verdict since peers last looked.
     pub(crate) stirred: HashSet<Did>,
 }
@@ -84,6 +86,7 @@ impl Link {
             calls: HashMap::new(),
             notes: Vec::new(),
             errands: Errands::default(),
+            files: Default::default(),
             cargo: Cargo::new(quota),
             stirred: HashSet::new(),
         }

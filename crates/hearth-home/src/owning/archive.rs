@@ -6,7 +6,7 @@
 use futures_util::future::join_all;
 use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
+use hearth_core::{Blob, Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
 use crate::Error;
@@ -61,7 +61,10 @@ impl Home {
             let tombstones = records::tombstones(db, &did)?.into_iter();
             items.extend(tombstones.map(|(group, post)| Item::Tombstone { group, post }));
             items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
-            items.extend(with_records(db, &did)?.into_iter().map(exported));
+            for (stored, record) in with_records(db, &did)? {
+                let parts = stored.parts(db, record.as_ref())?;
+                items.push(exported(stored, record, parts));
+            }
             Ok(items)
         });
         Ok(Archive {
@@ -99,7 +102,7 @@ fn with_records(db: &Connection, did: &Did) -> Result<Vec<(Stored, Option<Body>)
         .collect()
 }
 
-fn exported((stored, record): (Stored, Option<Body>)) -> Item {
+fn exported(stored: Stored, record: Option<Body>, parts: Vec<Blob>) -> Item {
     let (verdict, refusal) = stored.fate.parts();
     Item::Edit {
         run: stored.run,
@@ -108,6 +111,7 @@ fn exported((stored, record): (Stored, Option<Body>)) -> Item {
         uncached: record.as_ref().is_some_and(|record| record.uncached),
         text: record.as_ref().and_then(|record| text_of(&record.bytes)),
         body: record.map(|record| record.bytes),
+        parts,
     }
 }
 
@@ -163,6 +167,7 @@ impl Checked {
                     verdict,
                     refusal,
                     body,
+                    parts,
                     uncached,
                     ..
                 } => {
@@ -170,6 +175,7 @@ impl Checked {
                     edits.push(peer::Item {
                         run,
                         body,
+                        parts,
                         uncached,
                         erased,
                         verdict,

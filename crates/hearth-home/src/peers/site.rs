@@ -187,8 +187,10 @@ pub(super) fn item(db: &Connection, stored: Stored, bare: bool) -> Result<Item, 
         records::is_retracted(db, stored.group, &uri)
     })?;
     let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
+    let parts = stored.parts(db, record.as_ref())?;
     let (verdict, refusal) = stored.fate.parts();
     Ok(Item {
+        parts,
         run: stored.run,
         uncached: record.as_ref().is_some_and(|record| record.uncached),
         body: record.map(|record| record.bytes),

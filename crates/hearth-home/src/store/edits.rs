@@ -91,6 +91,13 @@ impl Stored {
         records::get(db, self.group, &BodyRef { uri, cid })
     }
 
+    /// The parts of the attachments of `record`, which is this edit's.
+    pub(crate) fn parts(&self, db: &Connection, record: Option<&Body>) -> Result<Vec<Blob>, Error> {
+        record.map_or(Ok(Vec::new()), |record| {
+            records::parts(db, self.group, record)
+        })
+    }
+
     /// Whether it is saved, or still may be.
     pub(crate) fn stands(&self) -> bool {
         self.fate == Fate::Pending || self.seq().is_some()

@@ -15,6 +15,7 @@ mod slots;
 pub(crate) mod stamps;
 #[cfg(test)]
 mod tests;
+pub(crate) mod uploads;
 pub(crate) mod web;
 
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};

@@ -4,13 +4,13 @@
 //! leaves a tombstone, so that an old export cannot bring the text back.
 
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Cid, Did, EditId, GroupId, PostUri};
+use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Record};
 use rusqlite::Connection;
 
 use super::{execute, rows, slots};
 use crate::Error;
 
-/// Stores a record, unless it is here already or its post is retracted.
+/// Stores a record or a part, unless it is here already or its post is retracted.
 pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Error> {
     let (uri, cid) = (body.uri, Cid::of(&body.bytes));
     if is_retracted(db, group, &uri)? || get(db, group, &BodyRef { uri, cid })?.is_some() {
@@ -48,7 +48,20 @@ pub(crate) fn get_all(
         .collect()
 }
 
-/// Erases every version of a post, for good.
+/// Those of the parts of a record's attachments that are here.
+pub(crate) fn parts(db: &Connection, group: GroupId, record: &Body) -> Result<Vec<Blob>, Error> {
+    let (uri, pinned) = (record.uri, Record::parts_of(&record.bytes));
+    let refs: Vec<_> = pinned
+        .iter()
+        .map(|part| BodyRef { uri, cid: part.cid })
+        .collect();
+    Ok(get_all(db, group, &refs)?
+        .into_iter()
+        .map(|part| part.bytes)
+        .collect())
+}
+
+/// Erases every version of a post, with its attachments, for good.
 pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO tombstones VALUES (?, ?, ?)";
     execute(db, sql, key(group, uri))?;

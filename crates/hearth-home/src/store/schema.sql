@@ -52,7 +52,7 @@ CREATE INDEX hearsay_edits ON edits (place) WHERE hearsay;
 CREATE INDEX failed_withdrawals ON edits (author, place)
     WHERE withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed;
 
--- The members' own records, one for each version of a post.
+-- The members' own records, one for each version of a post, and the parts of their attachments.
 CREATE TABLE records (
     post BLOB NOT NULL,
     owner TEXT NOT NULL,
@@ -63,6 +63,9 @@ CREATE TABLE records (
     uncached INTEGER NOT NULL,
     PRIMARY KEY (post, owner, grp, cid)
 ) WITHOUT ROWID;
+
+-- The edits whose attachments the host's caches have yet to get.
+CREATE TABLE uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 
 -- All that may hold a post's text is in slots, where it can be erased for certain.
 CREATE TABLE slots (slot INTEGER PRIMARY KEY, bytes BLOB NOT NULL);

@@ -16,7 +16,7 @@ use tokio::sync::broadcast::error::RecvError;
 use super::deeds::deed;
 use super::{CONFIRM_PATIENCE, Visit, text_of};
 use crate::Error;
-use crate::api::{AsOf, Follow, NewEntry, Update};
+use crate::api::{AsOf, FileInfo, Follow, NewEntry, Update};
 use crate::home::Home;
 use crate::link::News;
 use crate::members::Member;
@@ -161,14 +161,15 @@ fn shown(view: &View, Applied { entry, body }: &Applied) -> NewEntry {
         _ => None,
     };
     let channel = at.and_then(|at| view.core()?.channels.get(usize::from(at.channel)));
-    let text = body.as_deref().and_then(text_of).filter(|_| {
+    let body = body.as_deref().filter(|_| {
         let status = at.and_then(|at| view.post(at)).map(|post| post.status);
         let banned = view.core().and_then(|core| core.hides(&entry.author));
         banned.is_none() && !matches!(status, Some(PostStatus::Retracted | PostStatus::Hidden))
     });
     NewEntry {
         channel: channel.map(|channel| channel.name.clone()),
-        text,
+        text: body.and_then(text_of),
+        attachments: FileInfo::all_of(body),
         summary: deed(view, entry),
         ..NewEntry::of(entry)
     }

@@ -47,11 +47,7 @@ impl Home {
 
     /// A post's current version and the number of that version's entry, if they can be had.
     pub(crate) async fn version_of(&self, visit: Visit<'_>, post: EditId) -> Option<(EditId, Seq)> {
-        let held = place_in(visit.view(&mut self.link.lock()).ok()?.0, post);
-        let at = match held {
-            None if visit.confirmed => self.locate(visit, post).await?,
-            held => held?,
-        };
+        let at = self.place_of(visit, post).await?;
         self.load(visit, &[PageKey::timeline(at), PageKey::marks(at)])
             .await;
         let mut link = self.link.lock();
@@ -60,6 +56,15 @@ impl Home {
         let mark = view.page(PageKey::marks(at))?.mark(at);
         let revised = mark.and_then(|mark| mark.revision.as_ref()?.history.last());
         Some((wrapper.current(mark).0, *revised.unwrap_or(&wrapper.seq)))
+    }
+
+    /// Where a post is: by the view, or else by asking.
+    pub(crate) async fn place_of(&self, visit: Visit<'_>, post: EditId) -> Option<PostAt> {
+        let held = place_in(visit.view(&mut self.link.lock()).ok()?.0, post);
+        match held {
+            None if visit.confirmed => self.locate(visit, post).await,
+            held => held,
+        }
     }
 
     /// Asks the host where a post is. The answer is only a hint, for loading pages with proofs.

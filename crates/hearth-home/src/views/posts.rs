@@ -5,13 +5,15 @@ use std::collections::HashSet;
 use hearth_client::{View, Window};
 use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{PostStatus, PostView};
-use hearth_core::{Action, ChannelNo, Did, GroupId, PostAt, Record, cbor, limits};
+use hearth_core::{Action, Blob, ChannelNo, Did, GroupId, PostAt, Record, cbor, limits};
 use rusqlite::Connection;
 
 use super::CONFIRM_PATIENCE;
 use super::names::{NAME_PAGES, Names, held_names};
 use crate::Error;
-use crate::api::{AsOf, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline};
+use crate::api::{
+    AsOf, FileInfo, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline,
+};
 use crate::home::Home;
 use crate::link::{Link, Note, VIEW_BODY_BYTES};
 use crate::members::Member;
@@ -89,9 +91,10 @@ impl Home {
             here && !shown.contains(&stored.id())
         });
         let newest = own.drain(own.len().saturating_sub(limit as usize)..);
-        let pending = newest.map(|(stored, text)| PendingPost {
+        let pending = newest.map(|(stored, body)| PendingPost {
             edit: self.link.lock().state_of(&stored),
-            text,
+            text: text_of(&body).unwrap_or_default(),
+            attachments: FileInfo::all_of(Some(&body)),
         });
         let pending = pending.collect();
         self.save_view(group).await;
@@ -203,12 +206,12 @@ impl Home {
     }
 }
 
-/// A member's posts to a group that have no verdict, each with its newest text.
+/// A member's posts to a group that have no verdict, each with its newest record.
 fn pending_posts(
     db: &Connection,
     author: &Did,
     group: GroupId,
-) -> Result<Vec<(Stored, String)>, Error> {
+) -> Result<Vec<(Stored, Blob)>, Error> {
     let mut found = Vec::new();
     for stored in edits::pending_in(db, author, group)? {
         if let (Action::Post { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
@@ -217,8 +220,7 @@ fn pending_posts(
                 .map(|newest| newest.record(db))
                 .transpose()?
                 .flatten();
-            let text = record.and_then(|record| text_of(&record.bytes));
-            found.extend(text.map(|text| (stored, text)));
+            found.extend(record.map(|record| (stored, record.bytes)));
         }
     }
     Ok(found)
@@ -272,6 +274,7 @@ fn post(view: PostView, names: &Names) -> Post {
         seq: view.seq,
         status: view.status,
         text: view.body.as_deref().and_then(text_of),
+        attachments: FileInfo::all_of(view.body.as_deref()),
         author: view.uri.owner,
         name: names.get(&view.uri.owner).cloned(),
         cid: view.cid,

@@ -2,15 +2,15 @@
 //!
 //! No rule is checked here: whether the member may do it is for the group to decide.
 
+use hearth_client::View;
 use hearth_client::peer::Card;
-use hearth_client::{View, Writing};
 use hearth_core::page::Core;
 use hearth_core::{Action, GroupId, PostUri, Profile, Record, RoleSpec, Salt};
 
 use super::invite::InviteCode;
 use super::outlook::{channel_in, role_in};
-use super::texts::{with_body, with_record};
-use super::{REFRESH_PATIENCE, writing};
+use super::texts::{Composed, Matter, with_body};
+use super::{Prepared, REFRESH_PATIENCE, writing};
 use crate::Error;
 use crate::api::{Change, EditState, Write, Written};
 use crate::home::Home;
@@ -35,16 +35,19 @@ impl Home {
             (_, Some(text)) => self.group_named(member, &text).await?,
             (_, None) => self.group_meant(member, &change).await?,
         };
-        let writing = match change {
+        let plain = |action| (writing(action), Vec::new());
+        let composed = match change {
             Change::Post {
                 channel,
                 text,
                 parent,
                 uncached,
+                files,
             } => {
+                let matter = Matter::new(text, files, uncached)?;
                 let channel = self.channel_id(member, group, &channel).await?;
                 let parent = parent.map(|parent| parent.post);
-                with_record(text, uncached, |content| Action::Post {
+                matter.pinned(|content| Action::Post {
                     channel,
                     content,
                     parent,
@@ -63,27 +66,28 @@ impl Home {
                     kind: Card::KIND.into(),
                     ..Record::post(card, Salt(rand::random()))
                 };
-                with_body(&record, false, |content| Action::Post {
+                let post = |content| Action::Post {
                     channel: channel.id,
                     content,
                     parent: None,
-                })?
+                };
+                (with_body(&record, false, post)?, Vec::new())
             }
             Change::Join {} if invitation.is_none() && self.needs_approval(member, group) => {
-                writing(Action::RequestJoin {})
+                plain(Action::RequestJoin {})
             }
-            Change::Join {} => writing(Action::Join { invitation }),
+            Change::Join {} => plain(Action::Join { invitation }),
             Change::CreateInvite { uses, lasts_ms } => {
                 let key = secret.insert(Seed::random()).key().public();
-                writing(Action::CreateInvite {
+                plain(Action::CreateInvite {
                     key,
                     uses,
                     expires: self.in_ms(lasts_ms),
                 })
             }
-            change => writing(self.action(member, group, change).await?),
+            change => plain(self.action(member, group, change).await?),
         };
-        let edits = self.submit(member, group, writing).await?;
+        let edits = self.submit(member, group, composed).await?;
         let invite = edits[0].id;
         let code = secret.map(|secret| InviteCode {
             group,
@@ -102,10 +106,11 @@ impl Home {
         &self,
         member: &Member,
         group: GroupId,
-        writing: Writing,
+        (writing, parts): Composed,
     ) -> Result<Vec<EditState>, Error> {
         let joins = matches!(writing.action, Action::Join { .. } | Action::RequestJoin {});
-        let mut prepared = vec![self.prepare(&member.device, Some(group), writing)?];
+        let edit = self.prepare(&member.device, Some(group), writing)?;
+        let mut prepared = vec![Prepared { parts, ..edit }];
         if joins {
             prepared.extend(self.revocations_for(member, group).await?);
         }

@@ -8,6 +8,7 @@ mod invite;
 mod outbox;
 mod outlook;
 mod texts;
+mod warming;
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use crate::api::{EditState, KnownDevice};
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{members, records};
+use crate::store::{members, records, uploads};
 
 /// Pending edits of all members together. Past it, only withdrawals are accepted.
 const PENDING_EDITS: usize = 1_000_000;
@@ -34,6 +35,8 @@ const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Prepared {
     pub(crate) stored: Stored,
     pub(crate) record: Option<Body>,
+    /// The parts of the record's attachments.
+    pub(crate) parts: Vec<Blob>,
     /// Whether it may wait behind live edits.
     pub(crate) backlog: bool,
 }
@@ -56,6 +59,7 @@ impl Prepared {
         Ok(Self {
             stored,
             record,
+            parts: item.parts,
             backlog: true,
         })
     }
@@ -75,6 +79,12 @@ impl Prepared {
         }
         if let Some(record) = &self.record {
             records::put(db, group, record)?;
+            for bytes in self.parts.iter().cloned() {
+                records::put(db, group, &Body { bytes, ..*record })?;
+            }
+            if !(self.parts.is_empty() || record.uncached) && stored.fate == Fate::Pending {
+                uploads::add(db, stored.id())?;
+            }
         }
         let member = stored.author;
         groups::put_membership(
@@ -118,6 +128,7 @@ impl Home {
         Ok(Prepared {
             stored,
             record,
+            parts: Vec::new(),
             backlog: queued.backlog,
         })
     }

@@ -3,18 +3,20 @@
 use hearth_client::Writing;
 use hearth_core::page::Core;
 use hearth_core::{
-    Action, Blob, Content, EditId, GroupId, Invalid, PostUri, Reason, Record, Salt, Verdict, limits,
+    Action, Attachment, Blob, Content, EditId, GroupId, Invalid, PostUri, Reason, Record, Salt,
+    Verdict, limits,
 };
+use rusqlite::Connection;
 
 use super::outlook::channel_in;
 use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{Resend, Written};
+use crate::api::{File, Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups;
-use crate::views::{CONFIRM_PATIENCE, text_of};
+use crate::views::CONFIRM_PATIENCE;
 
 impl Home {
     /// Sends a rejected edit again, built on what is current now.
@@ -27,12 +29,10 @@ impl Home {
             ));
         }
         let (group, again) = (stored.group, stored.clone());
-        let record = self.db.read(move |db| again.record(db)).await?;
-        let uncached = record.as_ref().is_some_and(|record| record.uncached);
-        let text = record.and_then(|record| text_of(&record.bytes));
-        let text = text.ok_or_else(retracted);
+        let matter = self.db.read(move |db| Matter::of(db, &again)).await?;
+        let matter = matter.ok_or_else(retracted);
         let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
-        let writing = match stored.edit.action {
+        let composed = match stored.edit.action {
             Action::Post {
                 channel, parent, ..
             } => {
@@ -40,7 +40,7 @@ impl Home {
                     Some(name) => (self.channel_id(member, group, name).await?, None),
                     None => (channel, parent),
                 };
-                with_record(text?, uncached, |content| Action::Post {
+                matter?.pinned(|content| Action::Post {
                     channel,
                     content,
                     parent,
@@ -51,7 +51,7 @@ impl Home {
                     owner: member.did,
                     post,
                 };
-                self.revision(member, group, uri, text?).await?
+                self.revision(member, group, uri, matter?.text).await?
             }
             Action::Found { profile, .. } => return self.found(member, profile).await,
             Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
@@ -59,12 +59,23 @@ impl Home {
                     "this kind of edit cannot be sent again; repeat its command instead".into(),
                 ));
             }
-            Action::Join { .. } if needs_approval => writing(Action::RequestJoin {}),
-            action => writing(action),
+            Action::Join { .. } if needs_approval => (writing(Action::RequestJoin {}), Vec::new()),
+            action => (writing(action), Vec::new()),
         };
-        let edits = self.submit(member, group, writing).await?;
+        let edits = self.submit(member, group, composed).await?;
         self.dismiss(member, request.edit).await?;
         Ok(edits.into())
+    }
+
+    async fn shown_attachments(
+        &self,
+        member: &Member,
+        group: GroupId,
+        uri: PostUri,
+    ) -> Option<Vec<Attachment>> {
+        let visit = self.visit(member, group, REFRESH_PATIENCE).await.ok()?;
+        let at = self.place_of(visit, uri.post).await?;
+        Some(self.attachments_at(visit, at, uri).await.ok()?.1)
     }
 
     /// A post does not wait for the host if its channel is known to be open.
@@ -106,7 +117,7 @@ impl Home {
         group: GroupId,
         uri: PostUri,
         text: String,
-    ) -> Result<Writing, Error> {
+    ) -> Result<Composed, Error> {
         let (post, own) = (
             uri.post,
             PostUri {
@@ -118,15 +129,11 @@ impl Home {
             let mut versions = edits::of_post(db, &own)?;
             versions
                 .retain(|stored| stored.group == group && stored.edit.action.content().is_some());
-            let first = versions
-                .first()
-                .map(|first| first.record(db))
-                .transpose()?
-                .flatten();
-            let uncached = first.is_some_and(|record| record.uncached);
-            Ok((versions, uncached))
+            let first = versions.first().map(|first| Matter::of(db, first));
+            let first = first.transpose()?.flatten();
+            Ok((versions, first))
         });
-        let (versions, uncached) = known.await?;
+        let (versions, first) = known.await?;
         // Versions from other devices come in the order of their clocks, which may be wrong.
         let is_last = |stored: &&Stored| {
             let replaces = |other: &Stored| matches!(other.edit.action, Action::Revise { replaces, .. } if replaces == stored.id());
@@ -149,7 +156,18 @@ impl Home {
                     .map_or(post, |(id, _)| id)
             }
         };
-        with_record(text, uncached, |content| Action::Revise {
+        let kept = match first {
+            Some(first) => first,
+            // Another device wrote it, and has the parts.
+            None => Matter {
+                attachments: self
+                    .shown_attachments(member, group, uri)
+                    .await
+                    .unwrap_or_default(),
+                ..Matter::default()
+            },
+        };
+        Matter { text, ..kept }.pinned(|content| Action::Revise {
             post,
             replaces,
             content,
@@ -157,13 +175,56 @@ impl Home {
     }
 }
 
-/// An edit that pins a new record of `text`.
-pub(super) fn with_record(
-    text: String,
-    uncached: bool,
-    action: impl FnOnce(Content) -> Action,
-) -> Result<Writing, Error> {
-    with_body(&Record::post(text, Salt(rand::random())), uncached, action)
+/// What a member puts in one version of a post.
+#[derive(Default)]
+pub(super) struct Matter {
+    pub(super) text: String,
+    pub(super) attachments: Vec<Attachment>,
+    pub(super) parts: Vec<Blob>,
+    pub(super) uncached: bool,
+}
+
+/// An edit, and the parts of its record's attachments.
+pub(super) type Composed = (Writing, Vec<Blob>);
+
+impl Matter {
+    pub(super) fn new(text: String, files: Vec<File>, uncached: bool) -> Result<Self, Error> {
+        let cut = |file: File| Attachment::cut(file.name, file.kind, &file.bytes);
+        let (attachments, parts): (Vec<_>, Vec<_>) = files.into_iter().map(cut).unzip();
+        Attachment::validate(&attachments)?;
+        Ok(Self {
+            text,
+            attachments,
+            parts: parts.concat(),
+            uncached,
+        })
+    }
+
+    /// What one of the member's edits holds, unless that was erased.
+    fn of(db: &Connection, stored: &Stored) -> Result<Option<Self>, Error> {
+        let body = stored.record(db)?;
+        let parts = stored.parts(db, body.as_ref())?;
+        Ok(body.and_then(|body| {
+            let Record {
+                text, attachments, ..
+            } = Record::read(&body.bytes)?;
+            Some(Self {
+                text,
+                attachments,
+                parts,
+                uncached: body.uncached,
+            })
+        }))
+    }
+
+    /// An edit that pins a new record of this.
+    pub(super) fn pinned(self, action: impl FnOnce(Content) -> Action) -> Result<Composed, Error> {
+        let record = Record {
+            attachments: self.attachments,
+            ..Record::post(self.text, Salt(rand::random()))
+        };
+        Ok((with_body(&record, self.uncached, action)?, self.parts))
+    }
 }
 
 /// An edit that pins `record`.

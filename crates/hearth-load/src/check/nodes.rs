@@ -52,7 +52,7 @@ impl NodeLogs {
     /// Asks one node, and asks again for as long as it is unavailable.
     pub fn call<M: Method>(&self, node: usize, input: M) -> anyhow::Result<M::Output> {
         let (call, began) = (input.into_call(), Instant::now());
-        let member = (self.members)(call.group());
+        let member = call.group().and_then(|group| (self.members)(group));
         loop {
             let reply = self.with(node, async |connection| {
                 ask(connection, &call, member.as_ref()).await

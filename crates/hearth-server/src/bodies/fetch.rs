@@ -26,7 +26,7 @@ use crate::read::Line;
 /// How long a node waits for an owner who is connected but silent.
 const OWNER_WAIT: Duration = Duration::from_millis(1500);
 /// How long a flight waits for a node that is linked but silent.
-const NODE_WAIT: Duration = Duration::from_secs(2);
+pub(super) const NODE_WAIT: Duration = Duration::from_secs(2);
 /// How long a flight's result, found or not, answers later misses too.
 const RESULT_STAY: Duration = Duration::from_millis(250);
 /// Past this many bodies in flight, further ones are unavailable.
@@ -35,7 +35,7 @@ const IN_FLIGHT: usize = 100_000;
 type Found = HashMap<BodyRef, Body>;
 type Flight = Shared<BoxFuture<'static, Arc<Found>>>;
 
-/// The bodies that are being fetched.
+/// The bodies that are being fetched. One flight is for records or for parts, never for both.
 #[derive(Default)]
 pub(super) struct Flights(Mutex<HashMap<BodyRef, Flight>>);
 
@@ -121,10 +121,15 @@ impl Bodies {
         }
         drop(replies);
 
-        let cacheable = found.values().filter(|body| !body.uncached);
-        let cacheable: Vec<_> = cacheable
-            .map(|body| (body.uri.post, body.bytes.clone()))
-            .collect();
+        let (mut records, mut parts) = (Vec::new(), Vec::new());
+        for shown in &ask.wanted {
+            let body = found.get(&shown.reference).filter(|body| !body.uncached);
+            match (body.map(|body| body.bytes.clone()), shown.part) {
+                (Some(bytes), None) => records.push((shown.reference.uri.post, bytes)),
+                (Some(bytes), Some(_)) => parts.push((*shown, bytes)),
+                (None, _) => {}
+            }
+        }
         result.send(Arc::new(found)).ok();
         let Ask {
             shard,
@@ -132,8 +137,11 @@ impl Bodies {
             wanted,
             ..
         } = ask;
-        if !cacheable.is_empty() {
-            let refill = move |this: &Self| this.refill(shard, group, &cacheable);
+        if !(records.is_empty() && parts.is_empty()) {
+            let refill = move |this: &Self| match parts.is_empty() {
+                true => this.refill(shard, group, &records),
+                false => this.refill_parts(shard, group, parts),
+            };
             self.read(Line::Feeds, refill).await.ok();
         }
         sleep(RESULT_STAY).await;
@@ -154,15 +162,16 @@ impl Bodies {
     ) -> Vec<Body> {
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
-            let refs: Vec<_> = missing.iter().map(|shown| shown.reference).collect();
-            found = self
-                .read(Line::Relays, move |this| {
-                    this.look_up(shard, group, &refs).0
-                })
-                .await
-                .unwrap_or_default();
-            let here: foldhash::HashSet<_> = found.iter().map(|body| body.uri).collect();
-            missing.retain(|shown| !here.contains(&shown.reference.uri));
+            let asked: Vec<_> = missing.iter().map(|shown| (*shown, ())).collect();
+            let look_up = move |this: &Self| {
+                let current = this.still_current(shard, group, asked).into_iter();
+                this.split(shard, group, current.map(|(shown, ())| shown).collect())
+                    .0
+            };
+            let held = self.read(Line::Relays, look_up).await.unwrap_or_default();
+            let here: Found = genuine(&missing, held).collect();
+            missing.retain(|shown| !here.contains_key(&shown.reference));
+            found = here.into_values().collect();
         }
         if owners {
             found.extend(self.holders.ask(group, &missing, OWNER_WAIT).await);

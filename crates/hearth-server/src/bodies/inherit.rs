@@ -45,7 +45,7 @@ impl Bodies {
                 }
                 // The old replica is dropped once this one is filled, so memory is not enough.
                 let write =
-                    move |this: &Self| this.with_shelf(shard, |_| this.cache.tend().map(drop));
+                    move |this: &Self| this.with_shelves(shard, |_| this.cache.tend().map(drop));
                 if self.read(Line::Relays, write).await.is_ok() && self.node.route(shard).answers {
                     self.filled.lock().insert(shard);
                 }

@@ -11,6 +11,7 @@
 mod fetch;
 mod holders;
 mod inherit;
+mod parts;
 mod purge;
 mod transit;
 
@@ -49,6 +50,8 @@ const REQUEST_BYTES: usize = 8 << 20;
 pub(crate) struct Bodies {
     /// Dropped first, so that its last writes are made while the node has the folder locked.
     cache: BodyCache,
+    /// The same for the parts of attachments.
+    parts: BodyCache,
     node: Arc<Node>,
     transit: Transit,
     flights: Flights,
@@ -61,13 +64,15 @@ pub(crate) struct Bodies {
     pub(crate) holders: Arc<Holders>,
 }
 
-/// The current version of a post that may be shown.
+/// The current version of a post that may be shown, or a part of its attachments.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Shown {
     reference: BodyRef,
     /// The edit that made this version.
     version: EditId,
     size: u32,
+    /// Its place among the version's parts, unless it is the record.
+    part: Option<u8>,
 }
 
 impl Shown {
@@ -78,6 +83,7 @@ impl Shown {
             reference: BodyRef { uri, cid },
             version: wrapper.current(mark).0,
             size,
+            part: None,
         })
     }
 
@@ -96,6 +102,10 @@ impl Bodies {
                 node.data().folder("bodies")?,
                 u64::from(config.body_cache_mib) << 20,
             ),
+            parts: BodyCache::new(
+                node.data().folder("bodies")?.folder("parts")?,
+                u64::from(config.attachment_cache_mib) << 20,
+            ),
             transit: Transit::default(),
             flights: Flights::default(),
             turns,
@@ -113,6 +123,9 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().answer(ask));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, share| this.clone().take_share(share));
         let this = bodies.clone();
         tokio::spawn(async move {
             loop {
@@ -197,11 +210,30 @@ impl Bodies {
     /// Of the versions that may be shown, the bodies that are here, and the rest.
     fn look_up(&self, shard: ShardId, group: GroupId, refs: &[BodyRef]) -> (Vec<Body>, Vec<Shown>) {
         let posts: Vec<_> = refs.iter().map(|reference| reference.uri.post).collect();
-        let mut size_bytes = 0;
         let states = refs.iter().zip(self.shown(shard, group, &posts));
         let wanted =
             states.filter_map(|(asked, shown)| shown.filter(|shown| shown.reference == *asked));
-        let wanted = wanted.take_while(|shown| {
+        self.split(shard, group, wanted.collect())
+    }
+
+    /// Those of `items` whose posts may be shown and are still at the same version.
+    fn still_current<T>(
+        &self,
+        shard: ShardId,
+        group: GroupId,
+        items: Vec<(Shown, T)>,
+    ) -> Vec<(Shown, T)> {
+        let posts: Vec<_> = items.iter().map(|(it, _)| it.reference.uri.post).collect();
+        let states = items.into_iter().zip(self.shown(shard, group, &posts));
+        let current =
+            states.filter(|((then, _), now)| now.is_some_and(|now| now.version == then.version));
+        current.map(|(item, _)| item).collect()
+    }
+
+    /// The bodies that are here, and the rest. The caller has just read the posts' state.
+    fn split(&self, shard: ShardId, group: GroupId, wanted: Vec<Shown>) -> (Vec<Body>, Vec<Shown>) {
+        let mut size_bytes = 0;
+        let wanted = wanted.into_iter().take_while(|shown| {
             size_bytes += shown.size as usize;
             size_bytes <= REQUEST_BYTES
         });
@@ -229,7 +261,12 @@ impl Bodies {
         let body = move |((label, shown), in_transit): ((T, Shown), Option<_>)| {
             let uri = shown.reference.uri;
             let cached = || Some((Blob(shelf.as_ref()?.get(&uri.post)?), false));
-            let found = in_transit.or_else(cached).filter(|it| shown.matches(&it.0));
+            let part = |place| {
+                let id = parts::part_id(&uri.post, place);
+                Some((Blob(self.parts.shelf(shard).ok()?.get(&id)?), false))
+            };
+            let found = shown.part.map_or_else(|| in_transit.or_else(cached), part);
+            let found = found.filter(|it| shown.matches(&it.0));
             let found = found.filter(|_| !catalog.orders().withhold(&group, &uri.post));
             let body = found.map(|(bytes, uncached)| Body {
                 uri,
@@ -288,7 +325,7 @@ impl Bodies {
     fn tend(&self) -> io::Result<bool> {
         self.cache_latecomers();
         self.erase_purged()?;
-        self.cache.tend()
+        Ok(self.cache.tend()? | self.parts.tend()?)
     }
 
     /// Runs what may read the disk, in its turn.
@@ -301,8 +338,16 @@ impl Bodies {
         self.turns.run(line, move || work(&this)).await
     }
 
-    fn with_shelf(&self, shard: ShardId, work: impl FnOnce(&Shelf) -> io::Result<()>) {
-        if let Err(error) = self.cache.shelf(shard).and_then(|shelf| work(&shelf)) {
+    /// A shard's shelf of records, and its shelf of parts.
+    fn shelves(&self, shard: ShardId) -> io::Result<[Arc<Shelf>; 2]> {
+        Ok([self.cache.shelf(shard)?, self.parts.shelf(shard)?])
+    }
+
+    fn with_shelves(&self, shard: ShardId, work: impl FnOnce([&Shelf; 2]) -> io::Result<()>) {
+        if let Err(error) = self
+            .shelves(shard)
+            .and_then(|[texts, parts]| work([&texts, &parts]))
+        {
             self.node
                 .fail(format!("cannot erase from the body cache: {error}"));
         }
@@ -319,7 +364,7 @@ fn withdraws(entry: &Entry) -> Option<EditId> {
 
 impl Observer for Bodies {
     fn applied(&self, shard: ShardId, applied: &Applied) {
-        self.with_shelf(shard, |shelf| {
+        self.with_shelves(shard, |[shelf, parts]| {
             let mut transit = self.transit.lock();
             let catalog = self.node.catalog();
             for entry in applied
@@ -327,9 +372,13 @@ impl Observer for Bodies {
                 .iter()
                 .flat_map(|(_, entries)| entries.entries())
             {
-                match &entry.effect {
-                    Effect::Revise(revised) => shelf.erase(&revised.post),
-                    _ => withdraws(entry).iter().for_each(|post| shelf.erase(post)),
+                let outdated = match &entry.effect {
+                    Effect::Revise(revised) => Some(revised.post),
+                    _ => withdraws(entry),
+                };
+                if let Some(post) = &outdated {
+                    shelf.erase(post);
+                    parts::erase(parts, post);
                 }
                 if let Some((post, _)) = entry.content()
                     && let Some(body) = transit.take_cacheable(&entry.id)
@@ -346,16 +395,22 @@ impl Observer for Bodies {
     }
 
     fn before_flush(&self, shard: ShardId) -> io::Result<()> {
-        self.cache.shelf(shard)?.secure()
+        self.shelves(shard)?
+            .iter()
+            .try_for_each(|shelf| shelf.secure())
     }
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {
-        self.cache.shelf(shard)?.discard()
+        self.shelves(shard)?
+            .iter()
+            .try_for_each(|shelf| shelf.discard())
     }
 
     fn replaced(&self, shard: ShardId) {
         // A refill may have been checked against the old state since the first discard.
-        self.with_shelf(shard, Shelf::discard);
+        self.with_shelves(shard, |shelves| {
+            shelves.into_iter().try_for_each(Shelf::discard)
+        });
         self.filled.lock().remove(&shard);
     }
 }

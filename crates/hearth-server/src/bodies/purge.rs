@@ -21,10 +21,16 @@ impl Bodies {
         let mut shards = BTreeSet::new();
         for (post, group) in &orders.purged {
             if let Some(shard) = catalog.shard_of(group) {
-                self.cache.shelf(shard)?.erase(post);
+                let [records, parts] = self.shelves(shard)?;
+                records.erase(post);
+                super::parts::erase(&parts, post);
                 shards.insert(shard);
             }
         }
-        (shards.into_iter()).try_for_each(|shard| self.cache.shelf(shard)?.settle())
+        (shards.into_iter()).try_for_each(|shard| {
+            self.shelves(shard)?
+                .iter()
+                .try_for_each(|shelf| shelf.settle())
+        })
     }
 }

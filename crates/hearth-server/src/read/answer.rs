@@ -8,7 +8,7 @@ use hearth_core::page::{Core, Mark, PAGE_ROWS, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{
     Bodies, Body, EditVerdict, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView, Group,
-    Log, MemberView, Members, Pages, PlacedBody, Posts, Verdicts, View,
+    Log, MemberView, Members, Pages, Parts, PlacedBody, Posts, Verdicts, View,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
@@ -69,6 +69,14 @@ impl Answerer<'_> {
             Call::GetPages(get) => Reply::GetPages(self.pages(get)?.into()),
             Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
+            Call::ListGroups(_) => {
+                return Err(Invalid::Shape("this call is not about one group").into());
+            }
+            Call::GetParts(_) => Reply::GetParts(Box::new(Parts {
+                seq: self.group.head().map_err(unreadable)?,
+                stale: self.stale,
+                parts: Vec::new(),
+            })),
             Call::GetBodies(_) => Reply::GetBodies(Box::new(Bodies {
                 seq: self.group.head().map_err(unreadable)?,
                 stale: self.stale,

@@ -127,8 +127,15 @@ impl Caller {
 
     /// Answers a call.
     pub(crate) async fn call(&self, call: Call, pass: Option<Pass>) -> Result<Reply, Problem> {
-        let (asked, group) = (Asked::now(), call.group());
+        let asked = Asked::now();
         limits::check(&call)?;
+        let Some(group) = call.group() else {
+            return self
+                .reads
+                .source
+                .call(call, &Asker::Anyone, self.line())
+                .await;
+        };
         let asker = self.identify(pass)?;
         self.check_route(&group)?;
         let needs_access = call.needs_access();

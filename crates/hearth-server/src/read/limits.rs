@@ -17,6 +17,18 @@ pub(super) fn check(call: &Call) -> Result<(), Invalid> {
         Call::GetMembers(get) => ("the number of members asked for", rows(get.limit)),
         Call::GetPosts(get) => ("the number of posts asked for", rows(get.limit)),
         Call::GetBodies(get) => ("the number of bodies asked for", get.refs.len()),
+        Call::GetParts(get) => {
+            return Invalid::within(
+                "the number of parts asked for",
+                get.parts.len(),
+                limits::CALL_PARTS,
+            );
+        }
+        Call::ListGroups(list) => {
+            let query_bytes = list.query.as_ref().map_or(0, String::len);
+            Invalid::within("a query's length in bytes", query_bytes, limits::NAME_BYTES)?;
+            ("the number of groups asked for", rows(list.limit))
+        }
         Call::GetVerdicts(get) => ("the number of ids and runs", get.ids.len() + get.runs.len()),
         Call::GetPages(get) => return check_pages(&get.keys, &get.newest),
         Call::GetView(get) => {

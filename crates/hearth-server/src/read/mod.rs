@@ -10,6 +10,7 @@ mod answer;
 mod caller;
 mod fresh;
 mod limits;
+mod listing;
 mod pass;
 mod replica;
 mod rounds;

@@ -60,6 +60,16 @@ impl Replicas {
         })
     }
 
+    /// Up to `count` of the host's groups, by id, from the place `from`, and whether that is
+    /// confirmed. A suspended one keeps its place, and is not named.
+    pub(super) async fn groups(&self, from: usize, count: usize) -> (Vec<Option<GroupId>>, bool) {
+        let confirmed = self.confirm(ShardId::CATALOG).await;
+        let catalog = self.node.catalog();
+        let ids = catalog.groups().keys().skip(from).take(count);
+        let named = ids.map(|id| (!catalog.orders().suspended.contains(id)).then_some(*id));
+        (named.collect(), confirmed)
+    }
+
     pub(super) fn answers_for(&self, group: &GroupId) -> bool {
         let shard = self.node.shard_of(group);
         shard.is_some_and(|shard| self.node.route(shard).serves())
@@ -199,6 +209,9 @@ impl Replica {
         match (call, reply) {
             (Call::GetBodies(wanted), Reply::GetBodies(found)) => {
                 found.bodies = get(wanted.refs).await?;
+            }
+            (Call::GetParts(wanted), Reply::GetParts(found)) => {
+                found.parts = self.all.bodies.get_parts(self.shard, wanted, line).await?;
             }
             (_, Reply::GetPosts(found)) => {
                 let posts = found.posts.iter();

@@ -26,6 +26,23 @@ pub(crate) enum Place {
     Elsewhere(Vec<Arc<Upstream>>),
 }
 
+impl Place {
+    pub(super) async fn ask(
+        self,
+        call: Call,
+        asker: &Asker,
+        line: Line<'_>,
+    ) -> Result<Reply, Problem> {
+        match self {
+            Self::Here(replica) => replica.answer(call, asker, line).await,
+            Self::Elsewhere(upstreams) => {
+                let _under_way = line.upstream().await?;
+                ask_in_turn(&upstreams, call, asker).await
+            }
+        }
+    }
+}
+
 impl Source {
     pub(crate) async fn locate(&self, group: GroupId) -> Result<Place, Problem> {
         let mut place = match self {
@@ -50,13 +67,18 @@ impl Source {
         asker: &Asker,
         line: Line<'_>,
     ) -> Result<Reply, Problem> {
-        match self.locate(call.group()).await? {
-            Place::Here(replica) => replica.answer(call, asker, line).await,
-            Place::Elsewhere(upstreams) => {
-                let _under_way = line.upstream().await?;
-                ask_in_turn(&upstreams, call, asker).await
+        let place = match (self, &call) {
+            (Self::Node(replicas), Call::ListGroups(list)) => {
+                let groups = Box::pin(super::listing::public_groups(replicas, list, line)).await;
+                return Ok(Reply::ListGroups(groups.into()));
             }
-        }
+            (Self::Relay(upstreams), Call::ListGroups(_)) => Place::Elsewhere(upstreams.clone()),
+            _ => {
+                self.locate(call.group().expect("any other call names one"))
+                    .await?
+            }
+        };
+        place.ask(call, asker, line).await
     }
 
     /// The frame of up to `limit` entries after `after`, for a reader who is let in already. With

@@ -11,7 +11,8 @@ use axum::{Json, Router};
 use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
-    GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView, Method,
+    GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetParts, GetPosts, GetVerdicts, GetView,
+    ListGroups, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -31,6 +32,8 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getView", post(procedure::<GetView>)),
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),
+        ("getParts", post(procedure::<GetParts>)),
+        ("listGroups", get(query::<ListGroups>)),
         ("getVerdicts", post(procedure::<GetVerdicts>)),
     ];
     let add = |router: Router<_>, (name, method)| {

@@ -3,9 +3,9 @@
 
 use std::net::SocketAddr;
 
-use hearth_core::wire::call::GetView;
-use hearth_core::wire::{ClientMessage, Pass, ProblemCode, ServerMessage};
-use hearth_core::{Action, Device, SecretKey, cbor};
+use hearth_core::wire::call::{Body, BodyRef, GetParts, GetView, ListGroups, Part};
+use hearth_core::wire::{ClientMessage, Hold, Pass, ProblemCode, ServerMessage, Supply};
+use hearth_core::{Action, Attachment, Blob, Cid, Device, PostUri, Record, Salt, SecretKey, cbor};
 use hearth_server::relay::Relay;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -226,4 +226,150 @@ async fn a_member_cannot_vouch() {
         panic!("it was not refused");
     };
     assert_eq!(problem.error, ProblemCode::Forbidden);
+}
+
+#[tokio::test]
+async fn only_members_get_an_attachment_and_only_by_the_post_that_pins_it() {
+    let (mut paths, stranger) = (Paths::private().await, Member::new());
+    let (group, borrower) = (paths.group, paths.writer.join(paths.group).await);
+    let (attachment, parts) =
+        Attachment::cut("plan".into(), "text/plain".into(), b"the secret plan");
+    let cids = attachment.parts.clone();
+    let record = Blob::of(&Record {
+        attachments: vec![attachment],
+        ..Record::post(String::new(), Salt([1; 16]))
+    });
+    let mut ask = async |member: &Member| {
+        let (owner, post) = (
+            member.device.author,
+            paths.writer.post(member, group, &record).await.0,
+        );
+        let post = BodyRef {
+            uri: PostUri { owner, post },
+            cid: Cid::of(&record),
+        };
+        GetParts {
+            group: group.id,
+            post,
+            parts: cids.clone(),
+            warm: false,
+        }
+    };
+    let (get, borrowed) = (ask(&paths.owner).await, ask(&borrower).await);
+
+    // The owner is connected to a node without a replica, and supplies the part once.
+    let mut holder = connect(paths.addresses[1]).await;
+    let passes = vec![Pass::new(
+        &paths.owner.device,
+        holder.hello.host,
+        holder.hello.challenge.clone(),
+    )];
+    holder
+        .send(ClientMessage::Hold(Hold {
+            passes,
+            ..Hold::default()
+        }))
+        .await;
+    holder
+        .call(newest(group), Some(&paths.owner))
+        .await
+        .unwrap();
+    let supply = async {
+        let Some(ServerMessage::Want(want)) = holder.receive().await else {
+            panic!("not a want");
+        };
+        let bodies = vec![Body {
+            uri: get.post.uri,
+            bytes: parts[0].clone(),
+            uncached: false,
+        }];
+        holder
+            .send(ClientMessage::Supply(Supply {
+                token: want.token,
+                bodies,
+            }))
+            .await;
+    };
+    let mut reader = connect(paths.addresses[2]).await;
+    let warm = reader.call(
+        GetParts {
+            warm: true,
+            ..get.clone()
+        },
+        Some(&paths.owner),
+    );
+    let warmed = tokio::join!(warm, supply).0.unwrap().parts;
+    assert_eq!(
+        warmed,
+        [Part {
+            cid: cids[0],
+            bytes: None
+        }]
+    );
+    drop(holder);
+
+    for address in paths.addresses {
+        let mut reader = connect(address).await;
+        let found = reader
+            .call(get.clone(), Some(&borrower))
+            .await
+            .unwrap()
+            .parts;
+        assert_eq!(found[0].bytes.as_ref(), Some(&parts[0]));
+        assert_eq!(
+            reader
+                .call(borrowed.clone(), Some(&borrower))
+                .await
+                .unwrap()
+                .parts,
+            []
+        );
+        for (asker, code) in [
+            (None, ProblemCode::AuthRequired),
+            (Some(&stranger), ProblemCode::Forbidden),
+        ] {
+            assert_eq!(
+                reader.call(get.clone(), asker).await.unwrap_err().error,
+                code
+            );
+        }
+        let greedy = GetParts {
+            parts: cids.repeat(17),
+            ..get.clone()
+        };
+        assert_eq!(
+            reader
+                .call(greedy, Some(&borrower))
+                .await
+                .unwrap_err()
+                .error,
+            ProblemCode::InvalidRequest
+        );
+        assert_eq!(
+            reader
+                .call(ListGroups::default(), Some(&borrower))
+                .await
+                .unwrap()
+                .groups,
+            []
+        );
+    }
+
+    paths
+        .writer
+        .act(
+            &paths.owner,
+            group,
+            Action::Retract {
+                post: get.post.uri.post,
+            },
+        )
+        .await;
+    for address in paths.addresses {
+        let found = connect(address)
+            .await
+            .call(get.clone(), Some(&paths.owner))
+            .await;
+        assert_eq!(found.unwrap().parts, []);
+    }
 }

@@ -156,6 +156,37 @@ async fn a_relay_drops_a_buffered_body_on_retraction() {
 }
 
 #[tokio::test]
+async fn after_a_hiding_ban_no_buffer_or_cache_serves_the_members_bodies() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let (relay, spammer) = (
+        cluster.relay(&[cluster.address(1)]),
+        writer.join(group).await,
+    );
+    let mut live = Reader::start(relay.address(), after(group, 3)).await;
+    live.head().await;
+    writer.post(&spammer, group, b"spam").await;
+    let (_, kept) = writer.post(&owner, group, b"stop").await;
+    live.reach(kept).await;
+    assert_eq!(live.bodies.len(), 2);
+    let member = spammer.device.author;
+    let (_, seq) = writer
+        .act(&owner, group, Action::BanAndHide { member })
+        .await;
+    live.reach(seq).await;
+
+    // From entry 3 a reader is served by a buffer, and from the start by the log and the cache.
+    for (address, cursor) in [
+        (relay.address(), 3),
+        (cluster.address(1), 3),
+        (cluster.address(1), 0),
+    ] {
+        let mut late = Reader::start(address, after(group, cursor)).await;
+        late.reach(seq).await;
+        assert_eq!(Vec::from_iter(late.bodies.into_keys()), [kept]);
+    }
+}
+
+#[tokio::test]
 async fn a_relay_moves_on_when_its_upstream_dies_and_again_when_one_falls_silent() {
     let (mut cluster, _, owner, group) = founded(3).await;
     let wire = Wire::to(cluster.address(2)).await;

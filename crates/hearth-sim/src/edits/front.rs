@@ -167,7 +167,7 @@ impl Front {
     }
 
     fn call(&self, cluster: &mut Cluster<Server>, host: &Host, call: &Call) -> Option<Reply> {
-        let reader = self.reader(cluster, call.group())?;
+        let reader = self.reader(cluster, call.group()?)?;
         let (seq, stale) = (reader.head().ok()?, true);
         Some(match call {
             Call::GetPages(get) => {

@@ -136,6 +136,11 @@ impl Shelf {
 
     /// Stores a body that came late, unless its post may have been erased since `ticket`.
     pub fn refill(&self, ticket: Ticket, post: &EditId, body: &[u8]) {
+        self.refill_as(ticket, post, post, body);
+    }
+
+    /// The same for one of several bodies of a post, which is stored and found as `id`.
+    pub fn refill_as(&self, ticket: Ticket, post: &EditId, id: &EditId, body: &[u8]) {
         let mut state = self.state.lock();
         let missed = (state.erasures - ticket.0) as usize;
         if missed <= state.recent.len()
@@ -146,25 +151,33 @@ impl Shelf {
                 .take(missed)
                 .any(|&erased| erased == key(post))
         {
-            state.put(post, body);
+            state.put(id, body);
         }
     }
 
     /// Erases a post's body: from reads at once, and from the files at the next `tend`.
     pub fn erase(&self, post: &EditId) {
-        let (mut state, key) = (self.state.lock(), key(post));
-        if let Some(place) = state.index.set(key, None) {
-            state.zero(place);
-        }
-        if !state.unread.is_empty() {
-            state.erased_unread.insert(key);
-            state.new_debts.push(key);
-            state.has_debts = true;
+        self.erase_as(post, [*post]);
+    }
+
+    /// The same for a post whose bodies are stored under any of `ids`.
+    pub fn erase_as(&self, post: &EditId, ids: impl IntoIterator<Item = EditId>) {
+        let mut state = self.state.lock();
+        let is_empty = state.segments.is_empty() && state.unread.is_empty();
+        for id in ids.into_iter().take_while(|_| !is_empty) {
+            if let Some(place) = state.index.set(key(&id), None) {
+                state.zero(place);
+            }
+            if !state.unread.is_empty() {
+                state.erased_unread.insert(key(&id));
+                state.new_debts.push(key(&id));
+                state.has_debts = true;
+            }
         }
         if state.recent.len() == REMEMBERED_ERASURES {
             state.recent.pop_front();
         }
-        state.recent.push_back(key);
+        state.recent.push_back(key(post));
         state.erasures += 1;
     }
 

@@ -76,6 +76,7 @@ fn post(text: &str) -> Change {
         text: text.into(),
         parent: None,
         uncached: false,
+        files: Vec::new(),
     }
 }
 

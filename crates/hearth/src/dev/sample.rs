@@ -74,6 +74,7 @@ fn make_group(a: &Client, b: &Client) -> Result<String> {
         text: text.into(),
         parent,
         uncached: false,
+        files: Vec::new(),
     };
     let welcome = "Welcome! This post has its number, so a majority of the nodes has it on disk.";
     let welcome = save(a, Some(&group), post(welcome, None))?.uri;

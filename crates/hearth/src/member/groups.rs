@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
+use hearth_core::wire::call;
 use hearth_core::{Did, Profile};
-use hearth_home::api::{Change, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup};
+use hearth_home::api::{
+    Change, FindGroups, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup,
+};
 
 use super::{Session, duration, show_currency};
 use crate::output;
@@ -62,6 +65,17 @@ pub(crate) enum Group {
     },
     /// List the groups that you have joined, written to or read
     List,
+    /// Find the host's public groups
+    Find {
+        /// Only those with this in their name or description
+        words: Option<String>,
+        /// How many at most
+        #[arg(long, value_name = "N")]
+        limit: Option<u32>,
+        /// Go on where an earlier search stopped
+        #[arg(long)]
+        cursor: Option<u32>,
+    },
     /// Show a group's profile
     Show { group: String },
     /// Change a group's profile
@@ -182,6 +196,18 @@ impl Group {
             Self::List => session.show(&session.home.call(&ListGroups {})?, |all| {
                 show_groups(&all.groups)
             }),
+            Self::Find {
+                words: query,
+                limit,
+                cursor,
+            } => {
+                let asked = FindGroups(call::ListGroups {
+                    query,
+                    cursor,
+                    limit,
+                });
+                session.show(&session.home.call(&asked)?, show_found)
+            }
             Self::Show { group } => {
                 session.show(&session.home.call(&ShowGroup { group })?, show_profile)
             }
@@ -296,6 +322,24 @@ pub(super) fn show_groups(groups: &[GroupSummary]) -> io::Result<()> {
             "{id}  {standing:<9}  {currency} at {seq:<6}  {name}"
         ))
     })
+}
+
+fn show_found(found: &call::Groups) -> io::Result<()> {
+    for group in &found.groups {
+        output::line(format!(
+            "{}  members: {:<6}  {}",
+            group.group, group.members, group.name
+        ))?;
+        output::quote(&group.about)?;
+    }
+    if found.stale {
+        output::line("-- STALE: some groups could not be confirmed, or are left out")?;
+    }
+    match found.cursor {
+        Some(cursor) => output::line(format!("-- for more, add --cursor {cursor}")),
+        None if found.groups.is_empty() => output::line("No public group was found."),
+        None => Ok(()),
+    }
 }
 
 fn show_profile(info: &GroupInfo) -> io::Result<()> {

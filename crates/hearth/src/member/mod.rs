@@ -1,5 +1,6 @@
 //! The commands that a member gives their personal server.
 
+mod attachments;
 mod groups;
 mod identity;
 mod moderation;

@@ -16,7 +16,7 @@ use super::{Session, outbox};
 use crate::output;
 
 /// More than the longest line of an export, whose text may be escaped six bytes for one.
-const LINE_BYTES: usize = 1 << 20;
+const LINE_BYTES: usize = REQUEST_BYTES;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -108,16 +108,14 @@ fn import(session: &Session, path: &Path) -> Result<Imported> {
     for number in 1.. {
         line.clear();
         let bytes = (&mut file).take(LINE_BYTES as u64).read_line(&mut line)?;
-        if bytes > 0 {
-            let item = serde_json::from_str(&line);
-            let item =
-                item.with_context(|| format!("line {number} is not from `hearth export-records`"));
-            batch.items.push(item?);
-            batch_bytes += bytes;
-        } else if number == 1 {
+        if bytes == 0 && number == 1 {
             bail!("it is empty; make one with `hearth export-records`");
         }
-        if bytes == 0 || batch.items.len() == PAGE_ITEMS || batch_bytes > REQUEST_BYTES / 2 {
+        // The first line goes with every batch, and a line with attachments nearly fills one.
+        if bytes == 0
+            || batch.items.len() == PAGE_ITEMS
+            || batch_bytes + bytes > REQUEST_BYTES / 2 && batch.items.len() > 1
+        {
             let added = session.home.call(&batch)?;
             total.edits += added.edits;
             total.pending += added.pending;
@@ -126,8 +124,13 @@ fn import(session: &Session, path: &Path) -> Result<Imported> {
             if bytes == 0 {
                 break;
             }
-            output::note(format!("{number} lines done"));
+            output::note(format!("{} lines done", number - 1));
         }
+        let item = serde_json::from_str(&line);
+        let item =
+            item.with_context(|| format!("line {number} is not from `hearth export-records`"));
+        batch.items.push(item?);
+        batch_bytes += bytes;
     }
     Ok(total)
 }

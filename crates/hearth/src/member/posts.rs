@@ -1,5 +1,6 @@
 //! Writing posts, and pinning them.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -7,7 +8,7 @@ use clap::{Args, Subcommand};
 use hearth_core::{PostUri, limits};
 use hearth_home::api::Change;
 
-use super::{Session, read_input};
+use super::{Session, attachments, read_input};
 
 /// A post that a command is about.
 #[derive(Args)]
@@ -43,10 +44,15 @@ pub(crate) enum Command {
         /// Answer this post, which is in the same channel
         #[arg(long, value_name = "URI")]
         reply_to: Option<PostUri>,
-        /// Forbid group servers to keep the text. It can then be read only while you are online
+        /// Forbid group servers to keep the text and files. They can then be read only while you are online
         #[arg(long)]
         no_cache: bool,
+        /// Attach a file. A post takes up to 4, of 5 MiB together
+        #[arg(long, value_name = "FILE")]
+        attach: Vec<PathBuf>,
     },
+    /// Save a post's attachment to a file
+    Save(attachments::Save),
     /// Give your post a new text
     Revise {
         #[command(flatten)]
@@ -100,6 +106,7 @@ impl Command {
                 text,
                 reply_to,
                 no_cache,
+                attach,
             } => {
                 let (text, parent, uncached) = (or_input(text)?, reply_to, no_cache);
                 (
@@ -109,9 +116,11 @@ impl Command {
                         text,
                         parent,
                         uncached,
+                        files: attachments::read_all(&attach)?,
                     },
                 )
             }
+            Self::Save(save) => return save.run(session),
             Self::Revise { post, text } => {
                 let Target { uri: post, group } = post;
                 let text = or_input(text)?;

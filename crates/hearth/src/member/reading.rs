@@ -10,7 +10,7 @@ use hearth_home::api::{
     Update,
 };
 
-use super::{Session, groups, outbox, show_currency};
+use super::{Session, attachments, groups, outbox, show_currency};
 use crate::output;
 
 #[derive(Subcommand)]
@@ -109,7 +109,8 @@ fn show_timeline(timeline: &Timeline) -> io::Result<()> {
     show_currency(timeline.as_of)?;
     timeline.pending.iter().try_for_each(|post| {
         output::line(format!("yours, {}", outbox::describe(&post.edit)))?;
-        output::quote(&post.text)
+        output::quote(&post.text)?;
+        attachments::show(&post.attachments)
     })
 }
 
@@ -132,6 +133,7 @@ fn show_post(post: &Post) -> io::Result<()> {
         Some(text) => output::quote(text)?,
         None => output::line(format!("  ({})", output::word(&post.status)))?,
     }
+    attachments::show(&post.attachments)?;
     if !post.reactions.is_empty() {
         let counts = post.reactions.iter();
         let counts = counts.map(|given| format!("  {} {}", given.emoji, given.count));
@@ -205,7 +207,8 @@ fn show_update(update: &Update) -> io::Result<()> {
             if let Some(uri) = entry.uri {
                 output::line(format!("  {uri}"))?;
             }
-            output::quote(entry.text.as_deref().unwrap_or_default())
+            output::quote(entry.text.as_deref().unwrap_or_default())?;
+            attachments::show(&entry.attachments)
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Hearth as its users meet it: real processes, started by `hearth dev` and driven by the command line.
 
+mod attachments;
 mod audit;
 mod browser;
 mod carriers;
@@ -10,6 +11,7 @@ mod durability;
 mod duties;
 mod erasure;
 mod false_peers;
+mod finding;
 mod harness;
 mod host_keys;
 mod keys;

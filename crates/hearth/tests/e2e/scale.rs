@@ -64,6 +64,7 @@ impl History {
                 saved.then_some(Verdict::Saved(number + 3)),
             );
             Item::Edit {
+                parts: Vec::new(),
                 run,
                 verdict,
                 refusal: None,

@@ -50,6 +50,7 @@ fn form(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
         text: String::new(),
         parent,
         uncached: false,
+        files: Vec::new(),
     };
     let (id, label) = match parent {
         Some(parent) => (parent.post, "Write a reply".into()),

@@ -256,6 +256,7 @@ pub(crate) fn post(group: &str, text: &str) -> api::Write {
         text,
         parent: None,
         uncached: false,
+        files: Vec::new(),
     };
     api::Write {
         group: Some(group.into()),

@@ -1,6 +1,6 @@
 //! What the formats accept and refuse.
 
-use std::path::Path;
+mod atproto;
 
 use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::{Beat, ClientMessage, Pass};
@@ -190,44 +190,4 @@ fn a_message_of_an_unknown_kind_is_ignored() {
     let name = bytes.iter().position(|&byte| byte == b'#').unwrap();
     bytes[name + 1] = b'z';
     assert_eq!(ClientMessage::decode(&bytes), Ok(None));
-}
-
-/// The cases in one of AT Protocol's syntax files, if they lie beside the project.
-fn atproto_cases(name: &str) -> Option<Vec<String>> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../../../shared/atproto-vectors/syntax")
-        .join(name);
-    let text = std::fs::read_to_string(&path)
-        .inspect_err(|_| eprintln!("skipped: no {}", path.display()))
-        .ok()?;
-    Some(
-        text.lines()
-            .filter(|line| !line.is_empty() && !line.starts_with('#'))
-            .map(String::from)
-            .collect(),
-    )
-}
-
-#[test]
-fn names_follow_at_protocols_syntax() {
-    let did = Did::of(&key(1).public());
-    assert_eq!(
-        did.as_str().parse::<Did>().unwrap().root_key(),
-        Ok(key(1).public())
-    );
-    for text in atproto_cases("did_syntax_valid.txt").unwrap_or_default() {
-        assert!(
-            matches!(text.parse::<Did>(), Ok(_) | Err(Invalid::TooLarge { .. })),
-            "{text}"
-        );
-    }
-    for text in atproto_cases("did_syntax_invalid.txt").unwrap_or_default() {
-        assert!(text.parse::<Did>().is_err(), "{text}");
-    }
-    for text in atproto_cases("cid_syntax_invalid.txt").unwrap_or_default() {
-        assert!(text.parse::<Cid>().is_err(), "{text}");
-    }
-    for text in atproto_cases("aturi_syntax_invalid.txt").unwrap_or_default() {
-        assert!(text.parse::<PostUri>().is_err(), "{text}");
-    }
 }

@@ -1,0 +1,69 @@
+//! The attachments that were shown last. They are kept only in memory, and go when their post's text
+//! goes.
+
+use std::collections::VecDeque;
+
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{Blob, Effect, Entry, GroupId};
+
+const MOST_BYTES: usize = 64 << 20;
+const MOST_FILES: usize = 256;
+
+struct Held {
+    group: GroupId,
+    post: BodyRef,
+    file: u8,
+    bytes: Blob,
+}
+
+/// Least recently shown first.
+#[derive(Default)]
+pub(crate) struct Files(VecDeque<Held>);
+
+impl Files {
+    fn place(&self, group: GroupId, post: BodyRef, file: u8) -> Option<usize> {
+        (self.0.iter()).position(|it| (it.group, it.post, it.file) == (group, post, file))
+    }
+
+    pub(crate) fn get(&self, group: GroupId, post: BodyRef, file: u8) -> Option<Blob> {
+        Some(self.0[self.place(group, post, file)?].bytes.clone())
+    }
+
+    /// The caller has just seen that the view shows this version.
+    pub(crate) fn insert(&mut self, group: GroupId, post: BodyRef, file: u8, bytes: Blob) {
+        if let Some(place) = self.place(group, post, file) {
+            self.0.remove(place);
+        }
+        self.0.push_back(Held {
+            group,
+            post,
+            file,
+            bytes,
+        });
+        while self.0.len() > MOST_FILES
+            || self.0.iter().map(|it| it.bytes.len()).sum::<usize>() > MOST_BYTES
+        {
+            self.0.pop_front();
+        }
+    }
+
+    /// Drops what may not be shown after `entry`.
+    pub(super) fn observe(&mut self, group: GroupId, entry: &Entry) {
+        let post = match entry.effect {
+            Effect::Retract { post, .. } | Effect::Hide { post, .. } => Some(post),
+            Effect::Revise(revised) => Some(revised.post),
+            _ => None,
+        };
+        let owner = entry.hides_all();
+        if post.is_some() || owner.is_some() {
+            let stays =
+                |it: &Held| Some(it.post.uri.post) != post && Some(&it.post.uri.owner) != owner;
+            self.0.retain(|it| it.group != group || stays(it));
+        }
+    }
+
+    /// Drops all of a group's: its view is gone, or has skipped entries.
+    pub(super) fn forget(&mut self, group: GroupId) {
+        self.0.retain(|it| it.group != group);
+    }
+}

@@ -1,0 +1,183 @@
+//! Getting an attachment: from a member's own records, from memory, or from the host.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use hearth_core::wire::PostStatus;
+use hearth_core::wire::call::{BodyRef, GetParts};
+use hearth_core::{Attachment, Blob, Cid, GroupId, PostAt, PostUri, Record};
+
+use super::{CONFIRM_PATIENCE, Visit};
+use crate::Error;
+use crate::api::{File, GetAttachment};
+use crate::home::Home;
+use crate::link::Link;
+use crate::members::Member;
+use crate::store::records;
+
+/// Parts that are asked for at once, at first. The host waits only so long for their owner, so on a
+/// slow link this is halved until they come in time.
+const FIRST_BATCH: usize = 8;
+/// The host answers a repeated miss from memory for a moment.
+const MISS_STAY: Duration = Duration::from_millis(300);
+
+impl Home {
+    pub(crate) async fn attachment(
+        &self,
+        member: &Member,
+        request: GetAttachment,
+    ) -> Result<File, Error> {
+        let GetAttachment {
+            group,
+            post: uri,
+            file,
+        } = request;
+        let group = match group {
+            Some(name) => self.group_named(member, &name).await?,
+            None => self.group_of(member, uri).await?,
+        };
+        let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+        visit.view(&mut self.link.lock())?;
+        let unknown = || {
+            Error::NotFound(format!(
+                "the post {uri} is not in this group, or not saved yet"
+            ))
+        };
+        let at = self.place_of(visit, uri.post).await.ok_or_else(unknown)?;
+        let (post, attachments) = self.attachments_at(visit, at, uri).await?;
+        let attachment = attachments.into_iter().nth(file.into());
+        let attachment = attachment.ok_or_else(|| {
+            Error::NotFound("the post has no such attachment; `hearth read` lists them".into())
+        })?;
+        let held = self.link.lock().files.get(group, post, file);
+        let bytes = match held {
+            Some(bytes) => bytes,
+            None => self.assemble(member, group, post, &attachment).await?,
+        };
+
+        // That took time, and the post may have been retracted meanwhile.
+        let mut link = self.link.lock();
+        if current(visit, &mut link, at, uri)?.0 != post {
+            return Err(unavailable());
+        }
+        link.files.insert(group, post, file, bytes.clone());
+        let Attachment { name, kind, .. } = attachment;
+        Ok(File { name, kind, bytes })
+    }
+
+    /// A post's current version, and its attachments.
+    pub(crate) async fn attachments_at(
+        &self,
+        visit: Visit<'_>,
+        at: PostAt,
+        uri: PostUri,
+    ) -> Result<(BodyRef, Vec<Attachment>), Error> {
+        let group = visit.group;
+        let settled = |link: &mut Link| {
+            let window = link
+                .client()
+                .posts(group, at.channel, Some(at.index + 1), 1);
+            window?.settled.then_some(())
+        };
+        self.until(self.fetch_deadline(visit), settled).await;
+        let (post, body) = current(visit, &mut self.link.lock(), at, uri)?;
+        let own = self
+            .db
+            .read(move |db| records::get(db, group, &post))
+            .await?;
+        let body = own.map(|own| own.bytes).or(body).ok_or_else(unavailable)?;
+        Ok((
+            post,
+            Record::read(&body)
+                .map(|record| record.attachments)
+                .unwrap_or_default(),
+        ))
+    }
+
+    async fn assemble(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: BodyRef,
+        attachment: &Attachment,
+    ) -> Result<Blob, Error> {
+        let refs = attachment.parts.iter().map(|&cid| BodyRef { cid, ..post });
+        let refs: Vec<_> = refs.collect();
+        let own = self
+            .db
+            .read(move |db| records::get_all(db, group, &refs))
+            .await?;
+        let parts = match own.len() == attachment.parts.len() {
+            true => own.into_iter().map(|part| part.bytes).collect(),
+            false => {
+                self.fetch_parts(member, group, post, attachment.parts.clone(), false)
+                    .await?
+            }
+        };
+        Ok(attachment.join(&parts)?.into())
+    }
+
+    /// These parts, in order, from the host. With `warm` they only reach its caches.
+    pub(crate) async fn fetch_parts(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: BodyRef,
+        cids: Vec<Cid>,
+        warm: bool,
+    ) -> Result<Vec<Blob>, Error> {
+        let (mut found, mut batch) = (HashMap::new(), FIRST_BATCH);
+        loop {
+            let missing = cids.iter().filter(|cid| !found.contains_key(*cid));
+            let parts: Vec<_> = missing.take(batch).copied().collect();
+            if parts.is_empty() {
+                return Ok(cids
+                    .iter()
+                    .filter_map(|cid| found.get(cid).cloned().flatten())
+                    .collect());
+            }
+            let asked = GetParts {
+                group,
+                post,
+                parts: parts.clone(),
+                warm,
+            };
+            let reply = self.call(&member.device, asked).await;
+            let reply = reply.map_err(|problem| {
+                Error::Unavailable(format!(
+                    "the attachment cannot be fetched now: {}",
+                    problem.message
+                ))
+            })?;
+            found.extend(reply.parts.into_iter().map(|part| (part.cid, part.bytes)));
+            if !parts.iter().all(|cid| found.contains_key(cid)) {
+                batch = Some(parts.len() / 2)
+                    .filter(|half| *half > 0)
+                    .ok_or_else(unavailable)?;
+                tokio::time::sleep(MISS_STAY).await;
+            }
+        }
+    }
+}
+
+/// The version that the view shows of a post, and its body if that is held.
+fn current(
+    visit: Visit,
+    link: &mut Link,
+    at: PostAt,
+    uri: PostUri,
+) -> Result<(BodyRef, Option<Blob>), Error> {
+    let post = visit.view(link)?.0.post(at).filter(|post| post.uri == uri);
+    let post = post.ok_or_else(unavailable)?;
+    match post.status {
+        PostStatus::Retracted => Err(Error::NotFound("the post is retracted".into())),
+        PostStatus::Hidden => Err(Error::NotFound("the post is hidden by a moderator".into())),
+        _ => Ok((BodyRef { uri, cid: post.cid }, post.body)),
+    }
+}
+
+fn unavailable() -> Error {
+    Error::Unavailable(
+        "the attachment is unavailable; try again when its owner's server is online".into(),
+    )
+}

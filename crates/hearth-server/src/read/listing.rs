@@ -1,0 +1,79 @@
+//! Finding a host's public groups.
+//!
+//! No list of them is kept. Each group is asked, as anyone could ask it, so one that has just turned
+//! private is not named. A call looks at a bounded number, and its cursor is a place and not an id,
+//! which might be a private group's.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use hearth_core::GroupId;
+use hearth_core::wire::call::{GetGroup, Group, Groups, ListGroups, ListedGroup, Method};
+use hearth_core::wire::{Problem, ProblemCode};
+
+use super::limits::DEFAULT_ROWS;
+use super::{Asker, Line, Replicas};
+
+/// Groups that one call looks at.
+const EXAMINED: usize = 500;
+/// How many of them at a time.
+const AT_ONCE: usize = 16;
+/// How long it goes on, so that shards without a majority cannot hold it up.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) async fn public_groups(
+    replicas: &Arc<Replicas>,
+    list: &ListGroups,
+    line: Line<'_>,
+) -> Groups {
+    let (from, limit) = (list.cursor.unwrap_or(0), list.limit.unwrap_or(DEFAULT_ROWS));
+    let query = list.query.as_deref().unwrap_or_default().to_lowercase();
+    let (ids, confirmed) = replicas.groups(from as usize, EXAMINED + 1).await;
+    let (count, mut examined) = (ids.len(), 0);
+    let mut found = Groups {
+        stale: !confirmed,
+        ..Groups::default()
+    };
+
+    let look = |id: Option<GroupId>| async move { Some((id?, read(replicas, id?, line).await)) };
+    let replies = stream::iter(ids).take(EXAMINED).map(look).buffered(AT_ONCE);
+    let mut replies = pin!(replies.take_until(tokio::time::sleep(PATIENCE)));
+    while found.groups.len() < limit as usize
+        && let Some(reply) = replies.next().await
+    {
+        examined += 1;
+        match reply {
+            Some((group, Ok(Group { stale, core, .. }))) => {
+                found.stale |= stale;
+                let texts = [&core.profile.name, &core.profile.about];
+                if texts
+                    .iter()
+                    .any(|text| text.to_lowercase().contains(&query))
+                {
+                    found.groups.push(ListedGroup {
+                        group,
+                        name: core.profile.name,
+                        about: core.profile.about,
+                        members: core.active,
+                        open: core.profile.open,
+                        approval: core.door.approval,
+                    });
+                }
+            }
+            Some((_, Err(problem))) => found.stale |= problem.error == ProblemCode::Unavailable,
+            None => {}
+        }
+    }
+    found.cursor = (examined < count).then(|| from + examined as u32);
+    found
+}
+
+async fn read(replicas: &Arc<Replicas>, group: GroupId, line: Line<'_>) -> Result<Group, Problem> {
+    let (place, call) = (
+        replicas.locate(group).await?,
+        GetGroup { group }.into_call(),
+    );
+    GetGroup::output(place.ask(call, &Asker::Anyone, line).await?)
+}

@@ -1,0 +1,91 @@
+//! Reading files to attach, and saving attachments.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use hearth_core::{Invalid, limits};
+use hearth_home::api::{File, FileInfo, GetAttachment};
+
+use super::Session;
+use super::posts::Target;
+use crate::output;
+
+#[derive(Args)]
+pub(crate) struct Save {
+    #[command(flatten)]
+    post: Target,
+    /// Where to write it. The file must not exist
+    file: PathBuf,
+    /// Which of the post's attachments
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    number: u8,
+}
+
+impl Save {
+    pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
+        let (Target { uri: post, group }, file) = (self.post, self.number - 1);
+        let File { name, kind, bytes } = session.home.call(&GetAttachment { group, post, file })?;
+        let path = self.file.display();
+        let written = fs::File::create_new(&self.file).and_then(|mut file| file.write_all(&bytes));
+        written.with_context(|| format!("cannot write {path}; name a new file"))?;
+        let size = bytes.len() as u32;
+        session.show(&FileInfo { name, kind, size }, |_| {
+            output::line(format!("wrote {size} bytes to {path}"))
+        })
+    }
+}
+
+/// Reads files for one post, and stops at the first byte past the limit.
+pub(super) fn read_all(paths: &[PathBuf]) -> Result<Vec<File>> {
+    Invalid::within(
+        "the number of attachments",
+        paths.len(),
+        limits::ATTACHMENTS,
+    )?;
+    let mut room = limits::ATTACHED_BYTES;
+    let read = |path: &PathBuf| {
+        let bytes = read_up_to(path, room + 1)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(
+            bytes.len() <= room,
+            "{} is too large: a post's attachments hold at most {} bytes together",
+            path.display(),
+            limits::ATTACHED_BYTES
+        );
+        room -= bytes.len();
+        Ok(File {
+            name: path
+                .file_name()
+                .unwrap_or_default()
+                .to_string_lossy()
+                .into(),
+            kind: mime_guess::from_path(path)
+                .first_or_octet_stream()
+                .to_string(),
+            bytes: bytes.into(),
+        })
+    };
+    paths.iter().map(read).collect()
+}
+
+fn read_up_to(path: &Path, most_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)?
+        .take(most_bytes as u64)
+        .read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+pub(super) fn show(attachments: &[FileInfo]) -> io::Result<()> {
+    (1..)
+        .zip(attachments)
+        .try_for_each(|(number, FileInfo { name, kind, size })| {
+            output::line(format!(
+                "  attachment {number}, {size} bytes: {name} ({kind})"
+            ))
+        })
+}

@@ -1,0 +1,65 @@
+//! Finding groups and commands.
+
+use crate::harness::{Cli, Dev, Fields};
+
+#[test]
+fn only_groups_that_are_public_now_are_found() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let found = |words: &str| {
+        let names = b.fresh(&["group", "find", words]).column("groups", "name");
+        let mut names: Vec<_> = names
+            .iter()
+            .map(|name| name.as_str().unwrap().to_owned())
+            .collect();
+        names.sort();
+        names
+    };
+    a.ok(&[
+        "group",
+        "create",
+        "Potters",
+        "--public",
+        "--about",
+        "Working with clay",
+    ]);
+    a.ok(&["group", "create", "Clay pigeons", "--public"]);
+    a.ok(&["group", "create", "Secret clay", "--open"]);
+    assert_eq!(found("CLAY"), ["Clay pigeons", "Potters"]);
+
+    let first = b.fresh(&["group", "find", "clay", "--limit", "1"]);
+    let rest = b.fresh(&[
+        "group",
+        "find",
+        "clay",
+        "--cursor",
+        &first["cursor"].to_string(),
+    ]);
+    assert_eq!(
+        [&first, &rest].map(|page| page.column("groups", "members")),
+        [[1], [1]]
+    );
+    assert_ne!(first["groups"], rest["groups"]);
+    assert!(rest["cursor"].is_null());
+
+    a.ok(&["group", "set", "Potters", "--public", "false"]);
+    assert_eq!(found("clay"), ["Clay pigeons"]);
+    assert!(
+        b.fails(&["group", "find", &"x".repeat(201)])
+            .contains("200")
+    );
+}
+
+#[test]
+fn bash_completes_commands_and_their_options() {
+    let script = Cli::new("nowhere".as_ref())
+        .run(&["completions", "bash"])
+        .out;
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("script"), script).unwrap();
+    let complete = "source ./script; COMP_WORDS=(hearth ban --hi); COMP_CWORD=2; \
+                    _hearth hearth --hi ban; echo ${COMPREPLY[*]}";
+    let mut bash = std::process::Command::new("bash");
+    let output = bash.args(["-c", complete]).current_dir(&folder).output();
+    assert_eq!(output.unwrap().stdout, b"--hide-posts\n");
+}
