@@ -92,6 +92,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().run_link()) => ended?,
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
             ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
+            ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
             ended = tokio::spawn(home.clone().keep_warming()) => ended?,
             ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
             ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,

@@ -85,7 +85,7 @@ impl Topic {
     pub(super) fn of(author: &Did, id: EditId, action: &Action) -> Self {
         match action {
             Action::Found { .. } => Self::Founding,
-            Action::Join { .. } | Action::Leave {} => Self::Membership,
+            Action::Join { .. } | Action::RequestJoin {} | Action::Leave {} => Self::Membership,
             Action::Post { .. } => Self::Body(subject((author, &id))),
             Action::Revise { post, .. } => Self::Body(subject((author, post))),
             Action::Retract { post } => Self::Retraction(subject((author, post))),
@@ -100,6 +100,7 @@ impl Topic {
             | Action::MovePin { list, .. }
             | Action::Unpin { list, .. } => subject((1, list)),
             Action::AssignRole { role, member, .. } => subject((2, role, member)),
+            Action::SetName { .. } => subject(3),
             _ => return None,
         }))
     }

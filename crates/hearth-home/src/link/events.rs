@@ -223,7 +223,8 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
-        if !matches!(answer, Answer::Retry(retry) if retry.why != Wait::Waiting) {
+        let is_its_own = |why| matches!(why, Wait::Waiting | Wait::SlowMode | Wait::JoinLimit);
+        if !matches!(answer, Answer::Retry(retry) if !is_its_own(retry.why)) {
             self.errands.unanswered.remove(&id);
         }
         let verdict = match answer {

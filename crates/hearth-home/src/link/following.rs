@@ -149,6 +149,18 @@ impl Link {
         self.groups.iter().filter_map(membership).collect()
     }
 
+    /// The members here who wait to be let into a group that they cannot read.
+    pub(crate) fn knocking(&mut self) -> Vec<(GroupId, Did)> {
+        let seats = self.groups.iter().flat_map(|(group, followed)| {
+            let asked = (followed.seats.iter())
+                .filter(|(_, seat)| seat.standing == Some(Standing::Requested));
+            asked.map(|(did, _)| (*group, *did))
+        });
+        let mut seats: Vec<_> = seats.collect();
+        seats.retain(|(group, did)| self.view_for(*group, did).is_none());
+        seats
+    }
+
     /// The groups that a member has to do with, and may see a view of.
     pub(crate) fn visible(&mut self, member: &Did) -> Vec<GroupId> {
         let groups = self.memberships(member).into_iter().map(|it| it.group);

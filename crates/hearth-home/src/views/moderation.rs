@@ -1,4 +1,7 @@
-//! Reading the requests to join, and the audit log.
+//! The requests to join, and the audit log.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use hearth_client::View;
 use hearth_core::{Entry, Page, PageKey, Seq};
@@ -13,8 +16,23 @@ use crate::members::Member;
 
 /// Acts in one reply. Each may be on a page of its own, and a view must hold them all at once.
 const AUDIT_ENTRIES: u32 = 200;
+/// How often a private group is tried by those who have asked to join it.
+const KNOCK_PERIOD: Duration = Duration::from_secs(5);
 
 impl Home {
+    /// A private group tells an outsider nothing, so one learns of an approval by being let in.
+    pub(crate) async fn keep_knocking(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(KNOCK_PERIOD).await;
+            let knocking = self.link.lock().knocking();
+            for (group, did) in knocking {
+                if let Ok(member) = self.member(Some(did.as_str())).await {
+                    self.visit(&member, group, CONFIRM_PATIENCE).await.ok();
+                }
+            }
+        }
+    }
+
     pub(crate) async fn requests(
         &self,
         member: &Member,

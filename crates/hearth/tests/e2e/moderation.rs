@@ -87,6 +87,12 @@ fn the_door_holds_newcomers_until_they_are_approved_invited_or_their_minute_come
     a.ok(&["approve", group, &b.did()]);
     a.ok(&["decline", group, &c.did()]);
     assert!(requests().is_empty());
+    eventually("their server learns of it unasked", || {
+        let groups = b.ok(&["group", "list"]);
+        !groups
+            .column("groups", "standing")
+            .contains(&json!("requested"))
+    });
     b.post(group, "thanks");
     assert_eq!(b.texts(group), ["members only", "thanks"]);
     assert!(c.fails(&["read", group]).contains("private"));
@@ -110,6 +116,11 @@ fn a_hiding_ban_reaches_open_views_new_views_and_old_pages_and_is_in_the_audit_l
     a.ok(&["name", group, "Ada"]);
     b.ok(&["name", group, "Buy now"]);
     a.post(group, "please stop");
+    b.ok(&["name", group, "Buy\u{202e}now"]);
+    for command in ["read", "members"] {
+        assert!(a.run(&[command, group]).out.contains(r"Buy\u202enow"));
+    }
+    b.ok(&["name", group, "Buy now"]);
     let names = |cli: &crate::harness::Cli| {
         cli.fresh(&["read", group, "--limit", "2"])
             .column("posts", "name")
