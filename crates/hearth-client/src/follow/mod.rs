@@ -298,7 +298,8 @@ impl Follower {
         if self.subscribed && self.freshness.probe_ms <= now_ms {
             let token = session.token();
             self.freshness.probed(now_ms, token, seq);
-            session.send(ClientMessage::Probe(Probe { group, token }));
+            let seq = Some(seq);
+            session.send(ClientMessage::Probe(Probe { group, token, seq }));
         }
         while self.missing.deadline_ms().is_some_and(|due| due <= now_ms) {
             let token = session.token();

@@ -316,7 +316,7 @@ impl World {
                 }
                 ClientMessage::Follow(follow) => line.follow = Some(follow),
                 ClientMessage::Unfollow(_) => line.follow = None,
-                ClientMessage::Probe(Probe { group, token }) if health != Health::CutOff => {
+                ClientMessage::Probe(Probe { group, token, .. }) if health != Health::CutOff => {
                     said.push(ServerMessage::Head(Head {
                         group,
                         token,

@@ -190,6 +190,8 @@ pub struct Audience {
     pub group: GroupId,
     /// The most readers that the sender, or any one relay behind it, sends the group to.
     pub readers: u32,
+    /// The part of the usual backlog that those readers can take now, in percent.
+    pub room: u8,
 }
 
 /// A question about a followed group's head.
@@ -199,6 +201,9 @@ pub struct Probe {
     pub group: GroupId,
     /// Repeated in the answer.
     pub token: u64,
+    /// The last entry that the reader has. A group's backlog slows down while many are behind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seq: Option<Seq>,
 }
 
 /// A number that was the group's head, or past it, at some moment after the probe arrived.

@@ -26,7 +26,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     };
     let behind = catalog.placements().keys().filter(is_behind).count();
     let audiences = admin.feeds.audiences();
-    let largest = audiences.iter().map(|(_, readers)| *readers).max();
+    let largest = audiences.iter().map(|it| it.readers as usize).max();
     let clients = admin.places.occupancy();
     let disk = rustix::fs::statvfs(node.data_path());
     let free_bytes = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);

@@ -3,14 +3,18 @@
 //! Each entry is copied to every reader, so a backlog that the replicas could take in a second might
 //! leave thousands of readers a minute behind. Nodes tell each other which groups have a crowd, and
 //! each lets through its part of the backlog that the crowd can bear. The rest stays in its outbox,
-//! with a delay that spreads it out. Only edits that are saved use up the pace. A node that is offered
-//! none of the backlog, as after a restart, leaves its part to the others.
+//! with a delay that spreads it out. Only edits that are saved use up the pace, and what one node
+//! leaves unused goes to the others.
+//!
+//! The pace starts low. A storm is at its worst in its first seconds, and readers can only say that
+//! they are behind once they are.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
+use hearth_core::wire::Audience;
 use hearth_replica::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,48 +22,55 @@ use serde::{Deserialize, Serialize};
 use crate::node::{Message, Node};
 
 /// The copies of backlog entries that one server or relay is asked to send each second.
-const COPIES_PER_SECOND: f64 = 15e6;
+const COPIES_PER_SECOND: f64 = 20e6;
 /// The most backlog entries that one of a crowd is asked to take each second: about 20 Mbit.
 const ENTRIES_PER_SECOND: f64 = 10e3;
 /// A group with fewer readers than this on any one server or relay is not paced.
-const CROWD_READERS: usize = 50;
+const CROWD_READERS: u32 = 50;
 /// How often nodes tell each other of their crowds.
-const NEWS_PERIOD: Duration = Duration::from_millis(250);
+const NEWS_PERIOD: Duration = Duration::from_millis(100);
 /// A crowd is forgotten this long after the last news of it, which outlasts a failover.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
-/// A node counts as draining a group for this long after it was last offered its backlog.
-const DRAINING_LASTS: Duration = Duration::from_secs(1);
+/// Another node counts as draining a group for this long after it last said so.
+const DRAINING_LASTS: Duration = Duration::from_millis(500);
+/// How long the pace takes to rise from nothing, and the part of it that it starts at.
+const RISE: Duration = Duration::from_secs(10);
+const FIRST_PART: f64 = 0.1;
+/// It starts anew once no node has been offered backlog for this long.
+const LULL: Duration = LONGEST_DELAY.saturating_add(Duration::from_secs(1));
 /// How far ahead of its pace a group may get.
 const BURST: Duration = Duration::from_millis(20);
 /// The longest that a sender is told to wait.
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
 
-/// Groups, each with the most readers that one server or relay sends it to.
+/// Crowded groups, each with the backlog edits a second that its readers can be sent.
 #[derive(Serialize, Deserialize)]
-struct Crowds(Vec<(GroupId, usize)>);
+struct Crowds(Vec<(GroupId, f64)>);
 
 impl Message for Crowds {
     const NAME: &str = "crowds";
 }
 
-/// The crowded groups whose backlog a node is being offered.
+/// The crowded groups whose backlog a node is being offered, each with the edits a second that it
+/// lets through.
 #[derive(Serialize, Deserialize)]
-struct Draining(Vec<GroupId>);
+struct Draining(Vec<(GroupId, f64)>);
 
 impl Message for Draining {
     const NAME: &str = "draining";
 }
 
 struct Pace {
-    /// The edits that the whole cluster may let through each second.
-    per_second: f64,
-    /// The nodes that could be draining the group.
-    nodes: u32,
-    /// Since when this node has been, and when it last was.
-    offered: Option<(Instant, Instant)>,
-    /// When each other node last said that it was.
-    others: HashMap<NodeId, Instant>,
-    heard: Instant,
+    /// What each node last said that the whole cluster may let through each second, and when.
+    limits: HashMap<NodeId, (f64, Instant)>,
+    /// What each other node last said that it lets through each second, and when.
+    others: HashMap<NodeId, (f64, Instant)>,
+    /// Since when some node has been offered backlog, and when one last was.
+    spell: Option<(Instant, Instant)>,
+    /// When this node last was.
+    offered: Option<Instant>,
+    /// The edits that it has let through since its last news, and their recent number a second.
+    passed: (f64, f64),
     /// The edits that were let through have taken up the time until this.
     spent_until: Instant,
     /// Those that were turned away will take up the time until this.
@@ -67,24 +78,28 @@ struct Pace {
 }
 
 impl Pace {
-    fn draining_since(&self, now: Instant) -> Option<Instant> {
-        let (since, last) = self.offered?;
-        (now - last < DRAINING_LASTS).then_some(since)
+    fn prolong_spell(&mut self, now: Instant) {
+        let going_on = self.spell.filter(|(_, last)| now - *last < LULL);
+        self.spell = Some((going_on.map_or(now, |(since, _)| since), now));
     }
 
-    /// The time that `edits` take up on this node. When a storm begins, the others' news is still
-    /// on its way, so all are taken to be draining.
+    /// The time that `edits` take up on this node. It has an equal part, or all that others leave.
     fn cost(&self, edits: usize, now: Instant) -> Duration {
-        let others = self
-            .others
-            .values()
-            .filter(|at| now - **at < DRAINING_LASTS);
-        let sharers = match self.draining_since(now) {
-            Some(since) if now - since > DRAINING_LASTS => 1 + others.count() as u32,
-            _ => self.nodes,
-        };
-        Duration::from_secs_f64(f64::from(sharers) * edits as f64 / self.per_second)
+        let limits = self.limits.values().map(|(limit, _)| *limit);
+        let age = self.spell.map_or(Duration::ZERO, |(since, _)| now - since);
+        let part = (FIRST_PART + age.div_duration_f64(RISE)).min(1.0);
+        let all = limits.fold(ENTRIES_PER_SECOND, f64::min) * part;
+        let others = (self.others.values()).filter(|(_, at)| now - *at < DRAINING_LASTS);
+        let (nodes, taken) = others.fold((1.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + it.0));
+        Duration::from_secs_f64(edits as f64 / f64::max(all / nodes, all - taken))
     }
+}
+
+/// The backlog edits a second that an audience can be sent, if it is a crowd.
+fn limit_for(audience: &Audience) -> Option<(GroupId, f64)> {
+    let usual = (COPIES_PER_SECOND / f64::from(audience.readers)).min(ENTRIES_PER_SECOND);
+    let limit = usual * f64::from(audience.room) / 100.0;
+    (audience.readers >= CROWD_READERS).then_some((audience.group, limit))
 }
 
 /// The pace of each crowded group on this node.
@@ -95,12 +110,12 @@ impl Pacer {
     /// Exchanges news with the other nodes. `audiences` gives the groups that this node's feeds send.
     pub(super) fn start(
         node: &Arc<Node>,
-        audiences: impl Fn() -> Vec<(GroupId, usize)> + Send + 'static,
+        audiences: impl Fn() -> Vec<Audience> + Send + 'static,
     ) -> Arc<Self> {
         let pacer = Arc::new(Self::default());
-        let (this, peers) = (pacer.clone(), node.peers().clone());
-        node.peers().on_message(move |_, Crowds(crowds)| {
-            this.hear(&crowds, peers.linked().len() + 1, Instant::now());
+        let this = pacer.clone();
+        node.peers().on_message(move |from, Crowds(crowds)| {
+            this.hear(from, &crowds, Instant::now());
         });
         let this = pacer.clone();
         node.peers().on_message(move |from, Draining(groups)| {
@@ -116,8 +131,7 @@ impl Pacer {
                     let peers = node.peers();
                     peers.send_to_all(peers.linked(), &Draining(draining));
                 }
-                let mut crowds = audiences();
-                crowds.retain(|(_, readers)| *readers >= CROWD_READERS);
+                let crowds: Vec<_> = audiences().iter().filter_map(limit_for).collect();
                 if !crowds.is_empty() {
                     let nodes = node.peers().linked().into_iter().chain([node.id()]);
                     node.peers().send_to_all(nodes, &Crowds(crowds));
@@ -127,46 +141,47 @@ impl Pacer {
         pacer
     }
 
-    /// Takes news of crowds, whose pace `nodes` nodes share. The largest recent crowd counts.
-    fn hear(&self, crowds: &[(GroupId, usize)], nodes: usize, now: Instant) {
+    fn hear(&self, node: NodeId, crowds: &[(GroupId, f64)], now: Instant) {
         let mut paces = self.0.lock();
-        for &(group, readers) in crowds {
-            let per_second = (COPIES_PER_SECOND / readers as f64).min(ENTRIES_PER_SECOND);
-            let pace = paces.entry(group).or_insert(Pace {
-                per_second,
-                nodes: 0,
-                offered: None,
+        for &(group, limit) in crowds {
+            let pace = paces.entry(group).or_insert_with(|| Pace {
+                limits: HashMap::default(),
                 others: HashMap::default(),
-                heard: now,
+                spell: None,
+                offered: None,
+                passed: (0.0, 0.0),
                 spent_until: now,
                 promised_until: now,
             });
-            pace.nodes = nodes as u32;
-            if per_second <= pace.per_second || now - pace.heard > NEWS_LASTS / 2 {
-                (pace.per_second, pace.heard) = (per_second, now);
+            pace.limits.insert(node, (limit, now));
+        }
+    }
+
+    fn hear_draining(&self, node: NodeId, groups: &[(GroupId, f64)], now: Instant) {
+        let mut paces = self.0.lock();
+        for (group, per_second) in groups {
+            if let Some(pace) = paces.get_mut(group) {
+                pace.others.insert(node, (*per_second, now));
+                pace.prolong_spell(now);
             }
         }
     }
 
-    fn hear_draining(&self, node: NodeId, groups: &[GroupId], now: Instant) {
-        let mut paces = self.0.lock();
-        for group in groups {
-            paces
-                .get_mut(group)
-                .map(|pace| pace.others.insert(node, now));
-        }
-    }
-
-    fn draining(&self, now: Instant) -> Vec<GroupId> {
-        let paces = self.0.lock();
-        let draining = paces.iter().filter(|it| it.1.draining_since(now).is_some());
-        draining.map(|(group, _)| *group).collect()
+    /// This node's news. It is asked for once in each period.
+    fn draining(&self, now: Instant) -> Vec<(GroupId, f64)> {
+        let news = |(group, pace): (&GroupId, &mut Pace)| {
+            let (edits, per_second) = &mut pace.passed;
+            *per_second += (std::mem::take(edits) / NEWS_PERIOD.as_secs_f64() - *per_second) / 4.0;
+            (now - pace.offered? < DRAINING_LASTS).then_some((*group, per_second.max(0.0)))
+        };
+        self.0.lock().iter_mut().filter_map(news).collect()
     }
 
     fn forget(&self, now: Instant) {
-        self.0
-            .lock()
-            .retain(|_, pace| now - pace.heard < NEWS_LASTS);
+        self.0.lock().retain(|_, pace| {
+            pace.limits.retain(|_, (_, at)| now - *at < NEWS_LASTS);
+            !pace.limits.is_empty()
+        });
     }
 
     /// Lets backlog through, or says how long it should wait.
@@ -175,10 +190,12 @@ impl Pacer {
         let Some(pace) = paces.get_mut(&group) else {
             return Ok(());
         };
-        pace.offered = Some((pace.draining_since(now).unwrap_or(now), now));
+        pace.offered = Some(now);
+        pace.prolong_spell(now);
         let needed = pace.cost(edits, now);
         if pace.spent_until <= now + BURST {
             pace.spent_until = pace.spent_until.max(now) + needed;
+            pace.passed.0 += edits as f64;
             return Ok(());
         }
         let turn = pace.promised_until.max(pace.spent_until);
@@ -187,11 +204,10 @@ impl Pacer {
     }
 
     /// Takes back the time of edits that were let through and made no entry.
-    pub(super) fn refund(&self, group: GroupId, edits: usize) {
+    pub(super) fn refund(&self, group: GroupId, edits: usize, now: Instant) {
         if let Some(pace) = self.0.lock().get_mut(&group) {
-            let earlier = pace
-                .spent_until
-                .checked_sub(pace.cost(edits, Instant::now()));
+            let earlier = pace.spent_until.checked_sub(pace.cost(edits, now));
+            pace.passed.0 -= edits as f64;
             pace.spent_until = earlier.unwrap_or(pace.spent_until);
         }
     }
@@ -203,63 +219,92 @@ mod tests {
 
     const HOT: GroupId = GroupId([1; 20]);
 
+    const NODE: NodeId = NodeId(1);
+    const SECOND: Duration = Duration::from_secs(1);
+
     /// The edits that get through in one second, when 100 are offered each millisecond.
     fn passed(pacer: &Pacer, group: GroupId, start: Instant, refunded: bool) -> usize {
         let passes = |ms: &u64| {
-            let passes = pacer
-                .take(group, 100, start + Duration::from_millis(*ms))
-                .is_ok();
+            let now = start + Duration::from_millis(*ms);
+            let passes = pacer.take(group, 100, now).is_ok();
             if passes && refunded {
-                pacer.refund(group, 100);
+                pacer.refund(group, 100, now);
             }
             passes
         };
         (0..1000).filter(passes).count() * 100
     }
 
+    /// A pacer that has reached the full pace of 6,000 edits a second, and the time.
+    fn at_full_pace() -> (Pacer, Instant) {
+        let (pacer, mut now) = (Pacer::default(), Instant::now());
+        for _ in 0..RISE.as_secs() {
+            pacer.take(HOT, 0, now).unwrap();
+            now += SECOND;
+            pacer.hear(NODE, &[(HOT, 6000.0)], now);
+        }
+        (pacer, now)
+    }
+
     #[test]
     fn only_a_crowded_groups_backlog_is_paced_and_only_while_the_crowd_stays() {
-        let (pacer, start) = (Pacer::default(), Instant::now());
-        pacer.hear(&[(HOT, 2500), (HOT, 100)], 3, start);
-        assert_eq!(passed(&pacer, HOT, start, false), 2100);
+        let (pacer, start) = at_full_pace();
+        pacer.hear(NodeId(2), &[(HOT, 9000.0)], start);
+        assert_eq!(passed(&pacer, HOT, start, false), 6200);
         assert_eq!(passed(&pacer, GroupId([2; 20]), start, false), 100_000);
         pacer.forget(start + NEWS_LASTS);
         assert_eq!(passed(&pacer, HOT, start + NEWS_LASTS, false), 100_000);
     }
 
     #[test]
-    fn a_node_that_is_offered_no_backlog_leaves_its_part_to_the_others() {
+    fn the_pace_starts_low_and_again_after_a_lull() {
         let (pacer, start) = (Pacer::default(), Instant::now());
-        pacer.hear(&[(HOT, 2500)], 3, start);
-        let rates = [0, 1, 2, 3].map(|second| {
-            let now = start + Duration::from_secs(second);
-            if second < 3 {
-                pacer.hear_draining(NodeId(2), &[HOT], now);
-            }
-            (passed(&pacer, HOT, now, false) + 500) / 1000
-        });
-        assert_eq!(rates, [2, 3, 3, 6]);
+        pacer.hear(NODE, &[(HOT, 10e3)], start);
+        let seconds = [0, 1, 2, 5, 9, 10, 20];
+        let rates = seconds.map(|it| passed(&pacer, HOT, start + it * SECOND, false) / 1000);
+        assert_eq!(rates, [1, 2, 3, 6, 10, 10, 1]);
     }
 
     #[test]
-    fn a_small_crowd_is_sent_no_more_than_one_reader_can_take() {
-        let (pacer, start) = (Pacer::default(), Instant::now());
-        pacer.hear(&[(HOT, CROWD_READERS)], 1, start);
-        assert_eq!(passed(&pacer, HOT, start, false), 10_200);
+    fn a_node_has_an_equal_part_of_the_pace_and_what_the_others_leave() {
+        let (pacer, now) = at_full_pace();
+        let rates = [6000.0, 3000.0, 1000.0, 0.0].map(|taken| {
+            pacer.hear_draining(NodeId(2), &[(HOT, taken)], now);
+            pacer.0.lock()[&HOT].cost(30_000, now).as_secs()
+        });
+        assert_eq!(rates, [10, 10, 6, 5]);
+        pacer.hear_draining(NodeId(2), &[(HOT, 3000.0)], now);
+        let later = now + DRAINING_LASTS;
+        assert_eq!(pacer.0.lock()[&HOT].cost(6000, later), SECOND);
+    }
+
+    #[test]
+    fn a_small_crowd_is_sent_no_more_than_one_reader_can_take_and_a_late_one_less() {
+        let group = HOT;
+        let limit = |(readers, room)| {
+            Some(
+                limit_for(&Audience {
+                    group,
+                    readers,
+                    room,
+                })?
+                .1,
+            )
+        };
+        let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(limit);
+        assert_eq!(limits, [None, Some(10e3), Some(4e3), Some(1e3)]);
     }
 
     #[test]
     fn edits_that_are_not_saved_use_up_nothing() {
-        let (pacer, start) = (Pacer::default(), Instant::now());
-        pacer.hear(&[(HOT, 2500)], 3, start);
+        let (pacer, start) = at_full_pace();
         assert_eq!(passed(&pacer, HOT, start, true), 100_000);
     }
 
     #[test]
     fn those_who_are_turned_away_are_given_turns_one_after_another() {
-        let (pacer, now) = (Pacer::default(), Instant::now());
-        pacer.hear(&[(HOT, 5000)], 3, now);
-        let waits = [(); 3].map(|()| pacer.take(HOT, 100, now).err().map(|wait| wait.as_millis()));
+        let (pacer, now) = at_full_pace();
+        let waits = [(); 3].map(|()| pacer.take(HOT, 600, now).err().map(|wait| wait.as_millis()));
         assert_eq!(waits, [None, Some(100), Some(200)]);
     }
 }

@@ -215,7 +215,8 @@ impl Courier {
                 _ => 0,
             };
             if saved < ticket.size.edits {
-                self.pacer.refund(ticket.group, ticket.size.edits - saved);
+                self.pacer
+                    .refund(ticket.group, ticket.size.edits - saved, Instant::now());
             }
         }
         let (class, token) = (ticket.class, ticket.submission.token);

@@ -113,10 +113,16 @@ mod tests {
 
     #[test]
     fn the_window_keeps_the_replicas_busy_and_their_queue_short() {
-        for (base_ms, rate) in [(1, 80_000.0), (1, 200_000.0), (40, 100_000.0)] {
+        for (base_ms, rate) in [
+            (1, 20_000.0),
+            (1, 80_000.0),
+            (1, 200_000.0),
+            (40, 100_000.0),
+        ] {
             let base = Duration::from_millis(base_ms);
             for (target, is_reported) in [(QUEUE_TARGET, true), (DELAY_TARGET, false)] {
                 let delay = settled_delay(base, rate, is_reported);
+                let target = target.max(Duration::from_secs_f64(MIN_EDITS as f64 / rate));
                 assert!(
                     base < delay && delay < (base + target).mul_f64(1.2),
                     "{delay:?}"

@@ -107,10 +107,6 @@ impl Follower {
             match self.step()? {
                 Step::Frame(frame) => {
                     self.cursor = frame.last;
-                    if self.in_crowd {
-                        let readers = feed.readers.load(Relaxed);
-                        feed.strain.note(frame.made.elapsed(), readers);
-                    }
                     return Ok(frame.message(&self.filter));
                 }
                 Step::Checkpoint(seq, message) => {

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hearth_core::wire::Problem;
+use hearth_core::wire::{Audience, Problem};
 use hearth_core::{GroupId, Seq};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Checkpointed};
@@ -68,10 +68,9 @@ impl Observer for Feeds {
 }
 
 impl Feeds {
-    /// Each followed group, with the most readers that it has here or on any one relay downstream.
-    pub(crate) fn audiences(&self) -> Vec<(GroupId, usize)> {
-        let audience = |feed: &Arc<Feed>| (feed.group, feed.audience());
-        self.open.read().values().map(audience).collect()
+    /// The audience of each followed group.
+    pub(crate) fn audiences(&self) -> Vec<Audience> {
+        self.open.read().values().map(|it| it.audience()).collect()
     }
 
     /// Counts one more reader of `group`, and starts its feed if it has none.
@@ -108,7 +107,7 @@ pub(crate) struct Feed {
     /// were last served, so under overload each waits one round and none waits two.
     crowd_bell: OnceLock<Notify>,
     readers: AtomicUsize,
-    strain: pace::Strain,
+    room: Mutex<pace::Room>,
     downstream: Mutex<pace::Downstream>,
     /// Wakes the pump.
     news: Notify,
@@ -139,7 +138,7 @@ impl Feed {
             bell: Notify::new(),
             crowd_bell: OnceLock::new(),
             readers: AtomicUsize::new(0),
-            strain: pace::Strain::default(),
+            room: Mutex::default(),
             downstream: Mutex::default(),
             news: Notify::new(),
             checkpoint_due: AtomicBool::new(true),
@@ -198,17 +197,37 @@ impl Feed {
         }
     }
 
-    /// Takes a relay's word for how many readers it has.
-    pub(crate) fn report_audience(&self, readers: usize) {
-        self.downstream.lock().report(readers, Instant::now());
+    /// A reader says that it has the entries up to `seq`. `least_lag` is that reader's own.
+    pub(crate) fn note_progress(&self, seq: Seq, least_lag: &mut Duration) {
+        let State::Open(open) = &*self.state.read() else {
+            return;
+        };
+        let (now, interval) = (Instant::now(), pace::interval_for(self.weight()));
+        let lag = open.buffer.lag(seq, now);
+        *least_lag = lag.min(*least_lag);
+        self.room.lock().note(lag - *least_lag, interval, now);
     }
 
-    /// The most readers here, or on any one relay downstream. A crowd that is behind counts for more.
-    fn audience(&self) -> usize {
-        let downstream = self.downstream.lock().readers(Instant::now());
-        self.strain
-            .weigh(self.readers.load(Relaxed))
-            .max(downstream)
+    /// Takes a relay's word for its audience.
+    pub(crate) fn report_audience(&self, audience: &Audience) {
+        self.downstream.lock().report(audience, Instant::now());
+    }
+
+    /// The most readers, and the least room, here or on any one relay downstream.
+    fn audience(&self) -> Audience {
+        let now = Instant::now();
+        let (readers, room) = self.downstream.lock().worst(now);
+        Audience {
+            group: self.group,
+            readers: readers.max(self.readers.load(Relaxed) as u32),
+            room: room.min(self.room.lock().percent(now)),
+        }
+    }
+
+    /// The readers that frames are paced for. A crowd that is behind counts for up to twice its size.
+    fn weight(&self) -> usize {
+        let Audience { readers, room, .. } = self.audience();
+        readers as usize * (200 - usize::from(room)) / 100
     }
 
     fn look_again(&self) {

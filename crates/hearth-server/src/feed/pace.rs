@@ -4,20 +4,27 @@
 //! small audience gets each entry at once. A large one gets fewer, longer frames. The first entry
 //! after a quiet spell never waits.
 //!
-//! The audience also sets how fast a group takes backlog. A crowd that falls behind, for want of
-//! processor or bandwidth, counts as larger until it has caught up, so backlog gives way to it.
+//! The audience also sets how fast a group takes backlog. Sockets hide a crowd that falls behind
+//! until it is far too late, so readers say in their probes how far they are. While many are later
+//! than usual, for want of processor or bandwidth anywhere on the way, backlog gives way to them.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+
+use hearth_core::wire::Audience;
 
 /// The longest that a frame waits, whatever the audience.
 const MOST: Duration = Duration::from_millis(200);
-/// A relay reports its audience every second, so a report that is this old no longer holds.
+/// How often a crowd's room is reviewed, and a relay reports it.
+pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(150);
+/// A report or review that is this old no longer holds.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
-/// A reader is late if it takes a frame this long after the next was due.
-const LATE: Duration = Duration::from_millis(100);
-/// A crowd counts as at most this many times its size, in percent.
-const MOST_STRAIN: u32 = 800;
+/// A reader is late if it is a frame and this much further behind than it has been.
+const LATE: Duration = Duration::from_millis(30);
+/// The fewest probes that a review rests on.
+const PROBES: u32 = 16;
+/// Backlog keeps this much room, in percent.
+const LEAST_ROOM: u8 = 10;
 
 /// The least time between frames that one process sends to `readers` sockets.
 ///
@@ -28,57 +35,64 @@ pub(super) fn interval_for(readers: usize) -> Duration {
     Duration::from_micros(interval_us as u64).min(MOST)
 }
 
-/// How far a crowd is from keeping up.
+/// How much of the usual backlog a crowd can take.
 #[derive(Default)]
-pub(super) struct Strain {
-    /// The frames that its readers have taken since the last review: in time, and late.
-    taken: [AtomicU32; 2],
-    /// What it counts for beyond its size, in percent.
-    extra: AtomicU32,
+pub(super) struct Room {
+    /// The probes since the last review, and those of them that were late.
+    probes: u32,
+    late: u32,
+    /// The last review's result, in percent, and its time.
+    reviewed: Option<(u8, Instant)>,
 }
 
-impl Strain {
-    /// One of `readers` took a frame of this age.
-    pub(super) fn note(&self, age: Duration, readers: usize) {
-        let is_late = age > LATE && age > LATE + interval_for(readers);
-        self.taken[usize::from(is_late)].fetch_add(1, Relaxed);
-    }
-
-    /// Call it about once a second. A few slow readers change nothing.
-    pub(super) fn review(&self) {
-        let [in_time, late] = self.taken.each_ref().map(|count| count.swap(0, Relaxed));
-        let percent = 100 + self.extra.load(Relaxed);
-        let percent = match late > in_time / 3 {
-            true => 2 * percent,
-            false => percent * 3 / 4,
-        };
-        let extra = percent.clamp(100, MOST_STRAIN) - 100;
-        self.extra.store(extra, Relaxed);
-    }
-
-    /// What `readers` count for.
-    pub(super) fn weigh(&self, readers: usize) -> usize {
-        readers + readers * self.extra.load(Relaxed) as usize / 100
-    }
-}
-
-/// The largest audience that any relay downstream has lately reported. Relays cannot sign, so they
-/// cannot join frames themselves.
-#[derive(Default)]
-pub(super) struct Downstream(Option<(usize, Instant)>);
-
-impl Downstream {
-    pub(super) fn report(&mut self, readers: usize, now: Instant) {
-        if readers >= self.readers(now) {
-            self.0 = Some((readers, now));
+impl Room {
+    /// A reader is this much further behind than it has been, with frames `interval` apart. A few
+    /// slow readers change nothing.
+    pub(super) fn note(&mut self, behind: Duration, interval: Duration, now: Instant) {
+        self.probes += 1;
+        self.late += u32::from(behind > interval + LATE);
+        let is_due = self
+            .reviewed
+            .is_none_or(|(_, at)| now >= at + REVIEW_PERIOD);
+        if is_due && self.probes >= PROBES {
+            let percent = match self.percent(now) {
+                percent if 4 * self.late > self.probes => (percent / 3 * 2).max(LEAST_ROOM),
+                percent => (percent + 4).min(100),
+            };
+            (self.probes, self.late, self.reviewed) = (0, 0, Some((percent, now)));
         }
     }
 
-    pub(super) fn readers(&self, now: Instant) -> usize {
-        self.0
-            .filter(|(_, heard)| now.duration_since(*heard) < REPORT_LASTS)
-            .map_or(0, |(readers, _)| readers)
+    pub(super) fn percent(&self, now: Instant) -> u8 {
+        recent(self.reviewed, now).unwrap_or(100)
     }
+}
+
+/// The worst that any relay downstream has lately reported. Relays cannot sign, so they cannot join
+/// frames themselves.
+#[derive(Default)]
+pub(super) struct Downstream {
+    /// Each report's readers and room, in order of arrival.
+    reports: VecDeque<((u32, u8), Instant)>,
+}
+
+impl Downstream {
+    pub(super) fn report(&mut self, audience: &Audience, now: Instant) {
+        let is_old = |(_, at): &mut (_, Instant)| now > *at + 2 * REVIEW_PERIOD;
+        while self.reports.pop_front_if(is_old).is_some() {}
+        let room = audience.room.clamp(LEAST_ROOM, 100);
+        self.reports.push_back(((audience.readers, room), now));
+    }
+
+    /// The most readers, and the least room.
+    pub(super) fn worst(&self, now: Instant) -> (u32, u8) {
+        let reports = self.reports.iter().filter_map(|it| recent(Some(*it), now));
+        reports.fold((0, 100), |a, b| (a.0.max(b.0), a.1.min(b.1)))
+    }
+}
+
+fn recent<T>(heard: Option<(T, Instant)>, now: Instant) -> Option<T> {
+    heard.and_then(|(value, at)| (now < at + REPORT_LASTS).then_some(value))
 }
 
 #[cfg(test)]
@@ -93,27 +107,35 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_counts_for_more_only_while_many_of_it_are_late() {
-        let strain = Strain::default();
-        let after_a_second_with = |late: u32| {
-            for reader in 0..1000 {
-                strain.note(if reader < late { 3 * LATE } else { LATE }, 1000);
+    fn backlog_gives_way_only_while_many_readers_are_late() {
+        let (mut room, mut now) = (Room::default(), Instant::now());
+        let mut after_a_review_with = |late: u32| {
+            now += REVIEW_PERIOD;
+            for reader in 0..PROBES {
+                let behind = if reader < late { 3 * LATE } else { 2 * LATE };
+                room.note(behind, LATE, now);
             }
-            strain.review();
-            strain.weigh(1000)
+            room.percent(now)
         };
-        let weights = [200, 500, 500, 500, 500, 0].map(after_a_second_with);
-        assert_eq!(weights, [1000, 2000, 4000, 8000, 8000, 6000]);
-        assert_eq!([0; 7].map(after_a_second_with)[6], 1000);
+        let rooms = [4, 5, 5, 5, 5, 5, 5, 5, 0].map(&mut after_a_review_with);
+        assert_eq!(rooms, [100, 66, 44, 28, 18, 12, 10, 10, 14]);
+        assert_eq!([0; 22].map(after_a_review_with)[21], 100);
     }
 
     #[test]
-    fn the_largest_audience_counts_until_it_is_no_longer_reported() {
+    fn the_worst_audience_counts_until_it_is_no_longer_reported() {
         let (start, mut relays) = (Instant::now(), Downstream::default());
-        relays.report(2500, start);
-        relays.report(10, start);
-        assert_eq!(relays.readers(start), 2500);
-        relays.report(10, start + REPORT_LASTS);
-        assert_eq!(relays.readers(start + REPORT_LASTS), 10);
+        let group = hearth_core::GroupId([1; 20]);
+        let audience = |readers, room| Audience {
+            group,
+            readers,
+            room,
+        };
+        relays.report(&audience(2500, 100), start);
+        relays.report(&audience(10, 50), start);
+        assert_eq!(relays.worst(start + 3 * REVIEW_PERIOD), (2500, 50));
+        assert_eq!(relays.worst(start + REPORT_LASTS), (0, 100));
+        relays.report(&audience(10, 90), start + 3 * REVIEW_PERIOD);
+        assert_eq!(relays.worst(start + 3 * REVIEW_PERIOD), (10, 90));
     }
 }

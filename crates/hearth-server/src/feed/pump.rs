@@ -67,7 +67,6 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         counted_bytes: 0,
         counted_audience: 0,
         advanced: None,
-        reviewed: std::time::Instant::now(),
     };
     let unread = async {
         sleep(buffer::KEEP).await;
@@ -104,8 +103,6 @@ struct Pump<'a> {
     counted_audience: usize,
     /// When it last had a frame.
     advanced: Option<std::time::Instant>,
-    /// When the crowd's strain was last reviewed.
-    reviewed: std::time::Instant,
 }
 
 /// Why the pump stopped using a supplier.
@@ -226,37 +223,37 @@ impl Pump<'_> {
         let mut subscription = link.follow(group, after)?;
         feed.supplier
             .send_replace(Some(Supplier::Upstream(link.clone())));
-        let mut ticks = interval(TICK);
+        let [mut ticks, mut reports] = [TICK, pace::REVIEW_PERIOD].map(interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let (mut frames, mut checkpoint) = (Vec::new(), None);
+            let is_crowded = pace::interval_for(feed.weight()) >= TIMER_STEP;
             tokio::select! {
-                            messages = subscription.next() => for message in messages? {
-                                match message {
-                                    ServerMessage::Frame(frame) => frames.push(frame),
-                                    ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
-                                    ServerMessage::Head(head) => {
-            self.enter(head.epoch)?;
-            unconfirmed.take_if(|_| head.seq >= self.head);
-            }
-                                    ServerMessage::Ended(ended) => return Err(ended.problem.into()),
-                                    _ => {}
-                                }
-                            },
-                            _ = ticks.tick() => {
-                                if self.reads.source.is_here(&group) {
-                                    return Ok(());
-                                }
-                                // The readers who hold these entries stay connected here, and so do not show
-                                // them. A node that is still starting takes no notice, so it is repeated.
-                                if let Some(header) = &unconfirmed {
-                                    link.show(header.clone())?;
-                                }
-                                if pace::interval_for(feed.audience()) >= TIMER_STEP {
-                                    link.report_audience(group, feed.audience())?;
-                                }
-                            }
+                messages = subscription.next() => for message in messages? {
+                    match message {
+                        ServerMessage::Frame(frame) => frames.push(frame),
+                        ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
+                        ServerMessage::Head(head) => {
+                            self.enter(head.epoch)?;
+                            unconfirmed.take_if(|_| head.seq >= self.head);
                         }
+                        ServerMessage::Ended(ended) => return Err(ended.problem.into()),
+                        _ => {}
+                    }
+                },
+                _ = reports.tick(), if is_crowded => link.report_audience(feed.audience())?,
+                _ = ticks.tick() => {
+                    if self.reads.source.is_here(&group) {
+                        return Ok(());
+                    }
+                    // The readers who hold these entries stay connected here, and so do not show
+                    // them. A node that is still starting takes no notice, so it is repeated.
+                    if let Some(header) = &unconfirmed {
+                        link.show(header.clone())?;
+                    }
+                }
+            }
             let newest = frames.last().map(|frame| frame.header.clone());
             let before = self.head;
             self.publish(frames, checkpoint)?;
@@ -282,17 +279,13 @@ impl Pump<'_> {
     /// as if it had at least half their readers.
     fn interval(&self) -> Duration {
         let all = self.reads.feeds.busy_audience.load(Relaxed);
-        pace::interval_for(self.feed.audience().max(all / 2))
+        pace::interval_for(self.feed.weight().max(all / 2))
     }
 
-    /// Weighs the feed's readers, and counts them among the busy ones or ceases to.
+    /// Counts the feed's readers among the busy ones or ceases to.
     fn count_audience(&mut self, now: std::time::Instant) {
-        if now - self.reviewed >= TICK * 9 / 10 {
-            self.reviewed = now;
-            self.feed.strain.review();
-        }
         let is_busy = self.advanced.is_some_and(|at| now - at < TICK);
-        let audience = if is_busy { self.feed.audience() } else { 0 };
+        let audience = if is_busy { self.feed.weight() } else { 0 };
         let counted = std::mem::replace(&mut self.counted_audience, audience);
         let all = &self.reads.feeds.busy_audience;
         all.fetch_add(audience.wrapping_sub(counted), Relaxed);

@@ -57,6 +57,8 @@ struct Followed {
     /// Becomes true when the reader is let in, and closes when they no longer follow.
     admitted: watch::Receiver<bool>,
     stream: AbortHandle,
+    /// The least that the reader has been behind, which is about its round trip.
+    least_lag: Duration,
 }
 
 impl Session {
@@ -96,6 +98,7 @@ impl Session {
             feed,
             admitted,
             stream,
+            least_lag: Duration::MAX,
         };
         self.followed.insert(group, followed);
     }
@@ -107,11 +110,14 @@ impl Session {
     }
 
     /// A head is told only to a reader of the group, and only if a majority confirms one.
-    fn probe(&mut self, Probe { group, token }: Probe) {
+    fn probe(&mut self, Probe { group, token, seq }: Probe) {
         let has_room = self.probes.len() < self.share * FOLLOWS;
-        let Some(followed) = self.followed.get(&group).filter(|_| has_room) else {
+        let Some(followed) = self.followed.get_mut(&group).filter(|_| has_room) else {
             return;
         };
+        if let Some(seq) = seq.filter(|_| *followed.admitted.borrow()) {
+            followed.feed.note_progress(seq, &mut followed.least_lag);
+        }
         let (feed, mut admitted) = (followed.feed.clone(), followed.admitted.clone());
         let asked = Instant::now();
         self.probes.push(Box::pin(async move {
@@ -153,11 +159,11 @@ impl Session {
         self.threads = Some(self.caller.reads.runtime.clone());
     }
 
-    fn report_audience(&self, Audience { group, readers }: Audience) {
-        if let Some(followed) = self.followed.get(&group)
+    fn report_audience(&self, audience: Audience) {
+        if let Some(followed) = self.followed.get(&audience.group)
             && self.caller.is_vouched()
         {
-            followed.feed.report_audience(readers as usize);
+            followed.feed.report_audience(&audience);
         }
     }
 

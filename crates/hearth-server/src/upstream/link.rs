@@ -83,7 +83,13 @@ impl Link {
     /// Probes a followed group. An upstream that does not answer within `wait` may be cut off from
     /// the majority, so the group's subscription ends, and its pump tries another.
     pub(crate) async fn probe(&self, group: GroupId, wait: Duration) -> Option<Confirmed> {
-        let probe = |token| ClientMessage::Probe(Probe { group, token });
+        let probe = |token| {
+            ClientMessage::Probe(Probe {
+                group,
+                token,
+                seq: None,
+            })
+        };
         let answer = self.ask(probe, wait).await;
         let mut waiting = self.waiting.lock();
         let Some(ServerMessage::Head(head)) = answer else {
@@ -116,9 +122,8 @@ impl Link {
         })
     }
 
-    pub(crate) fn report_audience(&self, group: GroupId, readers: usize) -> Result<(), Problem> {
-        let readers = readers.try_into().unwrap_or(u32::MAX);
-        self.send(ClientMessage::Audience(Audience { group, readers }))
+    pub(crate) fn report_audience(&self, audience: Audience) -> Result<(), Problem> {
+        self.send(ClientMessage::Audience(audience))
     }
 
     /// Shows a frame's header, so that the host notices if it has lost those entries.

@@ -180,7 +180,11 @@ impl Reader {
 
     pub(crate) async fn send_probe(&mut self, token: u64) {
         let group = self.group;
-        let probe = ClientMessage::Probe(Probe { group, token });
+        let probe = ClientMessage::Probe(Probe {
+            group,
+            token,
+            seq: None,
+        });
         self.client.send(probe).await;
     }
 

@@ -122,6 +122,7 @@ async fn many_readers_cost_the_node_one_copy_and_few_probes() {
     for reader in &mut readers {
         for token in 0..500 {
             let probe = hearth_core::wire::Probe {
+                seq: None,
                 group: group.id,
                 token,
             };

@@ -232,6 +232,7 @@ impl Front {
                 Probe {
                     group,
                     token: probe,
+                    ..
                 },
             ),
         ) in probes

@@ -247,6 +247,16 @@ impl Buffer {
         }
     }
 
+    /// How long the entry after `cursor` has been here, or [`KEEP`] if it has gone.
+    pub(super) fn lag(&self, cursor: Seq, now: Instant) -> Duration {
+        let next = self.frames.partition_point(|it| it.frame.last <= cursor);
+        match self.frames.get(next) {
+            _ if cursor < self.base => KEEP,
+            Some(held) => now.saturating_duration_since(held.frame.made),
+            None => Duration::ZERO,
+        }
+    }
+
     /// The next frame for a cursor that is not below the base.
     pub(super) fn after(&self, cursor: Seq) -> Option<&Arc<SharedFrame>> {
         debug_assert!(cursor >= self.base);
