@@ -27,7 +27,8 @@ const FEW_READERS: usize = 8;
 /// A reader's place in a feed.
 pub(crate) struct Follower {
     seat: Seat,
-    in_crowd: bool,
+    /// Which part of the crowd the reader is in, if any.
+    part: Option<usize>,
     caller: Arc<Caller>,
     /// It is looked at only if the group is, or becomes, private.
     pass: Option<Box<Pass>>,
@@ -59,7 +60,7 @@ impl Follower {
         // A relay is never part of the crowd, since a crowd of its own waits for it.
         let in_crowd = seat.0.readers.load(Relaxed) > FEW_READERS && !caller.is_vouched();
         Self {
-            in_crowd,
+            part: in_crowd.then(|| seat.0.crowd().join()),
             seat,
             caller,
             pass: order.pass,
@@ -77,14 +78,14 @@ impl Follower {
 
     /// Whether the reader's connection belongs on the [send threads](super::SendThreads).
     pub(crate) fn is_in_crowd(&self) -> bool {
-        self.in_crowd
+        self.part.is_some()
     }
 
     /// Waits for the feed to open, and lets the reader in if they may read the group.
     pub(crate) async fn admit(&mut self) -> Result<(), Problem> {
         self.caller.check_route(&self.seat.0.group)?;
         let public_at = loop {
-            let rung = self.feed().bell(self.in_crowd).notified();
+            let rung = self.feed().bell(self.part).notified();
             match &*self.seat.0.state.read() {
                 State::Opening => {}
                 State::Open(open) => break open.buffer.is_public().then(|| open.buffer.head()),
@@ -103,7 +104,7 @@ impl Follower {
     pub(crate) async fn next(&mut self) -> Result<Outgoing, Problem> {
         let feed = self.feed().clone();
         loop {
-            let rung = feed.bell(self.in_crowd).notified();
+            let rung = feed.bell(self.part).notified();
             match self.step()? {
                 Step::Frame(frame) => {
                     self.cursor = frame.last;

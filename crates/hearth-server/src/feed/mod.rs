@@ -7,6 +7,7 @@
 //! so a slow one holds up only itself.
 
 mod buffer;
+mod crowd;
 mod follower;
 mod pace;
 mod pump;
@@ -29,6 +30,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use self::buffer::Buffer;
+use self::crowd::Crowd;
 pub(crate) use self::follower::Follower;
 use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
@@ -102,10 +104,8 @@ pub(crate) struct Feed {
     state: RwLock<State>,
     /// Tells relays and the first few readers of each change to the state.
     bell: Notify,
-    /// The same for the crowd, once there has been one. It is rung on their threads, since to wake
-    /// each from outside would cost nearly as much as their send. They wake in the order that they
-    /// were last served, so under overload each waits one round and none waits two.
-    crowd_bell: OnceLock<Notify>,
+    /// The same for the crowd, once there has been one.
+    crowd: OnceLock<Arc<Crowd>>,
     readers: AtomicUsize,
     room: Mutex<pace::Room>,
     downstream: Mutex<pace::Downstream>,
@@ -136,7 +136,7 @@ impl Feed {
             group,
             state: RwLock::new(State::Opening),
             bell: Notify::new(),
-            crowd_bell: OnceLock::new(),
+            crowd: OnceLock::new(),
             readers: AtomicUsize::new(0),
             room: Mutex::default(),
             downstream: Mutex::default(),
@@ -181,19 +181,20 @@ impl Feed {
         }
     }
 
-    fn bell(&self, of_crowd: bool) -> &Notify {
-        match of_crowd {
-            true => self.crowd_bell.get_or_init(Notify::new),
-            false => &self.bell,
-        }
+    fn crowd(&self) -> &Crowd {
+        self.crowd.get_or_init(Arc::default)
+    }
+
+    /// The bell of a part of the crowd, or else that of the others.
+    fn bell(&self, part: Option<usize>) -> &Notify {
+        part.map_or(&self.bell, |part| self.crowd().bell(part))
     }
 
     /// Wakes the readers. A crowd that begins later finds the change when it first looks.
-    fn ring(self: &Arc<Self>, send_threads: &Handle) {
+    fn ring(&self, send_threads: &Handle) {
         self.bell.notify_waiters();
-        if self.crowd_bell.get().is_some() {
-            let feed = self.clone();
-            send_threads.spawn(async move { feed.bell(true).notify_waiters() });
+        if let Some(crowd) = self.crowd.get() {
+            crowd.ring(pace::round_for(self.readers.load(Relaxed)), send_threads);
         }
     }
 

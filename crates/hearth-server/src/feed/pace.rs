@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 
 use hearth_core::wire::Audience;
 
-/// The longest that a frame waits, whatever the audience.
+/// The longest between two sends to a reader, whatever the audience.
 const MOST: Duration = Duration::from_millis(200);
+/// The time between the frames of a crowd that is woken in parts.
+pub(super) const IN_ROUNDS: Duration = Duration::from_millis(50);
 /// How often a crowd's room is reviewed, and a relay reports it.
 pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(150);
 /// A report or review that is this old no longer holds.
@@ -26,13 +28,18 @@ const PROBES: u32 = 16;
 /// Backlog keeps this much room, in percent.
 const LEAST_ROOM: u8 = 10;
 
-/// The least time between frames that one process sends to `readers` sockets.
+/// The least time between one process's sends to each of `readers` sockets.
 ///
 /// It grows more slowly than the audience: a few readers cost a sliver of a core and wait for
 /// nothing, and a process with thousands is there to serve them and can spend its cores.
 pub(super) fn interval_for(readers: usize) -> Duration {
     let interval_us = 250.0 * (readers.saturating_sub(1) as f64).powf(2.0 / 3.0);
     Duration::from_micros(interval_us as u64).min(MOST)
+}
+
+/// How long it takes to wake all of `readers`, if they are so many that they are woken in parts.
+pub(super) fn round_for(readers: usize) -> Option<Duration> {
+    Some(interval_for(readers)).filter(|round| *round >= 2 * IN_ROUNDS)
 }
 
 /// How much of the usual backlog a crowd can take.

@@ -279,7 +279,8 @@ impl Pump<'_> {
     /// as if it had at least half their readers.
     fn interval(&self) -> Duration {
         let all = self.reads.feeds.busy_audience.load(Relaxed);
-        pace::interval_for(self.feed.weight().max(all / 2))
+        let interval = pace::interval_for(self.feed.weight().max(all / 2));
+        pace::round_for(self.feed.audience().readers as usize).map_or(interval, |_| pace::IN_ROUNDS)
     }
 
     /// Counts the feed's readers among the busy ones or ceases to.
