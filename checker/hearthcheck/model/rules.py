@@ -185,7 +185,8 @@ class Decision:
 
     def may_give(self, spec: Map) -> None:
         self.outrank(spec["rank"])
-        refuse_if(not self.permissions() >= set(spec["permissions"]), "not_permitted")
+        lacking = set(spec["permissions"]) - self.permissions()
+        refuse_if(lacking, "not_permitted", self.me[ROLES_CHANGED])
 
     def current_member(self) -> int:
         did = self.fields["member"]
@@ -235,7 +236,7 @@ class Decision:
         if self.name == "abandon":
             refuse_if(self.decided(fields["edit"]), "no_change")
             self.barred("abandon", fields["edit"], "no_change")
-            refuse_if(not is_member, "not_member", self.me[SINCE])
+            refuse_if(not is_member, "not_member")
             return self.edit.action
         post, at = fields["post"], None
         if post in self.group.saved:
