@@ -9,7 +9,7 @@ from hearthcheck.check import Promise, check
 from hearthcheck.check.bodies import forbidden_texts
 from hearthcheck.check.facts import frames_of, header
 from hearthcheck.history import Answer, Call, Feed, History, Outage, Residue
-from hearthcheck.model.formats import Map, decode, encode
+from hearthcheck.model.formats import Map, cid_of, decode, encode, post_uri
 
 Doctor = Callable[[History], None]
 DOCTORS: dict[str, tuple[Promise, Doctor]] = {}
@@ -236,6 +236,17 @@ def a_stranger_calls_a_private_group(history: History) -> None:
 @breaks(Promise.PRIVACY)
 def a_private_group_is_followed_without_a_pass(history: History) -> None:
     last_feed(history, group=1).author = None
+
+
+@breaks(Promise.PRIVACY)
+def a_wrapper_borrows_a_text(history: History) -> None:
+    body = last_read(history, "getBodies")[1]["bodies"][0]
+    post = next(edit for edit in history.edits if "post" in edit.action)
+    thief = replace(
+        post, id=bytes(28), action={"post": {"content": {"cid": cid_of(body["bytes"])}}}
+    )
+    history.edits += [replace(thief, id=bytes([1] * 28)), thief]
+    body["uri"] = post_uri(thief.author, thief.id)
 
 
 @breaks(Promise.RECOVERY)

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Container
 from functools import partial
 from itertools import accumulate
 
@@ -14,8 +15,10 @@ from .report import Promise
 
 
 class Bodies:
-    def __init__(self, facts: Facts, replay: Replay) -> None:
-        self.facts, self.replay = facts, replay
+    def __init__(
+        self, facts: Facts, replay: Replay, borrowed: Container[tuple[str, bytes]]
+    ) -> None:
+        self.facts, self.replay, self.borrowed = facts, replay, borrowed
         posts = [entry for entry in facts.log if "post" in entry.effect]
         self.places: dict[str, At] = {post_uri(e.author, e.id): e.effect["post"][0] for e in posts}
         self.retracted = {
@@ -30,7 +33,17 @@ class Bodies:
                 seq = output["seq"]
                 last = self.facts.at_most(call.received) if call.method == "getBodies" else seq
                 self.replay.at(seq, partial(self.check_served, call, body, seq, last))
+            for body in [*output.get("bodies", []), *output.get("posts", [])]:
+                if "uri" in body:
+                    self.check_own(
+                        describe(call), body["uri"], body.get("bytes") or body.get("body")
+                    )
         self.check_feeds()
+
+    def check_own(self, where: str, uri: str, body: bytes | None) -> None:
+        if body is not None:
+            own = (uri, cid_of(body).value) not in self.borrowed
+            self.facts.expect(Promise.PRIVACY, own, "{}: {} has a borrowed text", where, uri)
 
     def check_served(self, call: Call, body: Map, seq: int, last: int) -> None:
         """`getBodies` states the number at which it began, and may give what was saved since."""
@@ -69,11 +82,24 @@ class Bodies:
         _, fields = choice(edit.action)
         pinned = fields.get("content", {}).get("cid") == cid_of(body)
         self.facts.expect(Promise.VIEWS, pinned, "{}: entry {} has another's body", where, seq)
+        self.check_own(where, post_uri(edit.author, edit.id), body)
         if retracted := self.retracted.get(fields.get("post", edit.id)):
             what = (
                 "{} has the body of entry {}, though that server had passed on its retraction, {}"
             )
             self.facts.expect(Promise.RETRACTION, retracted > before, what, where, seq, retracted)
+
+
+def borrowed_texts(history: History) -> set[tuple[str, bytes]]:
+    """The URI and CID of each post that pins a text which was written for an earlier one."""
+    written, borrowed = set(), set()
+    for edit in history.edits:
+        if "post" in edit.action:
+            cid = edit.action["post"]["content"]["cid"].value
+            if cid in written:
+                borrowed.add((post_uri(edit.author, edit.id), cid))
+            written.add(cid)
+    return borrowed
 
 
 def forbidden_texts(history: History) -> dict[bytes, str]:

@@ -292,9 +292,7 @@ class Decision:
         fields, roles = self.fields, self.core["roles"]
         if self.name == "assignRole":
             number, assigned = self.numbered("role")
-            self.may_give(assigned["spec"]) if fields["on"] else self.outrank(
-                assigned["spec"]["rank"]
-            )
+            self.may_give(assigned["spec"])
             member = self.current_member()
             if fields["member"] != self.edit.author:
                 self.outrank(self.rank(fields["member"]))

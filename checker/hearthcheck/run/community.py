@@ -112,7 +112,7 @@ class Community:
         self, device: Device, action: str, after: bytes | None = None, **fields: object
     ) -> Draft:
         random, body, digits = self.random, None, self.random.randbytes(16).hex()
-        if action in ("post", "revise"):
+        if action in ("post", "revise") and "content" not in fields:
             filler = "." * (random.randrange(20_000) if random.random() < 0.01 else 40)
             body = record(MARKER + digits + filler, random.randbytes(16))
             fields["content"] = {"cid": cid_of(body), "size": len(body)}
@@ -239,10 +239,18 @@ class Community:
             parent = replied.id
             if self.random.random() < 0.9:
                 channel = replied.action["post"]["channel"]
+        if self.random.random() < 0.01 and (borrowed := self.someones_content()):
+            return self.write(device, "post", channel=channel, content=borrowed)
         draft = self.write(device, "post", channel=channel, parent=parent)
         if self.random.random() < 0.1:
             self.made["post"].append(draft.edit)
         return draft
+
+    def someones_content(self) -> Map | None:
+        """What a recent post in any group pins, for a wrapper that tries to borrow its text."""
+        edit = self.random.choice(self.world.history.edits[-100:])
+        content: Map | None = edit.action.get("post", {}).get("content")
+        return content
 
     def moderate(self, device: Device, action: str, post: bytes) -> Draft:
         random = self.random

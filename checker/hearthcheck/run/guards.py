@@ -9,7 +9,7 @@ from ..history import Observation
 from ..model.formats import Device, Map, base32, encode
 from .cluster import Cluster, Stuck
 from .community import Community
-from .connection import World
+from .connection import Caller, World
 from .writers import seal
 
 QUERIES: dict[str, Map] = {
@@ -55,6 +55,19 @@ async def try_http(world: World, server: str, private: Community) -> None:
             async with request as response:
                 what = f"{server} answered {method} with {response.status} to {who}"
                 observe(world, response.status in wanted, what)
+
+
+async def try_verdicts(world: World, server: str, private: Community) -> None:
+    """Showing one run gives no right to the verdicts on others."""
+    apart = World(world.session, urls=world.urls)
+    stranger = Community(apart, Random(), Device.root(secrets.token_bytes(32)), size=0)
+    stranger.group = private.group
+    run = seal([stranger.write(stranger.owner.root, "leave")])
+    async with apart.connect(server) as line:
+        ids = [private.made["found"][0].id]
+        call = await line.call(Caller(), "getVerdicts", private.group, ids=ids, runs=[run])
+    told = call.output and call.output["verdicts"]
+    observe(world, not told, f"{server} told a stranger {told}")
 
 
 async def try_founding(world: World, server: str) -> None:
