@@ -39,6 +39,7 @@ def parser() -> argparse.ArgumentParser:
             "--hearth", type=Path, default=os.environ.get("HEARTH"), help="the binary"
         )
         mode.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+        mode.add_argument("--spares", type=int, default=0, help="nodes beyond the replicas")
         mode.add_argument("--shards", type=int, default=shards)
         mode.add_argument("--fault", action="append", default=[], help="only this one; repeatable")
     long.add_argument("--seconds", type=float, default=300)
@@ -67,7 +68,7 @@ def make_history(options: argparse.Namespace, folder: Path) -> History:
         plan = Plan(seed, rate, options.fault or SHORT, lengths=(0.5, 1.5))
     else:
         plan = Plan(seed, rate, options.fault, (0.3, 1, 2, 3, 6, 12), options.seconds)
-    plan.replicas, plan.shards = options.replicas, options.shards
+    plan.replicas, plan.spares, plan.shards = options.replicas, options.spares, options.shards
     return asyncio.run(run_own(plan, options.hearth.resolve(), folder / "cluster"))
 
 

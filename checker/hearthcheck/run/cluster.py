@@ -118,9 +118,9 @@ class Cluster:
         self._numbers = count(1)
         self._relay_ports = free_ports(f"{self._network}.254", 2)
 
-    async def found(self, replicas: int, shards: int, founder: str) -> None:
+    async def found(self, size: int, replicas: int, shards: int, founder: str) -> None:
         self.replicas = replicas
-        self.nodes = [await self._plan_node() for _ in range(replicas)]
+        self.nodes = [await self._plan_node() for _ in range(size)]
         nodes = [f"--node={node.addresses}" for node in self.nodes]
         sizes = [f"--replicas={replicas}", f"--shards={shards}"]
         await self.run(

@@ -59,6 +59,9 @@ class Faults:
             "wipe": partial(self.forget, wipe),
             "old-copy": partial(self.forget, restore_copy),
             "roll-back": partial(self.forget, roll_back),
+            "damage": partial(self.forget, self.damage),
+            "wipe-flap": self.wipe_and_flap,
+            "move-flap": self.move_and_flap,
             "wipe-witness": partial(self.forget_as_witness, wipe),
             "old-copy-witness": partial(self.forget_as_witness, restore_copy),
             "move-all": self.move_all,
@@ -169,12 +172,38 @@ class Faults:
 
     async def forget(self, harm: Harm) -> None:
         nodes = self.minority()
-        if harm is not wipe:
+        if harm in (restore_copy, roll_back):
             await self.take_images(nodes)
             await self.hold()
         async with self.down(nodes):
             for node in nodes:
                 harm(node)
+
+    def damage(self, node: Node) -> None:
+        """Flips a bit in the part of some file that is in use."""
+        files = sorted(file for file in node.data.rglob("*") if file.is_file())
+        used = {file: len(file.read_bytes().rstrip(b"\0")) for file in files}
+        file = self.random.choice([file for file in files if used[file]])
+        content, place = bytearray(file.read_bytes()), self.random.randrange(used[file])
+        log.info("  flip a bit of byte %d in %s", place, file)
+        content[place] ^= 1
+        file.write_bytes(content)
+
+    async def wipe_and_flap(self) -> None:
+        await self.forget(wipe)
+        await self.flap()
+
+    async def move_and_flap(self) -> None:
+        """Shards move to a new node and off an old one, and both moves are interrupted."""
+        old = self.random.choice(self.cluster.nodes)
+        await self.cluster.add_node()
+        await self.flap()
+        await self.cluster.settle()
+        await self.cluster.operate("drain", "--no-wait", str(old.number))
+        await self.flap()
+        await self.cluster.settle()
+        await self.cluster.remove_node(old)
+        await self.cluster.restart_relays()
 
     async def forget_as_witness(self, harm: Harm) -> None:
         """A bare majority saves edits. One of it forgets them, and meets those who never knew."""

@@ -46,6 +46,8 @@ class Plan:
     seconds: float = 0
     """Rounds go on for this long. With 0 there is exactly one."""
     replicas: int = 3
+    spares: int = 0
+    """How many more nodes there are than replicas."""
     shards: int = 4
 
 
@@ -80,7 +82,9 @@ async def run_own(plan: Plan, hearth: Path, folder: Path) -> History:
                     return
 
         try:
-            await cluster.found(plan.replicas, plan.shards, founder.author)
+            await cluster.found(
+                plan.replicas + plan.spares, plan.replicas, plan.shards, founder.author
+            )
             communities = await load(world, random, founder, plan.rate, strike)
             await look_at_disks(cluster, communities)
             await guards.try_admin(cluster, communities[0].group)
