@@ -131,6 +131,11 @@ def a_frame_has_a_bad_signature(history: History) -> None:
 
 
 @breaks(Promise.SIGNED)
+def a_signing_key_has_no_warrant(history: History) -> None:
+    frames_of(last_feed(history))[0][1]["header"]["by"]["serial"] += 1
+
+
+@breaks(Promise.SIGNED)
 def a_proof_is_cut_short(history: History) -> None:
     for call in history.calls:
         if call.final and call.output and "proof" in call.output:
@@ -193,6 +198,14 @@ def a_retracted_body_is_fed_to_a_later_reader(history: History) -> None:
     frame = {**frame, "sections": [{**section, "bodies": bodies} for section in frame["sections"]]}
     later = first.sent + 1000
     history.feeds.append(replace(first, sent=later, messages=[(later, "frame", frame)]))
+
+
+@breaks(Promise.RETRACTION)
+def a_retracted_posts_attachment_is_fetched(history: History) -> None:
+    call, output = last_read(history, "getParts")
+    post = retracted_post(history)
+    call.input["post"] = {"uri": post["uri"], "cid": post["cid"]}
+    output["parts"] = [{"bytes": b"part"}]
 
 
 @breaks(Promise.ERASURE)

@@ -2,9 +2,11 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from functools import partial
 from itertools import accumulate
+
+from cbor2 import CBORTag
 
 from ..history import Call, History
 from ..model.formats import Map, choice, cid_of, decode, post_uri
@@ -12,6 +14,9 @@ from ..model.state import At
 from .facts import Facts, describe, frames_of, header
 from .replay import Replay
 from .report import Promise
+
+SLOW_CALLS = ("getBodies", "getParts")
+"""These state the number at which they began, and may give what was saved since."""
 
 
 class Bodies:
@@ -21,6 +26,7 @@ class Bodies:
         self.facts, self.replay, self.borrowed = facts, replay, borrowed
         posts = [entry for entry in facts.log if "post" in entry.effect]
         self.places: dict[str, At] = {post_uri(e.author, e.id): e.effect["post"][0] for e in posts}
+        self.uris = {tuple(at): uri for uri, at in self.places.items()}
         self.retracted = {
             retraction["post"]: entry.seq
             for entry in facts.log
@@ -29,32 +35,41 @@ class Bodies:
 
     def plan(self) -> None:
         for call, output in self.facts.replies:
-            for body in output.get("bodies", []):
-                seq = output["seq"]
-                last = self.facts.at_most(call.received) if call.method == "getBodies" else seq
-                self.replay.at(seq, partial(self.check_served, call, body, seq, last))
-            for body in [*output.get("bodies", []), *output.get("posts", [])]:
-                if "uri" in body:
-                    self.check_own(
-                        describe(call), body["uri"], body.get("bytes") or body.get("body")
-                    )
+            seq = output["seq"]
+            last = self.facts.at_most(call.received) if call.method in SLOW_CALLS else seq
+            for uri, cid in self.served(call, output):
+                self.check_own(describe(call), uri, cid)
+                self.replay.at(seq, partial(self.check_served, call, uri, cid, seq, last))
         self.check_feeds()
 
-    def check_own(self, where: str, uri: str, body: bytes | None) -> None:
-        if body is not None:
-            own = (uri, cid_of(body).value) not in self.borrowed
-            self.facts.expect(Promise.PRIVACY, own, "{}: {} has a borrowed text", where, uri)
+    def served(self, call: Call, output: Map) -> Iterator[tuple[str, CBORTag]]:
+        """The versions of posts of which a reply holds the record or a part."""
+        for body in output.get("bodies", []):
+            yield body.get("uri") or self.uris.get(tuple(body["at"]), ""), cid_of(body["bytes"])
+        for post in output.get("posts", []):
+            if "body" in post:
+                yield post["uri"], cid_of(post["body"])
+        for part in output.get("parts", []):
+            if "bytes" in part:
+                self.facts.report.seen["parts"] += 1
+                asked = cid_of(part["bytes"]) in call.input["parts"]
+                self.facts.expect(Promise.VIEWS, asked, "{} gave another part", describe(call))
+                yield call.input["post"]["uri"], call.input["post"]["cid"]
 
-    def check_served(self, call: Call, body: Map, seq: int, last: int) -> None:
-        """`getBodies` states the number at which it began, and may give what was saved since."""
-        state, at = self.replay.state, body.get("at") or self.places.get(body["uri"])
+    def check_own(self, where: str, uri: str, cid: CBORTag) -> None:
+        own = (uri, cid.value) not in self.borrowed
+        self.facts.expect(Promise.PRIVACY, own, "{}: {} has a borrowed text", where, uri)
+
+    def check_served(self, call: Call, uri: str, cid: CBORTag, seq: int, last: int) -> None:
+        """The version could be shown at some number from `seq` to `last`."""
+        state, at = self.replay.state, self.places.get(uri)
         post = state.post(at) if at and at[1] < state.count(at[0]) else None
-        shown = post and post["status"] == "available" and post["cid"] == cid_of(body["bytes"])
+        shown = post and post["status"] == "available" and post["cid"] == cid
         if not shown and seq < last:
-            self.replay.at(seq + 1, partial(self.check_served, call, body, seq + 1, last))
+            self.replay.at(seq + 1, partial(self.check_served, call, uri, cid, seq + 1, last))
             return
         what = "{} gave a body for {}"
-        self.facts.expect(Promise.RETRACTION, shown, what, describe(call), post or body["uri"])
+        self.facts.expect(Promise.RETRACTION, shown, what, describe(call), post or uri)
 
     def check_feeds(self) -> None:
         """A server that has passed on a retraction gives no later follower the post's body."""
@@ -82,7 +97,7 @@ class Bodies:
         _, fields = choice(edit.action)
         pinned = fields.get("content", {}).get("cid") == cid_of(body)
         self.facts.expect(Promise.VIEWS, pinned, "{}: entry {} has another's body", where, seq)
-        self.check_own(where, post_uri(edit.author, edit.id), body)
+        self.check_own(where, post_uri(edit.author, edit.id), cid_of(body))
         if retracted := self.retracted.get(fields.get("post", edit.id)):
             what = (
                 "{} has the body of entry {}, though that server had passed on its retraction, {}"

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 
 from ..history import Call, Feed, History, Request
-from ..model.formats import Map, decode, labelled, verifies
+from ..model.formats import Map, decode, host_signed
 from ..model.state import Entry
 from .report import Promise, Report
 
@@ -73,8 +73,7 @@ class Facts:
     def open(self, label: str, signed: Map, request: Request) -> Map:
         """Checks a signed object's signature and group, and decodes it."""
         content: Map = decode(signed["bytes"])
-        sound = verifies(self.host, labelled(label, signed["bytes"]), signed["sig"])
-        sound = sound and content["group"] == self.group
+        sound = host_signed(self.host, label, signed) and content["group"] == self.group
         self.expect(Promise.SIGNED, sound, "{}: a bad {} signature", describe(request), label)
         return content
 

@@ -53,8 +53,9 @@ def cid_of(body: bytes) -> cbor2.CBORTag:
     return cbor2.CBORTag(42, b"\x00\x01\x71\x12\x20" + sha256(body))
 
 
-def record(text: str, salt: bytes) -> bytes:
-    return encode({"$type": "example.hearth.post", "salt": salt, "text": text})
+def record(text: str, salt: bytes, attachments: list[Map] | None = None) -> bytes:
+    fields = present(salt=salt, text=text, attachments=attachments)
+    return encode({"$type": "example.hearth.post", **fields})
 
 
 def post_uri(owner: str, post: bytes) -> str:
@@ -81,6 +82,16 @@ def verifies(key: bytes, digest: bytes, signature: bytes) -> bool:
     except BadSignatureError:
         return False
     return True
+
+
+def host_signed(host: bytes, label: str, signed: Map) -> bool:
+    """Whether the host's key signed this, or a key that it warranted."""
+    key = host
+    if by := signed.get("by"):
+        key = by["key"]
+        if not verifies(host, labelled("warrant", by["serial"].to_bytes(4), key), by["sig"]):
+            return False
+    return verifies(key, labelled(label, signed["bytes"]), signed["sig"])
 
 
 @dataclass(frozen=True)

@@ -7,9 +7,10 @@ from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any
 
-from .formats import Map, choice, did_of, labelled, verifies
+from .formats import Map, choice, labelled, verifies
 from .state import (
     HIDDEN,
+    MINUTE_MS,
     REACTIONS,
     RETRACTED,
     REVISION,
@@ -31,13 +32,14 @@ OWNER_RANK = 1 << 16
 NAMING_FIELDS = ("channel", "role", "invite", "post", "parent", "below", "replaces")
 NEVER_WAIT = ("retract", "abandon", "revokeKey")
 PERMISSIONS = {
-    "profile": ("setProfile",),
-    "invite": ("createInvite", "revokeInvite"),
-    "channels": ("createChannel", "renameChannel", "closeChannel"),
+    "profile": ("setProfile", "setDoor"),
+    "invite": ("createInvite", "revokeInvite", "approve"),
+    "channels": ("createChannel", "renameChannel", "closeChannel", "limitChannel"),
     "roles": ("createRole", "changeRole", "assignRole"),
     "remove": ("remove", "timeout"),
     "ban": ("ban",),
-    "hide": ("hide",),
+    "hide": ("hide", "banAndHide"),
+    "announce": (),
     "pin": ("pin", "movePin", "unpin"),
 }
 NEEDS = {action: name for name, actions in PERMISSIONS.items() for action in actions}
@@ -68,7 +70,7 @@ class Rejected(Exception):
 
 
 class Waiting(Exception):
-    """The edit names one that has no verdict yet."""
+    """The edit gets a retry: it names one that has no verdict, or its turn has not come."""
 
 
 def refuse_if(condition: object, reason: str, cause: int | None = None) -> None:
@@ -85,6 +87,8 @@ class Group:
         self.numbers: dict[str, int] = {}
         self.bars: dict[tuple[str, str, bytes], int | None] = {}
         """By action, author and target: the entry that set the bar, if it was saved."""
+        self.turns: dict[tuple[str, int], int] = {}
+        """By author and channel: when they last posted under slow mode."""
 
     def apply(self, entry: Entry) -> None:
         self.state.apply(entry)
@@ -92,6 +96,9 @@ class Group:
         match choice(entry.effect):
             case "found", _:
                 self.numbers[entry.author] = 0
+            case "post", [[channel, _], *_] if self.state.core["channels"][channel]["slow"]:
+                if "announce" not in self.permissions(entry.author):
+                    self.turns[entry.author, channel] = entry.time
             case "standing", effect:
                 self.numbers[effect["did"]] = effect["member"]
             case name, {"post": target} | {"edit": target} | {"key": target} if name in NEVER_WAIT:
@@ -105,6 +112,17 @@ class Group:
 
     def is_member(self, did: str) -> bool:
         return bool(self.member(did)[STANDING] == "active")
+
+    def is_owner(self, did: str) -> bool:
+        return bool(self.numbers.get(did) == self.state.core["owner"])
+
+    def specs(self, did: str) -> list[Map]:
+        return [self.state.core["roles"][role]["spec"] for role in self.member(did)[ROLES]]
+
+    def permissions(self, did: str) -> set[str]:
+        if self.is_owner(did):
+            return set(PERMISSIONS)
+        return {name for spec in self.specs(did) for name in spec["permissions"]}
 
     def decide(self, edit: Edit, time: int, rejected: Container[bytes]) -> Map:
         """The edit's effect now. Raises `Rejected` or `Waiting` if it has none."""
@@ -133,17 +151,18 @@ class Decision:
         if not all(self.decided(named) for named in [edit.after, *edit.names()] if named):
             raise Waiting
         refuse_if(self.me[STANDING] == "banned", "banned", self.me[SINCE])
-        if name == "join":
-            refuse_if(self.me[STANDING] == "active", "no_change", self.me[SINCE])
-        else:
+        requested = self.me[STANDING] == "requested"
+        if name in ("join", "requestJoin"):
+            there = self.me[STANDING] == "active" or (requested and name == "requestJoin")
+            refuse_if(there, "no_change", self.me[SINCE])
+        elif not (requested and name == "leave"):
+            refuse_if(requested, "awaiting_approval", self.me[SINCE])
             refuse_if(self.me[STANDING] != "active", "not_member", self.me[SINCE])
             until, cause = self.me[TIMEOUT] or (0, None)
             refuse_if(until > self.time and name != "leave", "timed_out", cause)
         refuse_if(any(named in self.rejected for named in edit.names()), "dependency_rejected")
         if name in NEEDS:
-            refuse_if(
-                NEEDS[name] not in self.permissions(), "not_permitted", self.me[ROLES_CHANGED]
-            )
+            self.need(NEEDS[name])
         match NEEDS.get(name):
             case "channels":
                 return self.on_channels()
@@ -153,6 +172,10 @@ class Decision:
                 return self.on_members()
             case "pin":
                 return self.on_lists()
+            case _ if name == "banAndHide":
+                return self.on_members()
+            case _ if name in ("setDoor", "join", "requestJoin", "approve"):
+                return self.at_the_door()
             case _ if name in ("post", "revise", "react", "hide"):
                 return self.on_posts()
             case _:
@@ -165,28 +188,21 @@ class Decision:
         bar = (action, self.edit.author, target)
         refuse_if(bar in self.group.bars, reason, self.group.bars.get(bar))
 
-    def is_owner(self, did: str) -> bool:
-        return bool(self.group.numbers.get(did) == self.core["owner"])
-
-    def specs(self, did: str) -> list[Map]:
-        return [self.core["roles"][role]["spec"] for role in self.group.member(did)[ROLES]]
-
-    def permissions(self) -> set[str]:
-        if self.is_owner(self.edit.author):
-            return set(PERMISSIONS)
-        return {name for spec in self.specs(self.edit.author) for name in spec["permissions"]}
+    def need(self, permission: str) -> None:
+        lacking = permission not in self.group.permissions(self.edit.author)
+        refuse_if(lacking, "not_permitted", self.me[ROLES_CHANGED])
 
     def rank(self, did: str) -> int:
-        ranks = [spec["rank"] for spec in self.specs(did)]
-        return OWNER_RANK if self.is_owner(did) else max(ranks, default=0)
+        ranks = [spec["rank"] for spec in self.group.specs(did)]
+        return OWNER_RANK if self.group.is_owner(did) else max(ranks, default=0)
 
     def outrank(self, rank: int) -> None:
         refuse_if(rank >= self.rank(self.edit.author), "not_permitted")
 
     def may_give(self, spec: Map) -> None:
         self.outrank(spec["rank"])
-        lacking = set(spec["permissions"]) - self.permissions()
-        refuse_if(lacking, "not_permitted", self.me[ROLES_CHANGED])
+        for permission in spec["permissions"]:
+            self.need(permission)
 
     def current_member(self) -> int:
         did = self.fields["member"]
@@ -214,7 +230,9 @@ class Decision:
     def shown_mark(self, at: At) -> Row:
         mark = self.state.mark(at)
         refuse_if(mark[RETRACTED], "retracted", mark[RETRACTED])
-        refuse_if(mark[HIDDEN], "hidden", mark[HIDDEN])
+        owner = self.group.saved[self.fields["post"]].author
+        hiding = mark[HIDDEN] or self.state.hiding_ban(owner)
+        refuse_if(hiding, "hidden", hiding)
         return mark
 
     def replacing(self, version: Map) -> None:
@@ -229,7 +247,6 @@ class Decision:
         author, fields = self.edit.author, self.fields
         is_member = self.group.is_member(author)
         if self.name == "revokeKey":
-            refuse_if(did_of(self.edit.key) != author, "not_permitted")
             self.barred("revokeKey", fields["key"], "no_change")
             refuse_if(author not in self.group.numbers, "not_member")
             return self.edit.action
@@ -254,32 +271,63 @@ class Decision:
                 self.replacing(self.core["profileVersion"])
                 return {"profile": {"profile": fields["profile"]}}
             case "handOver":
-                refuse_if(not self.is_owner(author), "not_permitted")
+                refuse_if(not self.group.is_owner(author), "not_permitted")
                 member = self.current_member()
                 refuse_if(fields["member"] == author, "no_change")
                 return {"owner": {"member": member}}
-            case "join" if self.core["profile"]["open"]:
-                return self.standing(author, "active")
-            case "join":
-                refuse_if("invitation" not in fields, "invite_required")
-                shown = fields["invitation"]
-                invite = find(self.core["invites"], "id", shown["invite"])
-                refuse_if(not invite or invite["expires"] <= self.time, "invite_invalid")
-                signed = labelled("invite", self.edit.group, author.encode())
-                refuse_if(not verifies(invite["key"], signed, shown["sig"]), "invite_invalid")
-                return self.standing(author, "active", invite["id"])
+            case "setName":
+                refuse_if(self.state.name(author) == fields["name"], "no_change")
+                return {"name": fields}
             case "leave":
-                refuse_if(self.is_owner(author), "not_permitted")
+                refuse_if(self.group.is_owner(author), "not_permitted")
                 return self.standing(author, "left")
             case "revokeInvite":
                 refuse_if(not find(self.core["invites"], "id", fields["invite"]), "invite_invalid")
         return self.edit.action
+
+    def at_the_door(self) -> Map:
+        author, fields, door = self.edit.author, self.fields, self.core["door"]
+        if self.name == "setDoor":
+            old = {"approval": door["approval"], "joinsPerMinute": door["joinsPerMinute"]}
+            refuse_if(old | fields == old, "no_change")
+            return {"door": old | fields}
+        if self.name == "approve":
+            row = self.group.member(fields["member"])
+            refuse_if(row[STANDING] != "requested", "no_such_member", row[SINCE])
+            return self.standing(fields["member"], "active" if fields["on"] else "removed")
+        invite = None
+        if self.name == "requestJoin":
+            refuse_if(not door["approval"], "not_permitted")
+        elif door["approval"] or not self.core["profile"]["open"]:
+            needed = "approval_required" if door["approval"] else "invite_required"
+            refuse_if("invitation" not in fields, needed)
+            invite = self.invite(fields["invitation"])
+        limit, recent = door["joinsPerMinute"], door["recent"]
+        if 0 < limit <= len(recent) and self.time < recent[-limit] + MINUTE_MS:
+            raise Waiting
+        return self.standing(author, "active" if self.name == "join" else "requested", invite)
+
+    def invite(self, shown: Map) -> bytes:
+        invite = find(self.core["invites"], "id", shown["invite"])
+        refuse_if(not invite or invite["expires"] <= self.time, "invite_invalid")
+        signed = labelled("invite", self.edit.group, self.edit.author.encode())
+        refuse_if(not verifies(invite["key"], signed, shown["sig"]), "invite_invalid")
+        return bytes(invite["id"])
 
     def on_channels(self) -> Map:
         channels = self.core["channels"]
         number, channel = len(channels), None
         if self.name != "createChannel":
             number, channel = self.open_channel()
+            if self.name == "limitChannel":
+                old = {
+                    "channel": number,
+                    "readOnly": bool(channel["readOnly"]),
+                    "slow": channel["slow"],
+                }
+                new = old | self.fields | {"channel": number}
+                refuse_if(new == old, "no_change")
+                return {"limitChannel": new}
             if self.name == "closeChannel":
                 return {"closeChannel": {"channel": number}}
             self.replacing(channel["version"])
@@ -311,6 +359,11 @@ class Decision:
 
     def on_members(self) -> Map:
         did = self.fields["member"]
+        if self.name == "banAndHide":
+            self.need("ban")
+            self.outrank(self.rank(did))
+            refuse_if(self.state.hiding_ban(did), "no_change", self.state.hiding_ban(did))
+            return {"standing": self.standing(did, "banned")["standing"] | {"hides": True}}
         if self.name == "ban":
             self.outrank(self.rank(did))
             row = self.group.member(did)
@@ -343,9 +396,14 @@ class Decision:
         fields = self.fields
         content: Any = fields.get("content")
         if self.name == "post":
-            channel, _ = self.open_channel()
+            channel, limits = self.open_channel()
+            bound = "announce" not in self.group.permissions(self.edit.author)
+            refuse_if(bound and limits["readOnly"], "read_only", limits["readOnly"])
             parent = self.at("parent") if "parent" in fields else [channel, None]
             refuse_if(parent[0] != channel, "wrong_target")
+            turn = self.group.turns.get((self.edit.author, channel), 0)
+            if bound and self.time < turn + limits["slow"] * 1000:
+                raise Waiting
             place = [channel, self.state.count(channel)]
             return {"post": [place, content["cid"], content["size"], parent[1]]}
         at = self.at()

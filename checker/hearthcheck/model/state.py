@@ -5,12 +5,20 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-from .formats import Map, choice, encode, labelled, post_uri, present
+from .formats import Map, choice, encode, labelled, post_uri, present, sha256
 from .roots import state_root
 
 ROWS = 64
 REACTORS = 1024
 UNPINNED_PLACES = 500
+NAME_PAGES = 1024
+AUDIT_ENTRIES = 256
+AUDIT_PAGES = 4096
+MINUTE_MS = 60_000
+AUDITED = (
+    "profile", "owner", "door", "createInvite", "revokeInvite", "channel", "closeChannel",
+    "limitChannel", "role", "assignRole", "timeout", "hide",
+)  # fmt: skip
 
 Row = list[Any]
 At = Sequence[int]
@@ -35,6 +43,9 @@ class Kind(IntEnum):
     TIMELINE = 3
     MARKS = 4
     REACTORS = 5
+    NAMES = 6
+    AUDIT = 7
+    AUDIT_INDEX = 8
 
 
 def path(kind: Kind, channel: int = 0, row: int = 0, part: int = 0) -> bytes:
@@ -44,6 +55,10 @@ def path(kind: Kind, channel: int = 0, row: int = 0, part: int = 0) -> bytes:
 def find(rows: Sequence[Any], field: str | int, value: object) -> Any:
     """The first row whose `field` has this value, or None."""
     return next((row for row in rows if row[field] == value), None)
+
+
+def names_path(did: str) -> bytes:
+    return path(Kind.NAMES, row=int.from_bytes(sha256(did.encode())[:2]) % NAME_PAGES)
 
 
 def new_mark(index: int) -> Row:
@@ -80,11 +95,20 @@ class State:
         rows: Row = self._pages.get(path(Kind.REACTORS, at[0], at[1], member // REACTORS), [])
         return rows
 
+    def name(self, did: str) -> str:
+        names: dict[str, str] = dict(self._pages.get(names_path(did), []))
+        return names.get(did, "")
+
+    def hiding_ban(self, did: str) -> int | None:
+        ban = find(self.core["hidden"], "did", did)
+        return int(ban["seq"]) if ban else None
+
     def post(self, at: At) -> Map:
         """The post as `getPosts` shows it, but `available` stands for `unavailable` too."""
         timeline = self._pages[path(Kind.TIMELINE, at[0], at[1] // ROWS)]
         seq, time, post, owner, cid, _, parent = timeline[at[1] % ROWS]
         _, retracted, hidden, revision, replies, reactions = self.mark(at)
+        hidden = hidden or self.hiding_ban(owner)
         return present(
             uri=post_uri(owner, post),
             cid=revision[1] if revision else cid,
@@ -100,7 +124,14 @@ class State:
 
     def apply(self, entry: Entry) -> None:
         name, effect = choice(entry.effect)
+        if name in AUDITED or (name == "standing" and effect["did"] != entry.author):
+            self._audit(entry)
         match name:
+            case "name":
+                rows = self._touch(names_path(entry.author))
+                rows[:] = [row for row in rows if row[DID] != entry.author]
+                if effect["name"]:
+                    insort(rows, [entry.author, effect["name"]])
             case "post" | "revise" | "react" | "hide" | "retract":
                 self._change_post(entry, name, effect)
             case "standing" | "assignRole" | "timeout":
@@ -122,16 +153,36 @@ class State:
             insort(marks, new_mark(at[1]))
         return self.mark(at)
 
+    def _audit(self, entry: Entry) -> None:
+        page = entry.seq // AUDIT_ENTRIES
+        self._touch(path(Kind.AUDIT, row=page)).append(list(entry))
+        index = self._touch(path(Kind.AUDIT_INDEX, row=page // AUDIT_PAGES))
+        if page not in index:
+            index.append(page)
+
     def _change_core(self, entry: Entry, name: str, effect: Map) -> None:
         core = self._touch(path(Kind.CORE))
         version = {"id": entry.id, "seq": entry.seq}
         match name:
             case "found":
                 core.update(effect, profileVersion=version, owner=0, known=1, active=1)
-                core.update(channels=[], roles=[], invites=[], lists=[])
+                core.update(channels=[], roles=[], invites=[], lists=[], hidden=[])
+                core["door"] = {
+                    "approval": False,
+                    "joinsPerMinute": 0,
+                    "recent": [],
+                    "requests": [],
+                }
                 self._touch(path(Kind.MEMBERS)).append([entry.author, "active", 1, [], None, None])
             case "profile":
                 core.update(effect, profileVersion=version)
+            case "door":
+                core["door"].update(effect)
+                if not effect["joinsPerMinute"]:
+                    core["door"]["recent"] = []
+            case "limitChannel":
+                read_only = entry.seq if effect["readOnly"] else None
+                core["channels"][effect["channel"]].update(readOnly=read_only, slow=effect["slow"])
             case "owner":
                 core["owner"] = effect["member"]
             case "createInvite":
@@ -141,7 +192,9 @@ class State:
                 core["invites"].remove(find(core["invites"], "id", effect["invite"]))
             case "channel":
                 if effect["channel"] == len(core["channels"]):
-                    core["channels"].append({"id": entry.id, "closed": None})
+                    core["channels"].append(
+                        {"id": entry.id, "closed": None, "readOnly": None, "slow": 0}
+                    )
                 core["channels"][effect["channel"]].update(name=effect["name"], version=version)
             case "closeChannel":
                 core["channels"][effect["channel"]]["closed"] = entry.seq
@@ -165,13 +218,30 @@ class State:
             row[ROLES_CHANGED] = entry.seq
         else:
             row[STANDING:TIMEOUT] = [effect["to"], entry.seq, [], None]
-            core = self._touch(path(Kind.CORE))
-            core["known"] += effect["from"] is None
-            core["active"] += (effect["to"] == "active") - (effect["from"] == "active")
-            if invite := find(core["invites"], "id", effect["invite"]):
-                invite["uses"] -= 1
-                if invite["uses"] == 0:
-                    core["invites"].remove(invite)
+            self._note_standing(entry, effect)
+
+    def _note_standing(self, entry: Entry, effect: Map) -> None:
+        core, did = self._touch(path(Kind.CORE)), effect["did"]
+        core["known"] += effect["from"] is None
+        core["active"] += (effect["to"] == "active") - (effect["from"] == "active")
+        if invite := find(core["invites"], "id", effect["invite"]):
+            invite["uses"] -= 1
+            if invite["uses"] == 0:
+                core["invites"].remove(invite)
+        core["hidden"] = [ban for ban in core["hidden"] if ban["did"] != did]
+        if effect.get("hides"):
+            insort(core["hidden"], {"did": did, "seq": entry.seq}, key=lambda ban: ban["did"])
+        door = core["door"]
+        door["requests"] = [request for request in door["requests"] if request["did"] != did]
+        if effect["to"] == "requested":
+            door["requests"].append({"did": did, "time": entry.time})
+        if (
+            door["joinsPerMinute"]
+            and did == entry.author
+            and effect["to"] in ("active", "requested")
+        ):
+            door["recent"] = [time for time in door["recent"] if time > entry.time - MINUTE_MS]
+            door["recent"].append(entry.time)
 
     def _change_list(self, entry: Entry, name: str, effect: Map) -> None:
         lists = self._touch(path(Kind.CORE))["lists"]

@@ -131,7 +131,7 @@ class Cluster:
         await self.settle()
         credentials = self.folder / "relay.toml"
         await self.run(
-            "relay", "credentials", f"--node={self.nodes[0].config}", f"--out={credentials}"
+            "relay", "credentials", f"--authority={self.folder}/authority", f"--out={credentials}"
         )
         await self.restart_relays()
 

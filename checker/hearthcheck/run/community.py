@@ -35,7 +35,8 @@ WEIGHTS = {
     "unpin": 8, "join": 25, "leave": 3, "remove": 3, "ban": 6, "timeout": 4, "assignRole": 8,
     "createRole": 1, "changeRole": 2, "createChannel": 2, "renameChannel": 2, "closeChannel": 1,
     "createInvite": 2, "revokeInvite": 1, "setProfile": 3, "revokeKey": 2, "abandon": 2,
-    "handOver": 1,
+    "handOver": 1, "setDoor": 2, "requestJoin": 8, "approve": 12, "setName": 8, "limitChannel": 3,
+    "banAndHide": 1,
 }  # fmt: skip
 
 
@@ -72,6 +73,8 @@ class Community:
         self.versions: dict[bytes, bytes] = {}
         self.closed: set[bytes] = set()
         self.invites: dict[bytes, Device] = {}
+        self.attachments: list[Map] = []
+        """What `getParts` takes, for each version that has one."""
         self.texts: dict[str, bytes] = {}
         """The edit that each text's digits belong to."""
 
@@ -111,11 +114,11 @@ class Community:
     def write(
         self, device: Device, action: str, after: bytes | None = None, **fields: object
     ) -> Draft:
-        random, body, digits = self.random, None, self.random.randbytes(16).hex()
+        random, digits = self.random, self.random.randbytes(16).hex()
+        bodies: list[bytes] = []
         if action in ("post", "revise") and "content" not in fields:
-            filler = "." * (random.randrange(20_000) if random.random() < 0.01 else 40)
-            body = record(MARKER + digits + filler, random.randbytes(16))
-            fields["content"] = {"cid": cid_of(body), "size": len(body)}
+            bodies = self.compose(MARKER + digits)
+            fields["content"] = {"cid": cid_of(bodies[0]), "size": len(bodies[0])}
         skew_s = random.choice([-86_400, 86_400]) if random.random() < 0.03 else 0
         created = int((time.time() + skew_s) * 1e6)
         chosen = {action: present(**fields)}
@@ -125,16 +128,30 @@ class Community:
         id = edit_id(self.group, device.key, device.author, encoded)
         edit = Edit(id, self.group, device.author, device.key, after, chosen)
         self.world.history.edits.append(edit)
-        if body is None:
+        if not bodies:
             return Draft(edit, device, encoded, None)
-        attached: Map = {"bytes": body}
+        flags = {}
         if random.random() < 0.05:
-            attached["uncached"] = True
+            flags["uncached"] = True
             self.world.history.uncached.append(id)
         uri = post_uri(device.author, chosen[action].get("post", id))
-        self.world.bodies[uri, cid_of(body).value] = {"uri": uri, **attached}
+        for body in bodies:
+            self.world.bodies[uri, cid_of(body).value] = {"uri": uri, "bytes": body, **flags}
+        if parts := [cid_of(part) for part in bodies[1:]]:
+            self.attachments.append(
+                {"post": {"uri": uri, "cid": cid_of(bodies[0])}, "parts": parts}
+            )
         self.texts[digits] = id
-        return Draft(edit, device, encoded, attached)
+        return Draft(edit, device, encoded, {"bytes": bodies[0], **flags})
+
+    def compose(self, text: str) -> list[bytes]:
+        """A record, and then the part of its attachment if it has one."""
+        random, salt = self.random, self.random.randbytes(16)
+        if random.random() < 0.9:
+            return [record(text + "." * (20_000 if random.random() < 0.005 else 40), salt)]
+        part = encode(text.encode())
+        file = {"name": "a.txt", "type": "text/plain", "size": len(text), "parts": [cid_of(part)]}
+        return [record(text, salt, [file]), part]
 
     def invite(self, device: Device, uses: int, lasts_s: float) -> Draft:
         secret = Device.root(self.random.randbytes(32))
@@ -220,7 +237,9 @@ class Community:
             case "join":
                 invites = [None, self.made["createInvite"][0].id, self.recent("createInvite").id]
                 return self.join(self.device(self.unsteady()), random.choice(invites))
-            case "leave":
+            case "setName":
+                return self.write(anyone, action, name=random.choice(["", "Ada", "Zoë"]))
+            case "leave" | "requestJoin":
                 return self.write(self.device(self.unsteady()), action)
             case "revokeKey":
                 member = self.unsteady()
@@ -273,10 +292,21 @@ class Community:
                     fields = {**random.choice(pinned), "below": None}
                 if pinned and action != "unpin" and random.random() < 0.7:
                     fields["below"] = random.choice(pinned)["post"]
-            case "remove":
+            case "setDoor":
+                fields = {"approval": random.choice([None, False, False, True])}
+                fields["joinsPerMinute"] = random.choice([None if fields["approval"] else 0, 1000])
+            case "approve":
+                fields = {"member": member, "on": random.random() < 0.8}
+            case "limitChannel" if spare_channels:
+                fields = {
+                    "channel": random.choice(spare_channels[-5:]),
+                    "slow": random.choice([0, 0, 1]),
+                }
+                fields["readOnly"] = random.choice([None, False, True])
+            case "remove" | "banAndHide":
                 fields = {"member": member}
             case "ban":
-                fields = {"member": member, "on": random.random() < 0.25}
+                fields = {"member": member, "on": random.random() < 0.1}
             case "timeout":
                 fields = {
                     "member": member,

@@ -5,7 +5,7 @@ import logging
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from itertools import permutations
 from pathlib import Path
@@ -55,6 +55,7 @@ class Faults:
             "kill-all": self.kill_all,
             "kill-majority": self.kill_majority,
             "pause-majority": self.pause_majority,
+            "wake-alone": self.wake_alone,
             "cut-all": self.cut_all,
             "wipe": partial(self.forget, wipe),
             "old-copy": partial(self.forget, restore_copy),
@@ -66,6 +67,7 @@ class Faults:
             "old-copy-witness": partial(self.forget_as_witness, restore_copy),
             "move-all": self.move_all,
             "replace-node": self.replace_node,
+            "replace-key": self.replace_key,
             "kill-relay": self.kill_relay,
             "pause-relay": self.pause_relay,
         }
@@ -164,6 +166,24 @@ class Faults:
     async def pause_majority(self) -> None:
         async with self.paused(self.others(self.minority())):
             await self.outage()
+
+    async def wake_alone(self) -> None:
+        """A minority sleeps through others' writes, and wakes when nobody can tell it so."""
+        sleepers = self.minority()
+        async with AsyncExitStack() as others:
+            async with self.paused(sleepers):
+                await asyncio.sleep(1.5)
+                await self.hold()
+                await others.enter_async_context(self.paused(self.others(sleepers)))
+            await self.outage()
+
+    async def replace_key(self) -> None:
+        """The signing key is replaced while a minority is away."""
+        async with self.down(self.random.sample(self.cluster.nodes[1:], len(self.minority()))):
+            await self.hold()
+            await self.cluster.operate(
+                "replace-key", f"--authority={self.cluster.folder}/authority"
+            )
 
     async def cut_all(self) -> None:
         self.cluster.links.cut((a.ip, b.ip) for a, b in permutations(self.cluster.nodes, 2))

@@ -30,6 +30,10 @@ def observe(world: World, held: bool, what: str) -> None:
     world.history.observations.append(Observation(Promise.PRIVACY, held, what))
 
 
+def xrpc(world: World, server: str, method: str) -> str:
+    return f"http{world.urls[server].removeprefix('ws')}/xrpc/example.hearth.{method}"
+
+
 async def try_http(world: World, server: str, private: Community) -> None:
     async with world.connect(server) as line:
         host, challenge = line.hello["host"], line.hello["challenge"]
@@ -46,7 +50,7 @@ async def try_http(world: World, server: str, private: Community) -> None:
             shown = base64.urlsafe_b64encode(encode(device.pass_for(host, challenge)))
             headers["Authorization"] = f"Bearer {shown.decode().rstrip('=')}"
         for method, fields in (QUERIES | PROCEDURES).items():
-            url = f"http{world.urls[server].removeprefix('ws')}/xrpc/example.hearth.{method}"
+            url = xrpc(world, server, method)
             given = {"group": base32(private.group), **fields}
             if method in QUERIES:
                 request = world.session.get(url, params=given, headers=headers)
@@ -55,6 +59,20 @@ async def try_http(world: World, server: str, private: Community) -> None:
             async with request as response:
                 what = f"{server} answered {method} with {response.status} to {who}"
                 observe(world, response.status in wanted, what)
+
+
+async def try_listing(world: World, server: str, public: Community, private: Community) -> None:
+    listed: set[str] = set()
+    query: Map = {"query": public.profile["name"]}
+    while True:
+        async with world.session.get(xrpc(world, server, "listGroups"), params=query) as response:
+            page = await response.json()
+        listed.update(row["group"] for row in page["groups"])
+        if "cursor" not in page:
+            break
+        query["cursor"] = page["cursor"]
+    right = base32(public.group) in listed and base32(private.group) not in listed
+    observe(world, right, f"{server} lists {listed}, and {base32(public.group)} is public")
 
 
 async def try_verdicts(world: World, server: str, private: Community) -> None:

@@ -9,7 +9,7 @@ from time import monotonic
 from ..history import Call, Feed
 from ..model.formats import Device, Map, choice, decode, post_uri
 from ..model.rules import Edit
-from ..model.state import Kind, path
+from ..model.state import Kind, names_path, path
 from .community import Community
 from .connection import LOST, Caller, Connection, World
 
@@ -96,6 +96,11 @@ class Readers:
         row = random.randrange(1 + len(community.made["post"]) // 200)
         keys = [path(Kind.CORE), path(Kind.MEMBERS), path(Kind.REACTORS, channel, row)]
         keys += [path(kind, channel, row) for kind in (Kind.TIMELINE, Kind.MARKS)]
+        keys += [
+            path(Kind.AUDIT, row=row),
+            path(Kind.AUDIT_INDEX),
+            names_path(community.owner.root.author),
+        ]
         written = [e for e in self.world.history.edits[-300:] if e.group == community.group]
         taken_back = [e.action["retract"]["post"] for e in community.made["retract"][-10:]]
         posts = [e for e in community.made["post"][-200:] if e.id in taken_back]
@@ -109,6 +114,11 @@ class Readers:
             ("getPages", {"keys": keys, "newest": [channel]}),
             ("getBodies", {"refs": body_refs([*written[-40:], *posts])}),
             ("getVerdicts", {"ids": [edit.id for edit in written[-30:]], "signed": True}),
+        ]
+        recent = community.attachments[-15:]
+        calls += [
+            ("getParts", {**attachment, "warm": random.random() < 0.5})
+            for attachment in random.sample(recent, min(2, len(recent)))
         ]
         method, fields = random.choice(calls)
         await line.call(caller, method, community.group, **fields)
@@ -143,6 +153,8 @@ class Readers:
         for start in range(0, len(edits), CALL_IDS):
             await fresh("getVerdicts", ids=[edit.id for edit in edits[start : start + CALL_IDS]])
             await fresh("getBodies", refs=body_refs(edits[start : start + CALL_IDS]))
+        for attachment in community.attachments[-50:]:
+            await fresh("getParts", **attachment)
         for channel in range(len(head["core"]["channels"])):
             before = None
             while before != 0:

@@ -147,6 +147,7 @@ async def load(
                 read = partial(readers.read_everything, server, community)
                 await until(read, f"{server} to answer afresh, and reach a last checkpoint")
             await guards.try_http(world, server, private=communities[1])
+            await guards.try_listing(world, server, *communities[:2])
             await guards.try_verdicts(world, server, private=communities[1])
         world.history.servers = list(world.urls)
         lines.cancel()
