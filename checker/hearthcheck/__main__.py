@@ -6,6 +6,7 @@ import logging
 import os
 import secrets
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -85,6 +86,7 @@ def main() -> int:
         print(report)
         return int(bool(report.broken))
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(clock).3f %(message)s")
     logging.root.handlers[0].addFilter(stamp)
     folder = Path(tempfile.mkdtemp(prefix=f"hearthcheck-{options.seed}-"))

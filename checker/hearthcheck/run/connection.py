@@ -46,7 +46,8 @@ class World:
         connection = Connection(self, server, socket)
         receiving = asyncio.create_task(connection.receive())
         try:
-            await asyncio.wait_for(connection.greeted.wait(), CONNECT_S)
+            async with asyncio.timeout(CONNECT_S):
+                await connection.greeted.wait()
             yield connection
         finally:
             receiving.cancel()

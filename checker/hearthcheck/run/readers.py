@@ -137,8 +137,9 @@ class Readers:
         caller, group, calls = self._founder(community), community.group, []
 
         async def fresh(method: str, **fields: object) -> Map:
-            calls.append(await line.call(caller, method, group, **fields))
-            output = calls[-1].output
+            call = await line.call(caller, method, group, **fields)
+            calls.append(call)
+            output = call.output
             if output is None or output["stale"]:
                 raise ConnectionError(f"{method} is not answered afresh")
             return output
@@ -153,8 +154,7 @@ class Readers:
         for start in range(0, len(edits), CALL_IDS):
             await fresh("getVerdicts", ids=[edit.id for edit in edits[start : start + CALL_IDS]])
             await fresh("getBodies", refs=body_refs(edits[start : start + CALL_IDS]))
-        for attachment in community.attachments[-50:]:
-            await fresh("getParts", **attachment)
+        await asyncio.gather(*(fresh("getParts", **one) for one in community.attachments[-15:]))
         for channel in range(len(head["core"]["channels"])):
             before = None
             while before != 0:

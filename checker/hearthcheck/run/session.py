@@ -86,6 +86,7 @@ async def run_own(plan: Plan, hearth: Path, folder: Path) -> History:
                 plan.replicas + plan.spares, plan.replicas, plan.shards, founder.author
             )
             communities = await load(world, random, founder, plan.rate, strike)
+            log.info("searching the disks")
             await look_at_disks(cluster, communities)
             await guards.try_admin(cluster, communities[0].group)
             for server in world.urls:
@@ -134,15 +135,14 @@ async def load(
         clients = [tasks.create_task(readers.visit()) for _ in range(VISITORS)]
         clients.append(tasks.create_task(writers.write(rate)))
         await meanwhile()
-        for client in clients:
-            client.cancel()
+        await stop(clients)
 
         log.info("draining")
         await until(writers.drained, "a verdict on every edit")
         writers.send_again(500)
         await until(writers.drained, "the verdicts on edits that were sent again")
-        log.info("reading everything")
         for server in world.urls:
+            log.info("  reading everything from %s", server)
             for community in communities:
                 read = partial(readers.read_everything, server, community)
                 await until(read, f"{server} to answer afresh, and reach a last checkpoint")
@@ -150,8 +150,14 @@ async def load(
             await guards.try_listing(world, server, *communities[:2])
             await guards.try_verdicts(world, server, private=communities[1])
         world.history.servers = list(world.urls)
-        lines.cancel()
+        await stop([lines])
     return communities
+
+
+async def stop(tasks: Sequence[asyncio.Task[None]]) -> None:
+    """Cancels until they have ended, since a connection that fails just then hides a cancel."""
+    while running := [task for task in tasks if task.cancel()]:
+        await asyncio.wait(running, timeout=0.5)
 
 
 async def found_groups(writers: Writers) -> None:
