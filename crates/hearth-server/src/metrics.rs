@@ -1,27 +1,84 @@
-//! What the write path counts for Prometheus. All else is read when it is asked for.
+//! What the write path counts for the operator. All else is read when it is asked for.
 //!
 //! Each is touched once for a batch or a live run, never once for an edit.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use hearth_core::Answer;
 use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use serde::{Deserialize, Serialize};
 
 use crate::node::Observer;
 
 pub(crate) static SAVED: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub(crate) static REJECTED: LazyLock<Counter> = LazyLock::new(Counter::default);
 /// From a live run's arrival to its answers, in seconds.
-pub(crate) static LIVE_WAIT: LazyLock<Histogram> = LazyLock::new(seconds);
+pub(crate) static LIVE_WAIT: LazyLock<LiveWait> = LazyLock::new(LiveWait::new);
 /// One job on the write-ahead log, in seconds.
 pub(crate) static LOG_WRITE: LazyLock<Histogram> = LazyLock::new(seconds);
 
 /// From half a millisecond to 16 seconds.
 fn seconds() -> Histogram {
     Histogram::new(exponential_buckets(0.0005, 2.0, 16))
+}
+
+/// The status page's buckets: four to each doubling, from a quarter of a millisecond to a minute.
+const BUCKETS: usize = 72;
+const SHORTEST_S: f64 = 0.000_25;
+
+pub(crate) struct LiveWait {
+    /// Since the start, for Prometheus.
+    pub(crate) all: Histogram,
+    latest: [AtomicU32; BUCKETS],
+}
+
+impl LiveWait {
+    fn new() -> Self {
+        Self {
+            all: seconds(),
+            latest: std::array::from_fn(|_| AtomicU32::new(0)),
+        }
+    }
+
+    pub(crate) fn observe(&self, wait_s: f64) {
+        self.all.observe(wait_s);
+        let bucket = ((wait_s / SHORTEST_S).log2() * 4.0).ceil() as usize;
+        self.latest[bucket.min(BUCKETS - 1)].fetch_add(1, Relaxed);
+    }
+
+    /// The waits since the last call.
+    pub(crate) fn take(&self) -> Waits {
+        Waits(self.latest.iter().map(|it| it.swap(0, Relaxed)).collect())
+    }
+}
+
+/// How many waits fell into each bucket.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Waits(Vec<u32>);
+
+impl Waits {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.iter().all(|count| *count == 0)
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.0.resize(BUCKETS, 0);
+        (self.0.iter_mut().zip(&other.0)).for_each(|(sum, count)| *sum += count);
+    }
+
+    /// The end of the bucket that holds this quantile, which is at most 19% too high.
+    pub(crate) fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let mut left = f64::from(self.0.iter().sum::<u32>()) * quantile;
+        let bucket = self.0.iter().position(|count| {
+            left -= f64::from(*count);
+            *count > 0 && left <= 0.0
+        })?;
+        Some(1000.0 * SHORTEST_S * (bucket as f64 / 4.0).exp2())
+    }
 }
 
 /// Counts what this node's replicas decide.
@@ -34,5 +91,21 @@ impl Observer for Tally {
         let answers = applied.answers.iter().flatten();
         let rejected = answers.filter(|it| matches!(it, Answer::Rejected(_)));
         REJECTED.inc_by(rejected.count() as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quantile_is_never_too_low_nor_a_fifth_too_high() {
+        let live = LiveWait::new();
+        (1..=1000).for_each(|ms| live.observe(f64::from(ms) / 1000.0));
+        let waits = live.take();
+        for (quantile, ms) in [(0.5, 500.0), (0.99, 990.0)] {
+            assert!((ms..ms * 1.2).contains(&waits.quantile_ms(quantile).unwrap()));
+        }
+        assert_eq!(Waits::default().quantile_ms(0.5), None);
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
-use crate::admin::{Admin, AdminListener};
+use crate::admin::{Admin, AdminListener, page};
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
@@ -121,11 +121,21 @@ impl Running {
         );
         let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
         let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);
+        let admin = Admin {
+            node: node.clone(),
+            admission: admission.clone(),
+            steward,
+            feeds: reads.feeds.clone(),
+            places: listener.places.clone(),
+            pulse: page::Pulse::start(&node),
+        };
+        page::answer_peers(&admin);
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![
             bodies.clone(),
             reads.feeds.clone(),
-            steward.observer(),
+            admin.steward.observer(),
+            admin.pulse.clone(),
             Arc::new(Tally),
         ];
 
@@ -145,13 +155,7 @@ impl Running {
             reads,
             lookout,
         });
-        runtime.spawn(admin_listener.serve(Admin {
-            node: host.node.clone(),
-            admission: host.admission.clone(),
-            steward,
-            places: listener.places.clone(),
-            feeds: host.reads.feeds.clone(),
-        }));
+        runtime.spawn(admin_listener.serve(admin));
         runtime.spawn(listener.serve(host.clone()));
         tracing::info!(node = %host.node.id(), address = %config.listen, "listening");
         drop(entered);

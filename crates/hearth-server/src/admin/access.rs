@@ -1,7 +1,8 @@
 //! Who may use the admin port.
 //!
-//! Whatever changes something, or gives out a group's data, takes the admin token. Status and
-//! metrics take it too, unless the port is on loopback.
+//! Whatever changes something, or gives out a group's data, takes the admin token. The status
+//! page takes that or the view token, which is made from it and can change nothing. So do `/status`
+//! and the metrics, unless the port is on loopback.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -49,17 +50,27 @@ pub(super) fn read_token(path: &Path) -> Result<String> {
     read().with_context(|| format!("cannot use the admin token in {}", path.display()))
 }
 
+/// The token for looking, which does not give away the one for acting.
+pub(super) fn view_token(token: &str) -> String {
+    Hash::of(&[b"hearth.view-token.1\0", token.as_bytes()]).to_string()
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Access {
     /// Hashes are compared, so the time that this takes says nothing of the token.
     token: Hash,
+    view_token: Hash,
     is_local: bool,
 }
 
 impl Access {
     pub(super) fn new(token: &str, is_local: bool) -> Self {
-        let token = Hash::of(&[b"Bearer ", token.as_bytes()]);
-        Self { token, is_local }
+        let hash = |token: &str| Hash::of(&[b"Bearer ", token.as_bytes()]);
+        Self {
+            token: hash(token),
+            view_token: hash(&view_token(token)),
+            is_local,
+        }
     }
 }
 
@@ -81,6 +92,14 @@ pub(super) async fn to_look(access: State<Access>, request: Request) -> Result<R
     let host = request.headers().get(header::HOST);
     let host = host.and_then(|host| Authority::try_from(host.as_bytes()).ok());
     if access.is_local && host.is_some_and(|host| is_loopback(host.host())) {
+        return Ok(request);
+    }
+    to_view(access, request).await
+}
+
+pub(super) async fn to_view(access: State<Access>, request: Request) -> Result<Request, Failure> {
+    let shown = request.headers().get(header::AUTHORIZATION);
+    if shown.is_some_and(|shown| Hash::of(&[shown.as_bytes()]) == access.view_token) {
         return Ok(request);
     }
     to_act(access, request).await

@@ -80,6 +80,7 @@ pub struct AdminClient {
     agent: ureq::Agent,
     url: String,
     authorization: String,
+    view_token: String,
 }
 
 impl AdminClient {
@@ -98,8 +99,14 @@ impl AdminClient {
         Self {
             agent: config.build().into(),
             url: address.to_string().replacen("ws", "http", 1),
+            view_token: access::view_token(token),
             authorization: format!("Bearer {token}"),
         }
+    }
+
+    /// The link that opens the status page, signed in.
+    pub fn page(&self) -> String {
+        format!("{}/#{}", self.url, self.view_token)
     }
 
     /// Asks for `path`, such as `/status`.

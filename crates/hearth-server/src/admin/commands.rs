@@ -23,6 +23,8 @@ const RESUME_WAIT: Duration = Duration::from_secs(25);
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
+    /// Prints a link to the status page. Whoever has the link can look, but change nothing.
+    Page(AdminArgs),
     /// Saves every group of a running cluster to one file, which holds no bodies and no keys.
     Backup {
         /// The file to write. It is replaced only by a whole backup.
@@ -95,6 +97,12 @@ pub(crate) struct RestoreArgs {
 impl Command {
     pub(crate) fn run(self) -> Result<()> {
         match self {
+            Self::Page(node) => {
+                let client = node.client()?;
+                let _ = client.download("/page")?;
+                println!("{}", client.page());
+                Ok(())
+            }
             Self::Backup { file, node } => back_up(&node.client()?, &file),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
                 backup::restore(&args.file, &args.host_key, layout, folder)

@@ -75,12 +75,12 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         (
             "live_wait_seconds",
             "From a live run to its answers",
-            &LIVE_WAIT,
+            &LIVE_WAIT.all,
         ),
         (
             "log_write_seconds",
             "One write and sync of the log",
-            &LOG_WRITE,
+            &*LOG_WRITE,
         ),
     ];
     let mut registry = Registry::with_prefix("hearth");
@@ -91,7 +91,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         registry.register(name, help, ConstCounter::new(value));
     }
     for (name, help, histogram) in histograms {
-        registry.register(name, help, (**histogram).clone());
+        registry.register(name, help, histogram.clone());
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");

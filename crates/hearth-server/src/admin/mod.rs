@@ -5,6 +5,7 @@ mod actions;
 mod client;
 pub(crate) mod commands;
 mod metrics;
+pub(crate) mod page;
 mod status;
 
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub(crate) struct Admin {
     pub(crate) feeds: Arc<Feeds>,
     /// The clients' connections.
     pub(crate) places: Arc<Places>,
+    pub(crate) pulse: Arc<page::Pulse>,
 }
 
 /// The bound admin port.
@@ -70,8 +72,11 @@ impl AdminListener {
             .route("/groups/{group}", get(status::group))
             .route("/cluster", get(cluster::admin::overview))
             .route_layer(map_request_with_state(self.access, access::to_look));
+        let content = get(page::content);
+        let content = content.route_layer(map_request_with_state(self.access, access::to_view));
         let unknown = async || Failure(ProblemCode::NotFound.because("there is no such request"));
-        let router = (actions.merge(views))
+        let router = (actions.merge(views).merge(page::files()))
+            .route("/page", content)
             .route("/health", get(health))
             .route("/ready", get(ready))
             .fallback(unknown);

@@ -25,3 +25,4 @@ mod published;
 mod reads;
 mod running;
 mod scale;
+mod status_page;
