@@ -1,6 +1,6 @@
 """Draws delay and throughput over a run, from a report of hearth-load.
 
-    python3 bench/plot.py REPORT.json OUT.svg      # needs matplotlib
+Run it as `python3 bench/plot.py REPORT.json OUT.svg`. It needs matplotlib.
 """
 
 import json
