@@ -20,6 +20,8 @@ use crate::{Client, Config, Event, Output, Socket};
 
 /// How many messages are read before the client may send again.
 const READ_BATCH: usize = 16;
+/// The WebSocket queues a pong for every ping, with no bound. A server is left once this many wait.
+const UNSENT_PONGS: u16 = 1_000;
 
 enum State {
     Dialing(BoxFuture<'static, io::Result<WebSocket>>),
@@ -32,6 +34,7 @@ struct Line {
     state: State,
     /// Whether messages are waiting to be written.
     unflushed: bool,
+    unsent_pongs: u16,
 }
 
 /// A [`Client`] and its sockets. It makes progress only while [`Connection::next`] is awaited.
@@ -185,6 +188,7 @@ impl Connection {
             server,
             state: State::Dialing(Box::pin(open)),
             unflushed: false,
+            unsent_pongs: 0,
         });
     }
 
@@ -230,6 +234,12 @@ impl Line {
                 Poll::Ready(Some(Ok(message))) if message.is_binary() => {
                     client.receive(self.socket, message.as_payload());
                 }
+                Poll::Ready(Some(Ok(message))) if message.is_ping() => {
+                    (self.unflushed, self.unsent_pongs) = (true, self.unsent_pongs + 1);
+                    if self.unsent_pongs == UNSENT_PONGS {
+                        return Err(io::Error::other("the server pings but does not read"));
+                    }
+                }
                 Poll::Ready(Some(Ok(message))) if !message.is_close() => {}
                 Poll::Ready(_) => return Err(io::Error::other("the server closed the connection")),
             }
@@ -248,6 +258,9 @@ impl Line {
         if let (State::Open(websocket), true) = (&mut self.state, self.unflushed) {
             let flushed = websocket.poll_flush_unpin(cx).map_err(io::Error::other)?;
             self.unflushed = flushed.is_pending();
+            if !self.unflushed {
+                self.unsent_pongs = 0;
+            }
         }
         Ok(())
     }

@@ -8,5 +8,6 @@ mod offered;
 mod outbox;
 mod random;
 mod replay;
+mod sockets;
 mod views;
 mod world;

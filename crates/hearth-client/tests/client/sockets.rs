@@ -1,0 +1,49 @@
+//! The real connection against a WebSocket peer in memory.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use futures_util::{SinkExt, StreamExt};
+use hearth_client::{Address, Config, Connection, Dial, Network, Stream};
+use tokio::io::{DuplexStream, duplex};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio_websockets::{Message, ServerBuilder};
+
+/// Hands the far end of each stream to the test.
+struct Pipes(UnboundedSender<DuplexStream>);
+
+impl Dial for Pipes {
+    fn dial(&self, _: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let (near, far) = duplex(4096);
+        self.0.send(far).ok();
+        Box::pin(async { Ok(Box::new(near) as _) })
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_pings_and_never_reads_is_left_before_pongs_pile_up() {
+    let (pipes, mut dialed) = unbounded_channel();
+    let network = Network::new(vec!["ws://localhost:1".parse().unwrap()]);
+    let network = network.with_dialer(Arc::new(Pipes(pipes)));
+    let mut connection = Connection::new(network, Config::default());
+    connection.client().connect();
+    tokio::spawn(async move {
+        loop {
+            connection.next().await;
+        }
+    });
+    let stream = dialed.recv().await.unwrap();
+    let (_, mut server) = ServerBuilder::new().accept(stream).await.unwrap();
+    let ping = || Message::ping(&[0; 100][..]);
+
+    for _ in 0..2_000 {
+        server.send(ping()).await.unwrap();
+        assert!(server.next().await.unwrap().unwrap().is_pong());
+    }
+    let mut unread = 0;
+    while server.send(ping()).await.is_ok() {
+        unread += 1;
+        assert!(unread < 2_000);
+    }
+}
