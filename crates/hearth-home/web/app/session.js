@@ -17,9 +17,11 @@ export function forgetToken() {
 
 /** Trades the key of a sign-in link for a session, if the address has one. */
 export async function signIn() {
-  const key = new URLSearchParams(location.hash.slice(1)).get("key");
+  const address = new URLSearchParams(location.hash.slice(1));
+  const key = address.get("key");
   if (!key) return;
-  history.replaceState(null, "", "/");
+  address.delete("key");
+  history.replaceState(null, "", `#${address}`);
   const reply = await fetch("/sign-in", { method: "POST", body: key });
   if (!reply.ok) return;
   const granted = await reply.text();

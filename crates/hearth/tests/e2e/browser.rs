@@ -3,8 +3,9 @@
 
 use std::process::Command;
 use std::sync::LazyLock;
+use std::time::Instant;
 
-use crate::harness::HEARTH;
+use crate::harness::{Crowd, Dev, Fields, HEARTH};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../hearth-home/web");
 
@@ -39,3 +40,28 @@ macro_rules! stories {
 }
 
 stories! { chat moderation own_data promises safety tour }
+
+#[tokio::test]
+#[ignore = "a benchmark"]
+async fn time_to_show_a_busy_group() {
+    LazyLock::force(&INSTALLED);
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = a.found_with(&[]);
+    let channel = a.fresh(&["group", "show", &group])["channels"][0].text("id");
+    let server = dev.process("node-1").address.clone();
+    let (id, channel) = (group.parse().unwrap(), channel.parse().unwrap());
+    let mut crowd = Crowd::join(&server, id, channel, 60_000).await;
+    crowd.fill(1_000_000).await;
+
+    let mut node = Command::new("node");
+    node.args(["tests/speed.js", &group]).current_dir(FOLDER).env("HEARTH", HEARTH);
+    for name in ["v", "w", "x", "y", "z"] {
+        node.arg(dev.add_home(name).home).arg(dev.pid(name).as_raw_nonzero().to_string());
+    }
+    let (mut node, began, before) = (node.spawn().unwrap(), Instant::now(), crowd.saved);
+    crowd.chat(4000.0, || node.try_wait().unwrap().is_none()).await;
+    let rate = (crowd.saved - before) as f64 / began.elapsed().as_secs_f64();
+    println!("{before} entries at the start, and then {rate:.0} saved a second");
+    assert!(node.wait().unwrap().success());
+}

@@ -1,6 +1,7 @@
 //! A running `hearth dev`, whose processes can be killed, restarted and cut off.
 
 mod cli;
+mod crowd;
 mod mock_peer;
 mod operator;
 mod relay;
@@ -21,6 +22,7 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
 pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
+pub(crate) use self::crowd::Crowd;
 pub(crate) use self::mock_peer::{MockPeer, Question};
 pub(crate) use self::slow_link::{counted_link, slow_link};
 
