@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hearth_core::{ChannelNo, Did, EditId, GroupId, Hash, Seq};
+use hearth_core::{ChannelNo, Did, EditId, GroupId, Hash};
 use rusqlite::Connection;
 
 use super::edits::{self, Stored};
@@ -79,17 +79,16 @@ pub(crate) fn unsaved(
     Ok(found)
 }
 
-/// Those of a member's last few edits that are saved, but that a view at `seq` does not show yet.
-pub(crate) fn saved_after(
+/// Those of a member's last few edits that are saved in a group, in order.
+pub(crate) fn saved_lately(
     db: &Connection,
     author: &Did,
     group: GroupId,
-    seq: Seq,
 ) -> Result<Vec<Stored>, Error> {
     let sql =
-        "WHERE place IN (SELECT place FROM edits WHERE author = ? ORDER BY place DESC LIMIT 50)
-               AND grp = ? AND seq > ? ORDER BY seq";
-    edits::select(db, sql, (author.as_str(), group.0, seq))
+        "WHERE place IN (SELECT place FROM edits WHERE author = ? ORDER BY place DESC LIMIT 20)
+               AND grp = ? AND seq IS NOT NULL ORDER BY seq";
+    edits::select(db, sql, (author.as_str(), group.0))
 }
 
 /// A withdrawal is left out: dismissing one of those is a choice about signing it again.

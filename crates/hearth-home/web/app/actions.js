@@ -29,6 +29,7 @@ export function handleActions() {
   });
   on("click", "button[data-call]", act);
   on("click", "[data-adjust]", (button) => adjust(button.dataset.adjust ?? ""));
+  on("click", "[data-adjust^='from=']", (button) => button.closest(".sheet")?.scrollTo(0, 0));
   on("click", "[data-copy]", (button) => copy(button.dataset.copy ?? ""));
   on("click", "#take-links", () => {
     navigator.registerProtocolHandler("web+hearth", "/#page=groups&invite=%s");
@@ -36,6 +37,7 @@ export function handleActions() {
   on("click", "a[href^='#']", (link, event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
+    for (const search of all("form[role=search]")) /** @type {HTMLFormElement} */ (search).reset();
     go(link.getAttribute("href") ?? "");
   });
 }

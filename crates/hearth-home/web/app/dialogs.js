@@ -16,10 +16,11 @@ export function handleDialogs() {
   });
 }
 
-/** @param {boolean} wanted Whether the member still wants the dialog that the page has. */
-export function showDialog(wanted) {
+/** Opens the dialog that the page has. If it has none, what that was about is gone. */
+export function showDialog() {
+  if (!one("#app dialog")) adjust({ dialog: "" });
   for (const dialog of all("#app dialog:not([open])")) {
-    if (!wanted || !(dialog instanceof HTMLDialogElement)) continue;
+    if (!(dialog instanceof HTMLDialogElement)) continue;
     if (document.activeElement !== document.body) opener = document.activeElement;
     dialog.showModal();
     const text = dialog.querySelector("textarea");

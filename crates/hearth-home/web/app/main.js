@@ -32,7 +32,7 @@ function show({ title, address, html }, isLatest) {
     showImages();
     focusNewField();
   }
-  showDialog(place().has("dialog"));
+  if (isLatest) showDialog();
 }
 
 /** On a phone, that would cover half the page with a keyboard. */

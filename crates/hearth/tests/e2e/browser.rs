@@ -55,12 +55,17 @@ async fn time_to_show_a_busy_group() {
     crowd.fill(1_000_000).await;
 
     let mut node = Command::new("node");
-    node.args(["tests/speed.js", &group]).current_dir(FOLDER).env("HEARTH", HEARTH);
+    node.args(["tests/speed.js", &group])
+        .current_dir(FOLDER)
+        .env("HEARTH", HEARTH);
     for name in ["v", "w", "x", "y", "z"] {
-        node.arg(dev.add_home(name).home).arg(dev.pid(name).as_raw_nonzero().to_string());
+        node.arg(dev.add_home(name).home)
+            .arg(dev.pid(name).as_raw_nonzero().to_string());
     }
     let (mut node, began, before) = (node.spawn().unwrap(), Instant::now(), crowd.saved);
-    crowd.chat(4000.0, || node.try_wait().unwrap().is_none()).await;
+    crowd
+        .chat(4000.0, || node.try_wait().unwrap().is_none())
+        .await;
     let rate = (crowd.saved - before) as f64 / began.elapsed().as_secs_f64();
     println!("{before} entries at the start, and then {rate:.0} saved a second");
     assert!(node.wait().unwrap().success());

@@ -6,12 +6,15 @@ use rusqlite::Connection;
 use super::{FOUND, Group, Look, Query};
 use crate::Error;
 use crate::api::{EditState, Status};
+use crate::home::now_us;
 use crate::store::edits::{self, Stored};
 use crate::store::web;
 use crate::views::text_of;
 
 /// Edits in a list.
 const LISTED: usize = 100;
+/// How long a saved post stays in sight, if others have pushed it out of the window at once.
+const LINGER_US: u64 = 5_000_000;
 
 pub(in crate::web) struct OwnEdit {
     pub(in crate::web) state: EditState,
@@ -83,11 +86,12 @@ impl Look<'_> {
 }
 
 impl Group<'_> {
-    /// The member's edits that the view does not show: saved just now, pending or rejected.
+    /// The member's edits that a page may not show otherwise: saved just now, pending or rejected.
     pub(in crate::web) async fn unshown(&self) -> Result<Vec<OwnEdit>, Error> {
         let (did, group, seq) = (self.look.me.did, self.id, self.as_of.seq);
         let both = move |db: &_| {
-            let saved = web::saved_after(db, &did, group, seq)?;
+            let mut saved = web::saved_lately(db, &did, group)?;
+            saved.retain(|it| it.seq() > Some(seq) || it.id().created_us() + LINGER_US > now_us());
             Ok([saved, web::unsaved(db, &did, Some(group), LISTED)?].concat())
         };
         self.look.own(both).await

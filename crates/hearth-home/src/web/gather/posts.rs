@@ -18,6 +18,8 @@ pub(in crate::web) enum Body {
     /// It is being asked for, for the first time.
     Loading,
     Unavailable,
+    /// Its record is not one with a text.
+    Foreign,
     Hidden,
     Retracted,
     /// The member has retracted it, and the group does not show that yet.
@@ -93,14 +95,14 @@ impl Group<'_> {
         });
         let (posts, erased) = tokio::try_join!(home.shown(group, posts), erased)?;
         let show = |(mut post, (channel, loading)): (Post, (ChannelNo, bool))| {
-            let text = post.text.take().unwrap_or_default();
+            let text = post.text.take();
             let body = match post.status {
                 PostStatus::Retracted => Body::Retracted,
                 _ if erased.contains(&Some(post.uri)) => Body::Retracting,
                 PostStatus::Hidden => Body::Hidden,
                 PostStatus::Unavailable if loading => Body::Loading,
                 PostStatus::Unavailable => Body::Unavailable,
-                PostStatus::Available => Body::Text(text),
+                PostStatus::Available => text.map_or(Body::Foreign, Body::Text),
             };
             Some(Shown {
                 given: self.given(channel, &post).unwrap_or_default(),
@@ -148,6 +150,6 @@ impl Shown {
 
     /// Whether it is neither retracted nor hidden.
     pub(in crate::web) fn stands(&self) -> bool {
-        matches!(self.body, Body::Text(_) | Body::Loading | Body::Unavailable)
+        !matches!(self.body, Body::Hidden | Body::Retracted | Body::Retracting)
     }
 }

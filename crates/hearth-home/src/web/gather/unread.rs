@@ -78,9 +78,6 @@ impl Reading {
             .read(move |db| web::read_marks(db, &did))
             .await?;
         let mut state = self.state.lock();
-        state
-            .unsaved
-            .retain(|channel, mark| marks.get(channel) != Some(mark));
         marks.extend(&state.unsaved);
         state.marks = marks;
         if state.saved_at.is_none_or(due) {
@@ -92,7 +89,11 @@ impl Reading {
     fn save(&self, state: &mut State) {
         if !state.unsaved.is_empty() {
             state.saved_at = Some(Instant::now());
-            let (db, did, marks) = (self.home.db.clone(), self.did, state.unsaved.clone());
+            let (db, did, marks) = (
+                self.home.db.clone(),
+                self.did,
+                std::mem::take(&mut state.unsaved),
+            );
             let write = move |db: &_| web::put_read_marks(db, &did, &marks);
             tokio::spawn(async move { db.write(write).await });
         }

@@ -157,6 +157,11 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
             "cloud",
             "Unavailable: no server that has it can be reached",
         ),
+        Body::Foreign => (
+            "foreign",
+            "file",
+            "A kind of post that this app cannot show",
+        ),
         Body::Loading | Body::Text(_) => ("loading", "clock", "Loading…"),
     }
 }

@@ -50,7 +50,7 @@ impl Pane {
             symbol,
             title: title.into(),
             tools: html! {},
-            content: html! { div.sheet.stack id={ "sheet-" (symbol) } { (content) } },
+            content: html! { div.sheet.stack { (content) } },
             beside: html! {},
         }
     }
@@ -96,7 +96,10 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
                 (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } } (pane.tools)
             }
             @if let Some(group) = &group { (stale_banner(group)) }
-            (pane.content)
+            // Each page has elements of its own, so nothing typed in one shows up in the next.
+            div.within id=(format!("{:?}-{}", place.page, place.group.map(|it| it.to_string()).unwrap_or_default())) {
+                (pane.content)
+            }
         }
         (pane.beside)
         (dialog)

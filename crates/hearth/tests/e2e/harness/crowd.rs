@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use hearth_client::{Config, Connection, Event, Network, Writing};
-use hearth_core::{Action, Answer, Blob, Content, Device, EditId, GroupId, Record, Salt, SecretKey};
+use hearth_core::{
+    Action, Answer, Blob, Content, Device, EditId, GroupId, Record, Salt, SecretKey,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -27,11 +29,19 @@ pub(crate) struct Crowd {
 
 impl Crowd {
     /// Has so many members join, and the writers among them take names.
-    pub(crate) async fn join(server: &str, group: GroupId, channel: EditId, members: usize) -> Self {
+    pub(crate) async fn join(
+        server: &str,
+        group: GroupId,
+        channel: EditId,
+        members: usize,
+    ) -> Self {
         let mut random = StdRng::seed_from_u64(1);
         let device = |_| Device::root(SecretKey::from_seed(&random.random()));
         let mut crowd = Self {
-            connection: Connection::new(Network::new(vec![server.parse().unwrap()]), Config::default()),
+            connection: Connection::new(
+                Network::new(vec![server.parse().unwrap()]),
+                Config::default(),
+            ),
             group,
             channel,
             members: (0..members).map(device).collect(),
@@ -43,7 +53,13 @@ impl Crowd {
         for member in 0..members {
             crowd.write(member, Action::Join { invitation: None }, None);
             if member < WRITERS {
-                crowd.write(member, Action::Name { name: format!("Member {member}") }, None);
+                crowd.write(
+                    member,
+                    Action::SetName {
+                        name: format!("Member {member}"),
+                    },
+                    None,
+                );
             }
             crowd.drain_to(1000).await;
         }
@@ -74,16 +90,37 @@ impl Crowd {
 
     /// The mix of `workloads/hot-group.toml`, with a tenth of the posts as replies.
     fn any_edit(&mut self) {
-        let (member, at) = (self.random.random_range(0..WRITERS), self.random.random_range(0..self.posts.len()));
+        let (member, at) = (
+            self.random.random_range(0..WRITERS),
+            self.random.random_range(0..self.posts.len()),
+        );
         let (owner, post, replaces) = self.posts[at];
         match self.random.random_range(0..1000) {
             0..56 => self.post(member, Some(post)),
             56..565 => self.post(member, None),
-            565..905 => _ = self.write(member, Action::React { post, emoji: "👍".into(), on: true }, None),
+            565..905 => {
+                _ = self.write(
+                    member,
+                    Action::React {
+                        post,
+                        emoji: "👍".into(),
+                        on: true,
+                    },
+                    None,
+                )
+            }
             905..965 => {
                 let body = record();
                 let content = Content::of(&body);
-                self.posts[at].2 = self.write(owner, Action::Revise { post, replaces, content }, Some(body));
+                self.posts[at].2 = self.write(
+                    owner,
+                    Action::Revise {
+                        post,
+                        replaces,
+                        content,
+                    },
+                    Some(body),
+                );
             }
             _ => {
                 self.posts.remove(at);
@@ -95,15 +132,28 @@ impl Crowd {
     fn post(&mut self, member: usize, parent: Option<EditId>) {
         let (body, channel) = (record(), self.channel);
         let content = Content::of(&body);
-        let id = self.write(member, Action::Post { channel, content, parent }, Some(body));
+        let id = self.write(
+            member,
+            Action::Post {
+                channel,
+                content,
+                parent,
+            },
+            Some(body),
+        );
         self.posts.push_back((member, id, id));
         self.posts.drain(..self.posts.len().saturating_sub(TARGETS));
     }
 
     fn write(&mut self, member: usize, action: Action, body: Option<Blob>) -> EditId {
-        let writing = Writing { body, ..Writing::new(action, now().as_micros() as u64) };
+        let writing = Writing {
+            body,
+            ..Writing::new(action, now().as_micros() as u64)
+        };
         let client = self.connection.client();
-        client.write(&self.members[member], Some(self.group), writing).unwrap()
+        client
+            .write(&self.members[member], Some(self.group), writing)
+            .unwrap()
     }
 
     async fn drain_to(&mut self, pending: usize) {
@@ -114,7 +164,10 @@ impl Crowd {
 
     async fn take_event(&mut self) {
         if let Event::Answers { answers, .. } = self.connection.next().await {
-            self.saved += answers.iter().filter(|it| matches!(it.1, Answer::Saved(_))).count() as u64;
+            self.saved += answers
+                .iter()
+                .filter(|it| matches!(it.1, Answer::Saved(_)))
+                .count() as u64;
         }
     }
 }
