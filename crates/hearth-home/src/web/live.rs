@@ -22,6 +22,8 @@ use crate::home::Home;
 use crate::members::Member;
 
 const QUESTION_BYTES: usize = 16 << 10;
+/// How long a stranger may take to show a session.
+const GREETING: Duration = Duration::from_secs(10);
 /// How long a tab may take to ask, or to take an answer.
 const SILENCE: Duration = Duration::from_secs(90);
 /// When an unchanged page is confirmed.
@@ -57,7 +59,7 @@ pub(super) async fn open(State(home): State<Arc<Home>>, upgrade: WebSocketUpgrad
 }
 
 async fn converse(home: Arc<Home>, mut socket: WebSocket) -> Option<()> {
-    let mut question = next_question(&mut socket).await?;
+    let mut question = timeout(GREETING, next_question(&mut socket)).await.ok()??;
     let mut screen: Option<Screen> = None;
     loop {
         let member = home.signed_in(question.token.as_bytes()).await.ok()?;

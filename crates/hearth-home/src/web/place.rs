@@ -36,6 +36,9 @@ pub(super) struct Place {
     /// The index of the post that the dialog is about.
     #[serde(skip_serializing)]
     pub(super) post: Option<u32>,
+    /// Which of its attachments.
+    #[serde(skip_serializing)]
+    pub(super) file: u8,
     /// The member that it is about.
     #[serde(skip_serializing)]
     pub(super) member: Option<Did>,
@@ -65,6 +68,7 @@ pub(super) enum Dialog {
     Post,
     React,
     Revise,
+    Image,
     Member,
     Channel,
     Role,

@@ -23,6 +23,7 @@ const METHODS: &[&str] = &[
     api::Export::NAME,
     api::FindDevices::NAME,
     api::ForgetGroup::NAME,
+    api::GetAttachment::NAME,
     api::OfferPairing::NAME,
     api::RemovePeer::NAME,
     api::Resend::NAME,

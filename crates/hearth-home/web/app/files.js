@@ -62,11 +62,11 @@ export function setChosen(form, files) {
  * @param {FileList | null | undefined} files
  */
 function choose(form, files) {
-  const all = [...chosenFiles(form), ...(files ?? [])];
+  const wanted = [...chosenFiles(form), ...(files ?? [])];
   const { most, bytes, limit } = one(".attach", form)?.dataset ?? {};
-  const size = all.reduce((sum, file) => sum + file.size, 0);
-  if (all.length > Number(most) || size > Number(bytes)) report(limit);
-  else setChosen(form, all);
+  const size = wanted.reduce((sum, file) => sum + file.size, 0);
+  if (wanted.length > Number(most) || size > Number(bytes)) report(limit);
+  else setChosen(form, wanted);
 }
 
 /**
@@ -104,9 +104,10 @@ async function preview(element) {
   try {
     const blob = await fetchFile(element);
     if (!previews.has(element)) return;
-    const [src, alt] = [inertUrl(blob), element.dataset.file ?? ""];
+    const [src, alt] = [inertUrl(blob), ""];
     previews.set(element, src);
-    element.replaceChildren(Object.assign(new Image(), { src, alt }));
+    const onerror = () => element.replaceChildren("Not an image");
+    element.replaceChildren(Object.assign(new Image(), { src, alt, onerror }));
   } catch {
     element.textContent = "Unavailable";
     setTimeout(() => previews.has(element) && sight.observe(element), RETRY_MS);

@@ -9,7 +9,7 @@ import { handleKeys } from "./keys.js";
 import { ask, stayLive } from "./live.js";
 import { handleMentions } from "./mentions.js";
 import { morph, parse } from "./morph.js";
-import { place, settleAt, watchPlace } from "./place.js";
+import { settleAt, watchPlace } from "./place.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
 import { forgetToken, signIn } from "./session.js";
 import { writeTimes } from "./times.js";

@@ -1,7 +1,7 @@
 // Keeps the reader's place in a timeline, and moves the server's window as they scroll. The window
 // has a fixed size, so the page's memory does not grow with the group.
 
-import { all, on, one } from "./dom.js";
+import { all, fixture, on, one } from "./dom.js";
 import { adjust, place } from "./place.js";
 
 /** How near an edge the next posts are asked for. */
@@ -17,9 +17,9 @@ export function handleScrolling() {
     if (timeline.scrollTop !== placed.get(timeline)) moved(timeline);
   });
   on("click", ".to-newest", toNewest);
-  // An image that loads, or a keyboard that opens, must not push the newest post out of sight.
-  document.addEventListener("load", () => keepingPlace(() => {}), { capture: true });
-  addEventListener("resize", () => keepingPlace(() => {}));
+  // A keyboard that opens, a banner or a growing draft must not hide the newest post.
+  new ResizeObserver(() => keepingPlace(() => {})).observe(fixture("app"));
+  document.addEventListener("input", () => keepingPlace(() => {}));
 }
 
 export function toNewest() {

@@ -1,6 +1,8 @@
 // Everyday use.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
@@ -32,6 +34,44 @@ test("a private group is founded, and joined with an invite link", async () => {
   await birch.press("Settings");
   await birch.confirm("Leave the group");
   await birch.sees("You are no longer in this group");
+});
+
+test("a public group is found, read and joined", async () => {
+  const about = ["--public", "--about", "Skiffs and dinghies"];
+  const { group } = await dev.a.run("group", "create", "Boatyard", ...about);
+  await dev.a.run("post", group, "general", "launch at noon");
+  const birch = await signIn(dev.b);
+  await birch.press("Add a group");
+  await birch.fill("Search by name or topic", "skiff");
+  await birch.page.locator(".line", { hasText: "Boatyard" }).click();
+  await birch.sees("launch at noon");
+  await birch.press("Join this group");
+  await birch.say("coming");
+  await birch.until("coming", "saved");
+});
+
+test("attachments are previewed and downloaded, and go with their post", async () => {
+  const { ash, birch } = await together();
+  const chooser = ash.page.locator("#main [type=file]");
+  const notes = { name: "notes.bin", mimeType: "application/zip", buffer: randomBytes(3_000_001) };
+  await chooser.setInputFiles([notes, notes]);
+  await ash.sees("up to 4 files, of 5 MiB together");
+  const picture = { name: "page.png", mimeType: "image/png", buffer: await ash.page.screenshot() };
+  await chooser.setInputFiles([picture, notes]);
+  await ash.say("two files");
+  const image = birch.page.locator("#main .preview img");
+  const width = () => image.evaluate((it) => /** @type {HTMLImageElement} */ (it).naturalWidth);
+  await eventually("the image is shown", async () => (await width()) === 1280);
+  const saving = birch.page.waitForEvent("download");
+  await birch.page.locator(".file", { hasText: "notes.bin" }).click();
+  assert.ok(readFileSync(await (await saving).path()).equals(notes.buffer));
+  await birch.press("page.png");
+  await birch.dialog.locator("img").waitFor();
+
+  await ash.use("two files", "More");
+  await ash.confirm("Retract");
+  await birch.loses("page.png");
+  assert.equal(await birch.page.locator("#app img").count(), 0);
 });
 
 test("posts get reactions, revisions and a thread", async () => {

@@ -55,6 +55,30 @@ test("members' text stays text, wherever it is shown", async () => {
   }
 });
 
+test("an attachment never runs, whatever type it claims", async () => {
+  const { ash, birch } = await together();
+  const svg = `<svg xmlns="http://www.w3.org/2000/svg"><script>localStorage.ran = 1</script></svg>`;
+  const types = { "a.png": "image/png", "b.svg": "image/svg+xml", "c.html": "text/html" };
+  const files = Object.entries(types).map(([name, mimeType]) => ({
+    name,
+    mimeType,
+    buffer: Buffer.from(svg),
+  }));
+  await ash.page.locator("#main [type=file]").setInputFiles(files);
+  await ash.say("open these");
+  await birch.sees("Not an image");
+  assert.equal(await birch.page.locator(".preview").count(), 1);
+  for (const name of ["b.svg", "c.html"]) {
+    const saving = birch.page.waitForEvent("download");
+    await birch.page.locator(".file", { hasText: name }).click();
+    // Even if its address is opened by hand, it is only saved again.
+    const [address, savingAgain] = [(await saving).url(), birch.page.waitForEvent("download")];
+    await birch.page.evaluate((address) => location.assign(address), address);
+    await savingAgain;
+  }
+  assert.equal(await birch.page.evaluate(() => localStorage.ran), undefined);
+});
+
 test("a link signs in once, and signing out ends every session", async () => {
   const { link } = await dev.a.run("web");
   const [first, other] = [await open(link), await signIn(dev.a)];

@@ -9,7 +9,9 @@ import { Tab } from "./harness/tab.js";
 
 const WATCH_S = Number(process.env.WATCH_S ?? 120);
 const [group, ...rest] = process.argv.slice(2);
-const homes = rest.flatMap((it, at) => (at % 2 ? [] : [{ cli: new Cli(it), pid: Number(rest[at + 1]) }]));
+const homes = rest.flatMap((it, at) =>
+  at % 2 ? [] : [{ cli: new Cli(it), pid: Number(rest[at + 1]) }],
+);
 const browser = await launch();
 
 /**
@@ -24,7 +26,9 @@ function report(what, samples) {
 
 /** @param {number} pid */
 function residentMib(pid) {
-  return Math.round(Number(/VmRSS:\s*(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))?.[1]) / 1024);
+  return Math.round(
+    Number(/VmRSS:\s*(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))?.[1]) / 1024,
+  );
 }
 
 /** @param {() => Promise<unknown>} work */
@@ -40,7 +44,9 @@ async function timed(work) {
  */
 async function open(member) {
   const { link } = await member.run("web");
-  const page = await (await browser.newContext({ viewport: { width: 1280, height: 760 } })).newPage();
+  const page = await (
+    await browser.newContext({ viewport: { width: 1280, height: 760 } })
+  ).newPage();
   await page.goto(`${link}&group=${group}`, { waitUntil: "commit" });
   const drawn = await page.waitForFunction(
     () => document.querySelectorAll(".post .text").length >= 40 && performance.now(),
@@ -64,12 +70,18 @@ const { cli, pid } = homes[homes.length - 1];
 await cli.run("join", group);
 const { tab } = await open(cli);
 const { page } = tab;
-const [tools, system] = [await page.context().newCDPSession(page), await browser.newBrowserCDPSession()];
+const [tools, system] = [
+  await page.context().newCDPSession(page),
+  await browser.newBrowserCDPSession(),
+];
 await tools.send("Performance.enable");
 const samples = await page.evaluateHandle(() => {
   const [ages, keys, stale] = /** @type {number[][]} */ ([[], [], []]);
-  const afterPaint = (/** @type {() => void} */ note) => requestAnimationFrame(() => setTimeout(note));
-  addEventListener("keydown", (key) => afterPaint(() => keys.push(performance.now() - key.timeStamp)));
+  const afterPaint = (/** @type {() => void} */ note) =>
+    requestAnimationFrame(() => setTimeout(note));
+  addEventListener("keydown", (key) =>
+    afterPaint(() => keys.push(performance.now() - key.timeStamp)),
+  );
   setInterval(() => {
     const times = document.querySelector("#main .timeline")?.textContent?.match(/\d{13}/g) ?? [];
     ages.push(Date.now() - Math.max(...times.map(Number)));
@@ -78,19 +90,27 @@ const samples = await page.evaluateHandle(() => {
   return { ages, keys, stale };
 });
 
-const saves = [];
+const saves = /** @type {number[]} */ ([]);
 for (let [began, next] = [Date.now(), 0]; next <= WATCH_S; ) {
   const text = `my post number ${saves.length}`;
   await tab.box.pressSequentially(text, { delay: 60 });
   const saved = (/** @type {string} */ text) =>
-    [...document.querySelectorAll(".post:has(.saved)")].some((it) => it.textContent?.includes(text));
-  saves.push(await timed(() => Promise.all([page.waitForFunction(saved, text), page.keyboard.press("Enter")])));
+    [...document.querySelectorAll(".post:has(.saved)")].some((it) =>
+      it.textContent?.includes(text),
+    );
+  saves.push(
+    await timed(() =>
+      Promise.all([page.waitForFunction(saved, text), page.keyboard.press("Enter")]),
+    ),
+  );
   if (Date.now() - began < next * 1000) continue;
   await tools.send("HeapProfiler.collectGarbage");
   const { metrics } = await tools.send("Performance.getMetrics");
   const metric = (/** @type {string} */ name) => metrics.find((it) => it.name === name)?.value ?? 0;
   const { processInfo } = await system.send("SystemInfo.getProcessInfo");
-  const tabMib = Math.max(...processInfo.filter((it) => it.type === "renderer").map((it) => residentMib(it.id)));
+  const tabMib = Math.max(
+    ...processInfo.filter((it) => it.type === "renderer").map((it) => residentMib(it.id)),
+  );
   console.log(
     `${next} s: heap ${(metric("JSHeapUsedSize") / 2 ** 20).toFixed(1)} MiB, ${metric("Nodes")} nodes,`,
     `tab ${tabMib} MiB, busy for ${metric("TaskDuration").toFixed(1)} s, server ${residentMib(pid)} MiB`,
@@ -113,7 +133,13 @@ await tab.press("Search");
 const searches = [];
 for (const number of [1, 2, 3, 4, 5]) {
   const words = `number ${saves.length - number} my`;
-  searches.push(await timed(() => tab.fill("Search for words", words).then(() => tab.sees(`my post number ${saves.length - number}`))));
+  searches.push(
+    await timed(() =>
+      tab
+        .fill("Search for words", words)
+        .then(() => tab.sees(`my post number ${saves.length - number}`)),
+    ),
+  );
 }
 report("a search of all that the server holds", searches);
 await browser.close();

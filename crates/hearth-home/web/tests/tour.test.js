@@ -11,7 +11,7 @@ const SCREENS = {
   desktop: { viewport: { width: 1280, height: 760 } },
   phone: { viewport: { width: 380, height: 760 }, isMobile: true, hasTouch: true },
 };
-const { group, root } = await furnish(dev);
+const { group, root } = await furnish();
 
 for (const [screen, options] of Object.entries(SCREENS)) {
   test(`every page fits a ${screen}`, async () => {
@@ -37,12 +37,16 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     const lookAndClose = (name, text) => look(name, text).then(() => tab.finish("Close"));
 
     await tab.enter(group);
+    await tab.page.locator(".preview img").waitFor();
     await look("channel", "Retracted by its author");
     await tab.post("Saturday it is").locator(".text").click();
     await tab.use("Saturday it is", "More");
     await lookAndClose("post", "Copy its address");
     await tab.use("Saturday it is", "React");
     await lookAndClose("react", "Any other");
+    await tab.press("last-firing.png");
+    await tab.dialog.locator("img").waitFor();
+    await lookAndClose("image", "KiB");
     await tab.press("Birch");
     await lookAndClose("member", "Hand over the group");
     await tab.press("Channel settings");
@@ -72,7 +76,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     await look("invite", "shown only once");
     await tab.secret();
     for (const [page, text] of Object.entries({
-      groups: "Found the group",
+      groups: "whatever the tide",
       outbox: "Saved lately",
       data: "Devices",
       records: "Every version",

@@ -5,7 +5,7 @@ use rusqlite::Connection;
 
 use super::{FOUND, Group, Look, Query};
 use crate::Error;
-use crate::api::{EditState, Status};
+use crate::api::{EditState, FileInfo, Status};
 use crate::home::now_us;
 use crate::store::edits::{self, Stored};
 use crate::store::web;
@@ -21,6 +21,7 @@ pub(in crate::web) struct OwnEdit {
     pub(in crate::web) action: Action,
     /// What its record says, unless it has none or is retracted.
     pub(in crate::web) text: Option<String>,
+    pub(in crate::web) files: Vec<FileInfo>,
 }
 
 impl Look<'_> {
@@ -78,6 +79,7 @@ impl Look<'_> {
         });
         let found = found.await?.into_iter().map(|(record, stored)| OwnEdit {
             state: self.home.link.lock().state_of(&stored),
+            files: FileInfo::all_of(record.as_ref().map(|record| &record.bytes[..])),
             text: record.and_then(|record| text_of(&record.bytes)),
             action: stored.edit.action,
         });

@@ -104,6 +104,9 @@ impl Group<'_> {
                 PostStatus::Unavailable => Body::Unavailable,
                 PostStatus::Available => text.map_or(Body::Foreign, Body::Text),
             };
+            if !matches!(body, Body::Text(_)) {
+                post.attachments.clear();
+            }
             Some(Shown {
                 given: self.given(channel, &post).unwrap_or_default(),
                 channel: self

@@ -3,6 +3,7 @@
 
 mod call;
 mod drawn;
+pub(super) mod files;
 mod markdown;
 pub(super) mod post;
 pub(super) mod unsent;

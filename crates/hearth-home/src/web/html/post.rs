@@ -3,7 +3,7 @@
 use hearth_core::{Action, Did};
 use maud::{Markup, html};
 
-use super::{Call, avatar, counted, icon, markdown, mentions, person, plain, time, unsent};
+use super::{Call, avatar, counted, files, icon, markdown, mentions, person, plain, time, unsent};
 use crate::api::{Change, Status};
 use crate::web::gather::{Body, Group, OwnEdit, Shown};
 use crate::web::place::Place;
@@ -68,7 +68,7 @@ impl<'a> Posts<'a> {
                 @if !follows { (avatar(post.author, &group.name(&post.author))) }
                 div.content {
                     @if follows { (state) } @else { (header(group, &post.author, post.time, state)) }
-                    (body(shown))
+                    (body(group, shown, self.pane))
                     @for edit in self.changes_to(shown) { (unsent::change(edit)) }
                     div.marks {
                         @if post.revised && shown.stands() { small { "revised" } }
@@ -104,7 +104,7 @@ pub(in crate::web) fn excerpt(group: &Group, shown: &Shown, more: Markup) -> Mar
             (avatar(post.author, &group.name(&post.author)))
             div.content {
                 (header(group, &post.author, post.time, html! {}))
-                (body(shown))
+                (body(group, shown, "list"))
                 div.marks {
                     a.replies href=(there.href()) aria-keyshortcuts="Enter" {
                         "Show in #" (channel.unwrap_or_default())
@@ -128,7 +128,7 @@ pub(super) fn clipped(text: &str) -> (&str, bool) {
     )
 }
 
-fn body(shown: &Shown) -> Markup {
+fn body(group: &Group, shown: &Shown, pane: &str) -> Markup {
     let Some((text, whole)) = shown.text().map(clipped) else {
         let (class, symbol, words) = placeholder(&shown.body);
         return html! { p class={ "placeholder " (class) } { (icon(symbol)) (words) } };
@@ -139,6 +139,7 @@ fn body(shown: &Shown) -> Markup {
             button.replies type="button"
                 data-adjust={ "dialog=post&object=" (shown.channel) "&post=" (shown.post.index) } { "Read all" }
         }
+        (files::all(group.id, shown, pane))
     }
 }
 

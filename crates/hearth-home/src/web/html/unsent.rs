@@ -4,7 +4,7 @@ use hearth_core::{Action, Seq};
 use maud::{Markup, html};
 
 use super::post::{clipped, header};
-use super::{Call, avatar, icon, markdown, time};
+use super::{Call, avatar, files, icon, markdown, time};
 use crate::api::{Change, Dismiss, Resend, Status};
 use crate::web::gather::{Group, OwnEdit};
 
@@ -32,6 +32,7 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
             div.content {
                 (header(group, &me, edit.state.id.created_us() / 1000, state))
                 div.text dir="auto" { (markdown(clipped(text).0)) }
+                (files::listed(&edit.files))
                 @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
             }
         }
@@ -64,6 +65,7 @@ pub(in crate::web) fn line(edit: &OwnEdit, group: &str, more: Markup) -> Markup 
                     }
                 }
                 @if let Some(text) = &edit.text { p.plain dir="auto" { (clipped(text).0) } }
+                (files::listed(&edit.files))
                 (fate(edit))
             }
             (more)

@@ -46,11 +46,12 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let (number, count) = extent.unwrap_or_default();
     let window = window(place, count);
     let at_end = window.end == count;
+    let follows = at_end && place.start::<u32>().is_none();
     let mut shown = Vec::new();
     let mut first_new = None;
     if extent.is_some() {
         shown = group.posts(number, window.clone()).await?;
-        let reads = look.watching && at_end;
+        let reads = look.watching && follows;
         first_new = look.tab.reading.open((group.id, number), count, reads);
     }
     unshown.retain(|edit| shown.iter().all(|it| it.post.uri.post != edit.state.id));
@@ -76,7 +77,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let content = html! {
         div.timeline id={ "timeline-" (channel.id) } role="log" aria-label="Posts" data-first=(window.start)
             data-older=[older] data-newer=[(!at_end).then_some(window.start + STEP)] {
-            div.start { (start(group, channel, first, older.is_some())) }
+            div.start { (start(group, channel, first, older)) }
             @for (at, post) in shown.iter().enumerate() {
                 @let is_new = first_new == Some(post.post.index);
                 @if is_new { div.divider.new #new { "New" } }
@@ -87,7 +88,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
             }
         }
         div.foot {
-            @if !at_end { button.button.to-newest type="button" { (icon("down")) "Newest posts" } }
+            @if !follows { button.button.to-newest type="button" { (icon("down")) "Newest posts" } }
             (composer::composer(group, channel, None))
         }
     };
@@ -124,9 +125,11 @@ fn is_post_to(edit: &OwnEdit, to: &Channel) -> bool {
 }
 
 /// What stands above the post with the index `first`.
-fn start(group: &Group, channel: &Channel, first: u32, more: bool) -> Markup {
+fn start(group: &Group, channel: &Channel, first: u32, older: Option<u32>) -> Markup {
     html! {
-        @if more || group.look.is_loading() && first > 0 {
+        @if let Some(older) = older {
+            button.replies type="button" data-adjust={ "from=" (older) } { "Earlier posts" }
+        } @else if group.look.is_loading() && first > 0 {
             p.muted { "Loading earlier posts…" }
         } @else if first > 0 {
             p.muted { "Earlier posts are not on your server, and cannot be fetched now." }

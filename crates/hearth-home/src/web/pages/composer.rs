@@ -2,7 +2,7 @@
 //! the group decides each post when it arrives.
 
 use hearth_core::page::Channel;
-use hearth_core::{Permission, PostUri, Standing};
+use hearth_core::{Permission, PostUri, Standing, limits};
 use maud::{Markup, html};
 
 use super::outside;
@@ -56,11 +56,14 @@ fn form(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
         Some(parent) => (parent.post, "Write a reply".into()),
         None => (channel.id, format!("Post to #{}", channel.name)),
     };
+    let (most, mib) = (limits::ATTACHMENTS, limits::ATTACHED_BYTES >> 20);
+    let limit = format!("A post takes up to {most} files, of {mib} MiB together.");
     let fields = html! {
         div.offers data-own {}
         div.chosen data-own {}
         div.entry {
-            button.tool.attach type="button" title="Attach files" aria-label="Attach files" { (icon("plus")) }
+            button.tool.attach type="button" title="Attach files" aria-label="Attach files"
+                data-most=(limits::ATTACHMENTS) data-bytes=(limits::ATTACHED_BYTES) data-limit=(limit) { (icon("plus")) }
             input type="file" multiple hidden;
             textarea name="change/post/text" rows="1" dir="auto" data-focus placeholder=(label) aria-label=(label) {}
             button.tool.primary title="Send" aria-label="Send" { (icon("send")) }

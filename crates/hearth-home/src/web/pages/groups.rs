@@ -1,19 +1,24 @@
 //! Finding, joining and founding groups.
 
 use hearth_core::Profile;
+use hearth_core::wire::call::ListGroups;
 use maud::{Markup, html};
 
-use super::{Pane, settings};
-use crate::api::{Change, Write};
+use super::{Pane, pager, settings};
+use crate::api::{Change, FindGroups, Write};
 use crate::web::gather::Look;
-use crate::web::html::{Call, card, field};
+use crate::web::html::{Call, avatar, card, counted, fetched, field, search_box};
+use crate::web::place::Place;
 
+/// Public groups on a page.
+const LISTED: u32 = 10;
 /// Where a new member lands.
 const TO_GROUP: &str = "#group=";
 
 pub(super) fn pane(look: &Look) -> Pane {
     let content = html! {
         (card("Join with an invite", join(look)))
+        (card("Public groups", find(look)))
         (card("Found a group", found()))
     };
     Pane::sheet("plus", "Add a group", content)
@@ -29,6 +34,35 @@ fn join(look: &Look) -> Markup {
     html! {
         (Call::of(&Write { group, change }).then(TO_GROUP).form("row fields", fields))
         small { button.replies #take-links type="button" { "Let this browser open invite links here" } }
+    }
+}
+
+fn find(look: &Look) -> Markup {
+    let request = ListGroups {
+        query: Some(look.place.q.clone()),
+        cursor: look.place.start(),
+        limit: Some(LISTED),
+    };
+    let name = format!("find {request:?}");
+    let found = look.fetch(name, 0, async |home, me| {
+        home.find_groups(&me, FindGroups(request)).await
+    });
+    html! {
+        (search_box("Search by name or topic"))
+        (fetched(found, |found| html! {
+            div {
+                @for it in &found.groups {
+                    a.line href=(Place::channel(it.group, None).href()) {
+                        (avatar(it.group, &it.name))
+                        span.grow.clip { b { bdi { (it.name) } } small.clip dir="auto" { (it.about) } }
+                        @if it.approval { span.tag { "by approval" } } @else if !it.open { span.tag { "by invite" } }
+                        small { (counted(it.members, "member", "members")) }
+                    }
+                }
+            }
+            @if found.groups.is_empty() { p.muted { "None found." } }
+            (pager(look, found.cursor))
+        }))
     }
 }
 

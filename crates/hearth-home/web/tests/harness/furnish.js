@@ -1,9 +1,24 @@
 // A sample group with a little of everything in it.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
+import { browser, dev } from "./scene.js";
 
-/** @param {import("./dev.js").Dev} dev */
-export async function furnish(dev) {
+const PICTURE = `<body style="margin:0"><svg width="600" height="340" style="display:block">
+  <rect width="600" height="340" fill="#f0dfc8"/><rect y="255" width="600" height="85" fill="#a9764c"/>
+  <path d="M60 175h200c0 60-40 85-65 92h-70c-25-7-65-32-65-92z" fill="#6fa596"/>
+  <path d="M345 75h60c-15 50 45 70 45 125 0 35-25 60-40 70h-70c-15-10-40-35-40-70 0-55 60-75 45-125z" fill="#c8572b"/>
+  <path d="M470 205h85l-10 64h-65z" fill="#3f5d7d"/></svg>`;
+
+/** @param {string} path */
+async function paint(path) {
+  const page = await browser.newPage({ viewport: { width: 600, height: 340 } });
+  await page.setContent(PICTURE);
+  await page.screenshot({ path });
+  return path;
+}
+
+export async function furnish() {
   const { a: ash, b: birch } = dev;
   const [cedar, dock] = [await birch.housemate("cedar"), await birch.housemate("dock")];
   const about = "Wood, clay and whatever the tide brings in.";
@@ -39,6 +54,8 @@ export async function furnish(dev) {
   const plan = await post(
     cedar,
     "The kiln is mended! Next firing:\n- **glaze** by Thursday\n- load on Friday, up to `1220 °C`",
+    "--attach",
+    await paint(join(dev.dir, "last-firing.png")),
   );
   await birch.run("retract", await post(birch, "Oops"));
   await post(

@@ -35,9 +35,10 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
     let content = match (place.dialog, group) {
         (Some(Dialog::Keys), _) => Some(keys()),
         (None, _) | (_, None) => None,
-        (Some(kind @ (Dialog::Post | Dialog::React | Dialog::Revise)), Some(group)) => {
-            post::dialog(group, kind).await?
-        }
+        (
+            Some(kind @ (Dialog::Post | Dialog::React | Dialog::Revise | Dialog::Image)),
+            Some(group),
+        ) => post::dialog(group, kind).await?,
         (Some(Dialog::Member), Some(group)) => place.member.map(|did| member::dialog(group, did)),
         (Some(Dialog::Name), Some(group)) => Some(member::own_name(group)),
         (Some(Dialog::Channel), Some(group)) => Some(manage::channel(group)),

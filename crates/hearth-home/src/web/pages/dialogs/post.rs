@@ -8,7 +8,7 @@ use crate::Error;
 use crate::api::Change;
 use crate::web::gather::{Body, Group, Shown};
 use crate::web::html::post::react;
-use crate::web::html::{Call, field, icon, markdown, time, unsent};
+use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
 use crate::web::place::Dialog;
 
 const EMOJIS: [&str; 24] = [
@@ -31,6 +31,7 @@ pub(super) async fn dialog(group: &Group<'_>, kind: Dialog) -> Result<Option<Con
     };
     Ok(match kind {
         Dialog::React => Some(reactions(group, &shown)),
+        Dialog::Image => image(group, &shown),
         Dialog::Revise => revise(group, &shown),
         _ => Some(menu(group, &shown).await?),
     })
@@ -47,6 +48,16 @@ fn reactions(group: &Group, shown: &Shown) -> Content {
         (Call::write(group.id, Change::React { post, emoji, on }).quiet().form("row fields", other))
     };
     ("React".into(), content)
+}
+
+fn image(group: &Group, shown: &Shown) -> Option<Content> {
+    let file = group.look.place.file;
+    let info = shown.post.attachments.get(usize::from(file))?;
+    let content = html! {
+        (files::preview(group.id, shown, file, "dialog"))
+        div.row { (files::download(group.id, shown, file, info)) }
+    };
+    Some((info.name.clone(), content))
 }
 
 fn revise(group: &Group, shown: &Shown) -> Option<Content> {

@@ -1,0 +1,65 @@
+//! A post's attachments. The browser fetches one when it comes into sight or is asked for, and never
+//! trusts its type: see `inertUrl` in `saving.js`.
+
+use hearth_core::GroupId;
+use maud::{Markup, html};
+
+use super::icon;
+use crate::api::{FileInfo, GetAttachment};
+use crate::web::gather::Shown;
+
+/// The types that get a preview.
+const IMAGES: [&str; 5] = [
+    "image/png",
+    "image/jpeg",
+    "image/gif",
+    "image/webp",
+    "image/avif",
+];
+
+/// All of a post's attachments. `pane` tells them from the same ones elsewhere on the page.
+pub(super) fn all(group: GroupId, shown: &Shown, pane: &str) -> Markup {
+    let (channel, index) = (shown.channel, shown.post.index);
+    html! {
+        div.files {
+            @for (file, info) in (0..).zip(&shown.post.attachments) {
+                @if IMAGES.contains(&&*info.kind) {
+                    button.thumb type="button" aria-label=(info.name)
+                        data-adjust={ "dialog=image&object=" (channel) "&post=" (index) "&file=" (file) } {
+                        (preview(group, shown, file, pane))
+                    }
+                } @else { (download(group, shown, file, info)) }
+            }
+        }
+    }
+}
+
+/// The id makes sure that the browser never reuses the element for another image.
+pub(in crate::web) fn preview(group: GroupId, shown: &Shown, file: u8, pane: &str) -> Markup {
+    html! {
+        span.preview id={ "file-" (pane) "-" (shown.post.uri.post) "-" (shown.post.cid) "-" (file) } data-own
+            data-input=(request(group, shown, file)) {}
+    }
+}
+
+pub(in crate::web) fn download(group: GroupId, shown: &Shown, file: u8, info: &FileInfo) -> Markup {
+    html! {
+        button.file type="button" title="Download" data-file=(info.name) data-input=(request(group, shown, file)) {
+            (label(info))
+        }
+    }
+}
+
+/// Files that cannot be fetched from the group yet.
+pub(super) fn listed(files: &[FileInfo]) -> Markup {
+    html! { div.files { @for info in files { span.file { (label(info)) } } } }
+}
+
+fn label(info: &FileInfo) -> Markup {
+    html! { (icon("file")) span.clip { bdi { (info.name) } } small { (info.size.div_ceil(1024)) " KiB" } }
+}
+
+fn request(group: GroupId, shown: &Shown, file: u8) -> String {
+    let (group, post) = (Some(group.to_string()), shown.post.uri);
+    serde_json::to_string(&GetAttachment { group, post, file }).expect("plain data")
+}
