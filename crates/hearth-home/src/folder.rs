@@ -70,12 +70,14 @@ impl Folder {
     }
 
     /// Tells the command line where the server listens. A full disk must not keep the server from
-    /// starting, so the old file is written over in place.
+    /// starting, so the old file is written over in place, and is synced so that it keeps its block.
     pub(crate) fn announce(&self, contact: &Contact) -> io::Result<()> {
         let text = serde_json::to_vec(contact)?;
         let mut file = private().open(self.0.join("api.json"))?;
         file.write_all(&text)?;
-        file.set_len(text.len() as u64)
+        file.set_len(text.len() as u64)?;
+        file.sync_all()?;
+        sync_folder(&self.0)
     }
 
     /// Whether a server has ever run here.

@@ -4,7 +4,7 @@ use std::thread;
 
 use hearth_home::api::{AddMember, Change, ListOutbox, Origin, Status, Write};
 
-use crate::harness::{Dev, Fields, eventually, post};
+use crate::harness::{Dev, Fields, NODES, eventually, post};
 use crate::keys::add_device;
 
 #[test]
@@ -92,6 +92,59 @@ fn a_full_disk_refuses_edits_clearly_and_loses_none() {
             .column("records", "text"),
         accepted
     );
+}
+
+/// A real file system, which only root can mount.
+#[cfg(target_os = "linux")]
+#[test]
+fn the_outbox_outlasts_a_power_cut_on_a_full_disk_and_is_sent_from_it() {
+    use std::fs::{self, File};
+    use std::io::{Write as _, stderr};
+
+    let mut dev = Dev::start();
+    if !rustix::process::geteuid().is_root() {
+        // Written past the test harness, which would hide it.
+        return writeln!(stderr(), "SKIPPED a personal server's power cut: not root").unwrap();
+    }
+    let volume = hearth_load::cluster::Volume::open(&dev.dir().join("small"), 16 << 20).unwrap();
+    let ((_, b), a) = (dev.members(), dev.add_home("small"));
+    let group = &b.found_with(&[&a]);
+    a.texts(group);
+    NODES.iter().for_each(|node| dev.kill(node));
+
+    let (api, text) = (a.api(), |number| format!("{number} {}", "x".repeat(5000)));
+    let mut accepted: Vec<_> = (0..20).map(text).collect();
+    for text in &accepted {
+        api.call(&post(group, text)).unwrap();
+    }
+    let filler = a.home.join("filler");
+    let fill = || {
+        let mut file = File::options()
+            .create(true)
+            .append(true)
+            .open(&filler)
+            .unwrap();
+        while file.write_all(&[0; 1024]).is_ok() {}
+    };
+    fill();
+    let refusal = (20..).map(text).find_map(|text| {
+        let refusal = api.call(&post(group, &text)).err();
+        accepted.extend(refusal.is_none().then_some(text));
+        refusal
+    });
+    assert!(refusal.unwrap().to_string().contains("free some space"));
+    volume.cut_power().unwrap();
+    dev.kill("small");
+    volume.restore_power().unwrap();
+    fill();
+
+    dev.restart("small");
+    NODES.iter().for_each(|node| dev.restart(node));
+    eventually("all are saved, once", || b.texts(group) == accepted);
+    fs::remove_file(&filler).unwrap();
+    a.ok(&["flush"]);
+    assert_eq!(a.records(group).len(), accepted.len());
+    a.post(group, "room again");
 }
 
 #[test]
