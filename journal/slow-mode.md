@@ -32,3 +32,9 @@ across the boundary.
 
 The outbox halted a whole queue on any retry but `waiting`, and chained each new edit behind the last. With a slow mode of an hour, a second post
 would have frozen its author's reactions and their posts in other channels. A slow post now parks alone, and new edits do not chain behind it.
+
+## What it costs an ordinary post
+
+Two more fields of a channel that the rules had already found. We ran `cargo run --release -p hearth-replica --example apply -- --edits 1500000`
+on the commits just before and after all the new moderation rules, five times each in turn, on a shared 32-core VM. Applying took 2.10 µs an
+edit before (1.87 to 2.25) and 1.91 after (1.63 to 1.99). The ranges overlap, so this shows no slowdown, and no gain either.
