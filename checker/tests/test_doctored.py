@@ -252,6 +252,18 @@ def a_private_group_is_followed_without_a_pass(history: History) -> None:
 
 
 @breaks(Promise.PRIVACY)
+def a_feed_goes_on_after_a_right_has_ended(history: History) -> None:
+    saved = {answer.edit for answer, _ in verdicts(history, "saved")}
+    feed = last_feed(history, group=1)
+    revocation = next(
+        edit
+        for edit in history.edits
+        if "revokeKey" in edit.action and edit.group == feed.group and edit.id in saved
+    )
+    feed.author, feed.key, feed.sent = revocation.author, revocation.action["revokeKey"]["key"], 0
+
+
+@breaks(Promise.PRIVACY)
 def a_wrapper_borrows_a_text(history: History) -> None:
     body = last_read(history, "getBodies")[1]["bodies"][0]
     post = next(edit for edit in history.edits if "post" in edit.action)

@@ -51,10 +51,9 @@ class Access:
         for request in [*facts.feeds, *facts.calls]:
             let_in[request.connection] = min(let_in.get(request.connection, inf), request.sent)
         for feed in facts.feeds:
-            shown = [(time, header(frame)["last"]) for time, frame in frames_of(feed)]
-            if shown:
-                self.check_served(feed, feed.sent, shown[0][0], shown[-1][1])
-            elif feed.heads:
+            for time, frame in frames_of(feed):
+                self.check_served(feed, feed.sent, time, header(frame)["last"])
+            if feed.heads:
                 self.check_served(feed, feed.sent, feed.heads[0][1], 0)
             for time, name, payload in feed.messages:
                 if name == "ended":

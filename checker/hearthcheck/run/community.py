@@ -242,14 +242,17 @@ class Community:
             case "leave" | "requestJoin":
                 return self.write(self.device(self.unsteady()), action)
             case "revokeKey":
-                member = self.unsteady()
-                lost = random.choice(member.devices[-2:])
-                member.devices.append(member.root.granting(random.randbytes(32)))
-                return self.write(member.root, action, key=lost.key)
+                return self.lose_device()
         moderator = random.choice([self.owner, *self.members[: MODERATORS + 1]])
         return self.moderate(
             self.device(moderator) if random.random() < 0.9 else anyone, action, target
         )
+
+    def lose_device(self) -> Draft:
+        member = self.unsteady()
+        lost = self.random.choice(member.devices[-2:])
+        member.devices.append(member.root.granting(self.random.randbytes(32)))
+        return self.write(member.root, "revokeKey", key=lost.key)
 
     def post(self, device: Device) -> Draft:
         channel, parent = self.channel(), None

@@ -171,6 +171,9 @@ async def found_groups(writers: Writers) -> None:
         for draft in community.furnish():
             writers.send(community, [draft])
     await until(writers.drained, "the members to join")
+    for community in writers.communities:
+        writers.send(community, [community.lose_device()])
+    await until(writers.drained, "a key to be revoked")
 
 
 async def look_at_disks(cluster: Cluster, communities: Sequence[Community]) -> None:
