@@ -27,7 +27,7 @@ pub struct Config {
     pub batch_bytes: usize,
     /// Proposals are refused while the disk has less free space.
     pub reserve_bytes: u64,
-    /// A shard gets a checkpoint this long after its first command since the last one.
+    /// A shard that has had a command gets a checkpoint once in each period of this length.
     pub checkpoint_ms: u64,
     /// It gets one sooner after commands of this size.
     pub checkpoint_bytes: usize,

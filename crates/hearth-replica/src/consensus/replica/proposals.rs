@@ -122,8 +122,11 @@ impl Replica {
                 .push_back((index, command.len() + OVERHEAD_BYTES, token));
             items.push((kind::COMMAND, command));
         }
+        // A storm wakes all shards together. Each has its own moment, or all would flush together.
+        let period_ms = host.config.checkpoint_ms;
+        let period_at = |ms| (ms + u64::from(self.shard.0) * period_ms * 618 / 1000) / period_ms;
         let is_due = unflushed.since_ms.is_some_and(|since_ms| {
-            host.now_ms - since_ms >= host.config.checkpoint_ms
+            period_at(host.now_ms) > period_at(since_ms)
                 || unflushed.size_bytes >= host.config.checkpoint_bytes
         });
         if is_due && unflushed.checkpoint_index <= self.feed.flushed_index && host.can_flush() {
