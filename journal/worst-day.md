@@ -76,7 +76,7 @@ each. When the readers were starved of processor time, the fixed pace left them 
 and bodies never came. Now a crowd counts double for each second in which a quarter of its frames are taken late, up to eight times. That slows
 backlog and lengthens frames. With private groups and TLS, the hot group's median rose to 900 ms and was back at 200 ms two seconds later.
 
-The signal is late: sockets hide the first 400 ms or so. It prevents a collapse, and does not hold a limit.
+The signal was late: sockets hide the first 400 ms or so. It prevented a collapse, and did not hold a limit. [Section 8](#8-asking-the-readers) replaced it.
 
 ## 7. A few live edits joined the backlog
 

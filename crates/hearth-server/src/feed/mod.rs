@@ -32,6 +32,7 @@ use tokio::time::timeout;
 use self::buffer::Buffer;
 use self::crowd::Crowd;
 pub(crate) use self::follower::Follower;
+pub(crate) use self::pace::Progress;
 use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
 use crate::node::Observer;
@@ -198,15 +199,15 @@ impl Feed {
         }
     }
 
-    /// A reader says that it has the entries up to `seq`. `least_lag` is that reader's own.
-    pub(crate) fn note_progress(&self, seq: Seq, least_lag: &mut Duration) {
+    /// A reader says that it has the entries up to `seq`. `progress` is that reader's own.
+    pub(crate) fn note_progress(&self, seq: Seq, progress: &mut Progress) {
         let State::Open(open) = &*self.state.read() else {
             return;
         };
         let (now, interval) = (Instant::now(), pace::interval_for(self.weight()));
-        let lag = open.buffer.lag(seq, now);
-        *least_lag = lag.min(*least_lag);
-        self.room.lock().note(lag - *least_lag, interval, now);
+        if let Some(behind) = progress.note(open.buffer.lag(seq, now), now) {
+            self.room.lock().note(behind, interval, now);
+        }
     }
 
     /// Takes a relay's word for its audience.

@@ -23,6 +23,8 @@ pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(150);
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 /// A reader is late if it is a frame and this much further behind than it has been.
 const LATE: Duration = Duration::from_millis(30);
+/// A reader is heard at most this often, so that one cannot outvote a crowd.
+const SAY_PERIOD: Duration = Duration::from_secs(2);
 /// The fewest probes that a review rests on.
 const PROBES: u32 = 16;
 /// Backlog keeps this much room, in percent.
@@ -40,6 +42,23 @@ pub(super) fn interval_for(readers: usize) -> Duration {
 /// How long it takes to wake all of `readers`, if they are so many that they are woken in parts.
 pub(super) fn round_for(readers: usize) -> Option<Duration> {
     Some(interval_for(readers)).filter(|round| *round >= 2 * IN_ROUNDS)
+}
+
+/// What one reader has said of itself: its least lag, which is about its round trip, and when it was
+/// last heard.
+#[derive(Default)]
+pub(crate) struct Progress(Option<(Duration, Instant)>);
+
+impl Progress {
+    /// How much further behind the reader is than it has been, unless it has just had its say.
+    pub(super) fn note(&mut self, lag: Duration, now: Instant) -> Option<Duration> {
+        let least = match self.0 {
+            Some((_, heard)) if now < heard + SAY_PERIOD => return None,
+            before => before.map_or(lag, |(least, _)| least.min(lag)),
+        };
+        self.0 = Some((least, now));
+        Some(lag - least)
+    }
 }
 
 /// How much of the usual backlog a crowd can take.
@@ -127,6 +146,15 @@ mod tests {
         let rooms = [4, 5, 5, 5, 5, 5, 5, 5, 0].map(&mut after_a_review_with);
         assert_eq!(rooms, [100, 66, 44, 28, 18, 12, 10, 10, 14]);
         assert_eq!([0; 22].map(after_a_review_with)[21], 100);
+    }
+
+    #[test]
+    fn a_distant_reader_is_not_behind_and_a_talkative_one_is_heard_no_more() {
+        let (mut reader, start) = (Progress::default(), Instant::now());
+        let probes = [(10, 0), (50, 0), (10, 1), (13, 2)];
+        let heard = probes.map(|(lag, at)| reader.note(lag * LATE, start + at * SAY_PERIOD));
+        let none = Some(Duration::ZERO);
+        assert_eq!(heard, [none, None, none, Some(3 * LATE)]);
     }
 
     #[test]

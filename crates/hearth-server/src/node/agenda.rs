@@ -3,6 +3,9 @@
 //! A shard's tasks keep their order, but shards need not: a live command or a read should not wait
 //! for other shards' backlog, however long that has waited. So live tasks go first, their shards
 //! in turn, and only a flood of them must stop now and then to leave the rest a share.
+//!
+//! In a storm of reads every shard has a live task, and a turn among so many is too little for a hot
+//! group. So the shard with the most live commands waiting gets as much as all the turns together.
 
 use std::collections::VecDeque;
 
@@ -17,6 +20,8 @@ use super::driver::Work;
 const LIVE_LEAD_BYTES: usize = 256 << 10;
 /// After that, what live tasks get for each share of the others'.
 const LIVE_SHARES: usize = 3;
+/// A shard with this many live commands waiting is hot.
+const HOT_COMMANDS: usize = 4;
 /// What a task counts for, beside its command.
 const TASK_BYTES: usize = 256;
 
@@ -25,24 +30,33 @@ type Place = (ShardId, u64);
 
 #[derive(Default)]
 pub(super) struct Agenda {
-    /// For each shard, how many tasks were taken, and those that are left.
-    shards: HashMap<ShardId, (u64, VecDeque<Work>)>,
+    shards: HashMap<ShardId, Tasks>,
     /// The shards that have a live task, in turn, each with the number of its last.
     live: VecDeque<Place>,
     /// The other tasks, in order of arrival. It never starts with one that was taken.
     patient: VecDeque<Place>,
     /// While both kinds wait, how far live tasks are past their share.
     live_lead_bytes: usize,
+    /// What the hottest shard may still have before the next turn.
+    owed_bytes: usize,
+}
+
+/// One shard's tasks.
+#[derive(Default)]
+struct Tasks {
+    taken: u64,
+    /// Those that are left, each with whether it is a live command.
+    left: VecDeque<(Work, bool)>,
+    live_commands: usize,
 }
 
 impl Agenda {
     pub(super) fn push(&mut self, work: Work) {
-        let is_live = match &work.task {
-            Task::Apply { command, .. } => Command::decode(command).is_some_and(|it| it.live),
-            task => matches!(task, Task::Read(_)),
-        };
-        let (taken, tasks) = self.shards.entry(work.shard).or_default();
-        let place = (work.shard, *taken + tasks.len() as u64);
+        let is_live_command = matches!(&work.task, Task::Apply { command, .. }
+            if Command::decode(command).is_some_and(|it| it.live));
+        let is_live = is_live_command || matches!(work.task, Task::Read(_));
+        let tasks = self.shards.entry(work.shard).or_default();
+        let place = (work.shard, tasks.taken + tasks.left.len() as u64);
         if !is_live {
             self.patient.push_back(place);
         } else if let Some(earlier) = self.live.iter_mut().find(|(shard, _)| *shard == work.shard) {
@@ -50,22 +64,23 @@ impl Agenda {
         } else {
             self.live.push_back(place);
         }
-        tasks.push_back(work);
+        tasks.live_commands += usize::from(is_live_command);
+        tasks.left.push_back((work, is_live_command));
     }
 
     /// The next task, and whether it is live or stands in the way of one that is.
     pub(super) fn pop(&mut self) -> Option<(Work, bool)> {
         let is_live = self.is_live_next();
-        let (shard, _) = if is_live {
-            self.live.front()
-        } else {
-            self.patient.front()
-        }?;
-        let (taken, tasks) = self.shards.get_mut(shard)?;
-        let work = tasks.pop_front()?;
-        *taken += 1;
-        let is_taken = |(shard, number): &mut Place| *number < self.shards[shard].0;
-        if is_live {
+        let hottest = self.hottest().filter(|_| is_live);
+        let line = if is_live { &self.live } else { &self.patient };
+        let tasks = self
+            .shards
+            .get_mut(&hottest.or(line.front().map(|it| it.0))?)?;
+        let (work, is_live_command) = tasks.left.pop_front()?;
+        tasks.taken += 1;
+        tasks.live_commands -= usize::from(is_live_command);
+        let is_taken = |(shard, number): &mut Place| *number < self.shards[shard].taken;
+        if is_live && hottest.is_none() {
             self.live.rotate_left(1);
         }
         self.live.retain_mut(|place| !is_taken(place));
@@ -75,12 +90,24 @@ impl Agenda {
             Task::Apply { command, .. } => TASK_BYTES + command.len(),
             _ => TASK_BYTES,
         };
+        self.owed_bytes = match hottest {
+            Some(_) => self.owed_bytes.saturating_sub(size_bytes),
+            None => size_bytes,
+        };
         self.live_lead_bytes = match is_live {
             _ if self.patient.is_empty() => 0,
             true => self.live_lead_bytes + size_bytes,
             false => (self.live_lead_bytes).saturating_sub(LIVE_SHARES * size_bytes),
         };
         Some((work, is_live))
+    }
+
+    /// The hottest shard, if it is owed anything.
+    fn hottest(&self) -> Option<ShardId> {
+        let shards = self.live.iter().take_while(|_| self.owed_bytes > 0);
+        let heats = shards.map(|(shard, _)| (self.shards[shard].live_commands, *shard));
+        let (commands, shard) = heats.max()?;
+        (commands >= HOT_COMMANDS).then_some(shard)
     }
 
     pub(super) fn is_live_next(&self) -> bool {
@@ -131,6 +158,13 @@ mod tests {
     fn a_flooded_shard_does_not_hold_up_anothers_live_command() {
         let commands = [(1, true), (1, true), (1, true), (2, true)];
         assert_eq!(order(&commands), [0, 3, 1, 2]);
+    }
+
+    #[test]
+    fn a_hot_shard_gets_as_much_as_all_the_others_turns() {
+        let others = Vec::from_iter((2..10).map(|shard| (shard, true)));
+        let order = order(&[&others[..], &[(1, true); 20]].concat());
+        assert_eq!(order[..8], [0, 8, 1, 9, 2, 10, 3, 11]);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 
 use super::{Caller, Confirmed};
 use crate::api::{Outgoing, Part};
-use crate::feed::{Feed, Follower};
+use crate::feed::{Feed, Follower, Progress};
 
 /// Groups that one connection may follow, and probes that it may have unanswered. A relay has
 /// [`RELAY_SHARE`] times as much of each limit here.
@@ -57,8 +57,7 @@ struct Followed {
     /// Becomes true when the reader is let in, and closes when they no longer follow.
     admitted: watch::Receiver<bool>,
     stream: AbortHandle,
-    /// The least that the reader has been behind, which is about its round trip.
-    least_lag: Duration,
+    progress: Progress,
 }
 
 impl Session {
@@ -98,7 +97,7 @@ impl Session {
             feed,
             admitted,
             stream,
-            least_lag: Duration::MAX,
+            progress: Progress::default(),
         };
         self.followed.insert(group, followed);
     }
@@ -116,7 +115,7 @@ impl Session {
             return;
         };
         if let Some(seq) = seq.filter(|_| *followed.admitted.borrow()) {
-            followed.feed.note_progress(seq, &mut followed.least_lag);
+            followed.feed.note_progress(seq, &mut followed.progress);
         }
         let (feed, mut admitted) = (followed.feed.clone(), followed.admitted.clone());
         let asked = Instant::now();
