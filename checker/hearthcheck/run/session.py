@@ -138,9 +138,14 @@ async def load(
         await stop(clients)
 
         log.info("draining")
-        await until(writers.drained, "a verdict on every edit")
-        writers.send_again(500)
-        await until(writers.drained, "the verdicts on edits that were sent again")
+        try:
+            await until(writers.drained, "a verdict on every edit")
+            writers.send_again(500)
+            await until(writers.drained, "the verdicts on edits that were sent again")
+        except* Stuck as stuck:
+            # Edits wait for ever if one that they name was lost. The log will show which.
+            note(world.history, stuck)
+        await stop(list(writers.carrying))
         for server in world.urls:
             log.info("  reading everything from %s", server)
             for community in communities:
