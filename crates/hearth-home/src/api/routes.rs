@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -151,13 +151,20 @@ fn digest(token: &[u8]) -> Hash {
     Hash::of(&[token])
 }
 
+/// The token that a request carries.
+pub(crate) fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    headers
+        .get(header::AUTHORIZATION)?
+        .as_bytes()
+        .strip_prefix(b"Bearer ")
+}
+
 async fn authorize(
     State((home, expected)): State<(Arc<Home>, Hash)>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Error> {
-    let given = request.headers().get(header::AUTHORIZATION);
-    let given = given.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    let given = bearer(request.headers());
     if given.map(digest) != Some(expected) {
         let method = request.uri().path().trim_start_matches("/api/");
         let Some(member) = home.caller(given.unwrap_or_default(), method).await? else {

@@ -74,6 +74,7 @@ async fn converse(home: Arc<Home>, mut socket: WebSocket) -> Option<()> {
             drawn: Drawn::default(),
             place: None,
             rested: Instant::now(),
+            took: Duration::ZERO,
         });
         let answer = tokio::select! {
             biased;
@@ -101,6 +102,8 @@ struct Screen {
     place: Option<Place>,
     /// When it may be rendered again.
     rested: Instant,
+    /// How long the last rendering took.
+    took: Duration,
 }
 
 impl Screen {
@@ -116,7 +119,11 @@ impl Screen {
             let started = Instant::now();
             let look = Look::new(home, member, &self.tab, place.clone(), asked.watching);
             let page = pages::render(&look).await;
-            self.rested = Instant::now() + (started.elapsed() * REST.2).clamp(REST.0, REST.1);
+            // One slow rendering may only have waited for the disk.
+            let cost = started
+                .elapsed()
+                .min(std::mem::replace(&mut self.took, started.elapsed()));
+            self.rested = Instant::now() + (cost * REST.2).clamp(REST.0, REST.1);
             let patience = if moved { LOADING } else { HEARTBEAT };
             let overdue = began.elapsed() >= patience;
             if overdue || !(moved && look.is_loading()) {

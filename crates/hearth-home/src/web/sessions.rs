@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use hearth_core::Hash;
+use serde::Serialize;
 
 use crate::Error;
+use crate::api::routes::bearer;
 use crate::api::{self, Done, Method, WebLink};
 use crate::home::{Home, now_us};
 use crate::members::Member;
@@ -72,17 +76,36 @@ impl Home {
     }
 }
 
-/// Trades a link's key for a session's token.
-pub(super) async fn sign_in(State(home): State<Arc<Home>>, key: Bytes) -> Result<String, Error> {
+/// A new session.
+#[derive(Serialize)]
+pub(super) struct Granted {
+    token: String,
+    /// Whose it is, if the browser has another member's. It asks before it switches, since anyone
+    /// who lives here can send a link of their own.
+    stranger: Option<String>,
+}
+
+/// Trades a link's key for a session.
+pub(super) async fn sign_in(
+    State(home): State<Arc<Home>>,
+    headers: HeaderMap,
+    key: Bytes,
+) -> Result<Json<Granted>, Error> {
     let (token, hash) = secret();
     let trade = move |db: &_| {
         let member = web::take_link(db, Hash::of(&[&key]), now_ms())?.ok_or_else(|| {
             Error::Unauthorized("this link is used or too old; `hearth web` prints another".into())
         })?;
-        web::add_session(db, hash, &member, false, (now_ms(), SESSION_MS))
+        web::add_session(db, hash, &member, false, (now_ms(), SESSION_MS))?;
+        Ok(member)
     };
-    home.db.write(trade).await?;
-    Ok(token)
+    let did = home.db.write(trade).await?;
+    let before = home.signed_in(bearer(&headers).unwrap_or_default()).await?;
+    let member = home.member(Some(did.as_str())).await?;
+    let stranger = before
+        .filter(|before| before.did != did)
+        .map(|_| member.name().into());
+    Ok(Json(Granted { token, stranger }))
 }
 
 fn secret() -> (String, Hash) {

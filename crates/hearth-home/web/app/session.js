@@ -1,6 +1,8 @@
 // The session's token, which is all that the browser stores. It is no cookie: a cookie would go to
 // every other program that listens on this machine, whatever its port.
 
+import { agrees } from "./notices.js";
+
 const KEY = "session";
 
 /** A tab stays with its member, and a new tab takes the one who signed in last. */
@@ -22,8 +24,12 @@ export async function signIn() {
   if (!key) return;
   address.delete("key");
   history.replaceState(null, "", `#${address}`);
-  const reply = await fetch("/sign-in", { method: "POST", body: key });
+  const headers = { authorization: `Bearer ${token()}` };
+  const reply = await fetch("/sign-in", { method: "POST", headers, body: key });
   if (!reply.ok) return;
-  const granted = await reply.text();
+  /** @type {{ token: string, stranger: string | null }} */
+  const { token: granted, stranger } = await reply.json();
+  const question = `This link is for another member, “${stranger}”. Act as them from now on?`;
+  if (stranger && !(await agrees(question, "Switch"))) return;
   for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, granted);
 }

@@ -136,7 +136,7 @@ test("newcomers ask to join, are answered, and wait for the limit on joins", asy
 });
 
 test("a member is timed out, removed, and at last handed the group", async () => {
-  const { ash, birch } = await together();
+  const { group, ash, birch } = await together();
   await choose(ash, "Birch");
   await ash.finish("Time out");
   await birch.sees("You are timed out until");
@@ -157,4 +157,8 @@ test("a member is timed out, removed, and at last handed the group", async () =>
   await birch.sees("You own this group");
   await birch.press("Revoke");
   await birch.loses("1 use left");
+  await dev.b.run("group", "set", group, "--public", "false");
+  await choose(birch, "Ash");
+  await birch.confirm("Ban");
+  await ash.page.locator(".empty", { hasText: "You are banned" }).waitFor();
 });

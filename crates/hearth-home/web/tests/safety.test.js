@@ -117,6 +117,16 @@ test("a session is for one member, whoever else lives on the server", async () =
   }
 });
 
+test("another member's link takes over a browser only if its member agrees", async () => {
+  const [ash, guest] = [await signIn(dev.a), await dev.a.housemate("guest")];
+  for (const [choice, name] of Object.entries({ Cancel: "me", Switch: "guest" })) {
+    await ash.page.goto(`${(await guest.run("web")).link}&page=data`);
+    await ash.sees("This link is for another member");
+    await ash.press(choice);
+    assert.equal(await ash.page.locator("#side footer b").innerText(), name);
+  }
+});
+
 test("another site can neither frame the app, nor reach it under its own name", async () => {
   const { address } = dev.process("home-a");
   const headers = await bearer(await signIn(dev.a));

@@ -63,6 +63,10 @@ impl Look<'_> {
                 home.visit(&me, id, CONFIRM_PATIENCE).await.map(drop)
             })
         });
+        // Someone who founded a group has an outlook on it even after they are shut out.
+        if let Err(refusal @ Error::Forbidden(_)) = as_of {
+            return Some(Err(visited?.map(|_| refusal)?));
+        }
         let core = match self.home.outlook(member, id).await {
             Ok(Some(core)) => core,
             Ok(None) => return Some(Err(visited??.err().or(as_of.err())?)),

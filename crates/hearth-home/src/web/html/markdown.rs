@@ -70,10 +70,11 @@ fn start(tag: Tag, in_link: bool) -> Option<(Event, TagEnd)> {
             dest_url,
             ..
         } => {
-            let scheme = if link_type == LinkType::Email {
-                "mailto:"
-            } else {
-                ""
+            let scheme = match link_type {
+                LinkType::Email => "mailto:",
+                LinkType::Inline | LinkType::Autolink => "",
+                // References let a short post repeat a long address hundreds of times.
+                _ => return None,
             };
             let empty = link(&format!("{scheme}{dest_url}"), "").filter(|_| !in_link)?;
             let open = empty.0.trim_end_matches("</a>").to_owned();
@@ -161,7 +162,13 @@ mod tests {
     }
 
     #[test]
-    fn nesting_is_bounded() {
+    fn a_short_text_cannot_make_a_huge_page() {
+        let text = format!(
+            "{}\n\n[a]: https://{}",
+            "[a] ".repeat(500),
+            "x".repeat(2000)
+        );
+        assert!(markdown(&text).0.len() < text.len());
         let html = markdown(&format!("{} deep", ">".repeat(60_000))).0;
         assert_eq!(html.matches("<blockquote>").count(), DEPTH);
         assert!(html.contains("deep"));

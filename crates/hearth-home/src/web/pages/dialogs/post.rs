@@ -82,7 +82,7 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
     let hidden = shown.body == Body::Hidden;
     let content = html! {
         small { "Entry " (shown.post.seq) " of the group's log, " (time(shown.post.time)) }
-        @if let Some(text) = shown.text() { div.text.whole dir="auto" { (markdown(text)) } }
+        @if let Some(text) = shown.text() { div.text dir="auto" { (markdown(text)) } }
         div {
             button.item type="button" data-copy=(post) autofocus { (icon("link")) "Copy its address" }
             button.item type="button" data-adjust={ "dialog=member&member=" (post.owner) } { (icon("people")) "Show its author" }
