@@ -16,11 +16,13 @@ async function choose(tab, name) {
 }
 
 test("a ban empties the open page of a private group, and rejects what was queued", async () => {
-  const { ash, birch } = await together("--open");
+  const { group, ash, birch } = await together("--open");
   await ash.say("between us");
   await birch.sees("between us");
+  await dev.b.run("read", group);
   await dev.goOffline("home-b");
   await birch.stale.waitFor();
+  await birch.sees("between us");
   await birch.say("one more thing");
   await birch.until("one more thing", "pending");
   await choose(ash, "Birch");

@@ -110,10 +110,10 @@ test("a retraction clears open pages, quotes, dialogs and search, and every file
 });
 
 test("a retraction made offline takes the text off its author's pages at once", async () => {
-  const { ash, birch } = await together();
+  const { group, ash, birch } = await together();
   await birch.say("spoke too soon");
   await birch.until("spoke too soon", "saved");
-  await birch.page.waitForTimeout(1500);
+  await dev.b.run("read", group);
   await dev.goOffline("home-b");
   await birch.stale.waitFor();
   await birch.use("spoke too soon", "More");
@@ -144,7 +144,7 @@ test("a post whose text nobody has is unavailable, until its owner is back", asy
 test("a page says stale when its server is frozen or gone, and keeps the draft", async () => {
   const { birch } = await together();
   await birch.box.fill("half a thought");
-  assert.ok(await birch.lost.isHidden());
+  await birch.lost.waitFor({ state: "hidden" });
   process.kill(dev.process("home-b").pid, "SIGSTOP");
   try {
     await birch.lost.waitFor();

@@ -54,9 +54,14 @@ fn find(look: &Look) -> Markup {
                 @for it in &found.groups {
                     a.line href=(Place::channel(it.group, None).href()) {
                         (avatar(it.group, &it.name))
-                        span.grow.clip { b { bdi { (it.name) } } small.clip dir="auto" { (it.about) } }
-                        @if it.approval { span.tag { "by approval" } } @else if !it.open { span.tag { "by invite" } }
-                        small { (counted(it.members, "member", "members")) }
+                        span.grow.clip {
+                            b { bdi { (it.name) } }
+                            small.clip dir="auto" { (it.about) }
+                            small {
+                                (counted(it.members, "member", "members"))
+                                @if it.approval { " · by approval" } @else if !it.open { " · by invite" }
+                            }
+                        }
                     }
                 }
             }
