@@ -44,4 +44,6 @@ index in SQLite would keep words in pages that erasure does not reach, so there 
   for it. The rest now follows the cheaper of the last two renderings. The next run had 178 ms at p99, and 60 at the median.
 - **Mentions that were looked for too early.** Each unread post is looked at once, and the first look came before the page with the member's name had
   loaded. A screenshot showed it; the tests, whose names were already held, did not.
+- **A session could do too much.** It could add a peer at any address, which on a server that hosts others scans the operator's network, and pair a
+  device, which outlasts signing out. Its peers now pass the test of published addresses, and pairing is left to the command line.
 - **A founder who was banned** still had an outlook on the group from their own founding edit, and so was shown an empty group of their own.

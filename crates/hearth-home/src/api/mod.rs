@@ -56,6 +56,7 @@ methods! {
     "whoami" WhoAmI -> Identity,
     "web-link" MakeWebLink -> WebLink,
     "sign-out" SignOut -> Done,
+    "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
     "add-member" AddMember -> Identity,
     "list-residents" ListResidents -> Residents,

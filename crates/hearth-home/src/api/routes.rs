@@ -47,7 +47,12 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: OfferPairing| async move { home.offer_pairing(me, it) })
             .server(|home, it: AcceptPairing| async move { home.accept_pairing(it).await })
             .member(|home, me, _: GetPeerAddress| async move { home.peer_address(&me) })
-            .member(|home, me, it: AddPeer| async move { home.add_peer(&me, &it.address).await })
+            .member(
+                |home, me, it: AddPeer| async move { home.add_peer(&me, &it.address, false).await },
+            )
+            .member(|home, me, it: AddGuardedPeer| async move {
+                home.add_peer(&me, &it.address, true).await
+            })
             .member(|home, me, it: RemovePeer| async move { home.remove_peer(&me, it.key).await })
             .member(|home, me, _: ListPeers| async move { home.list_peers(&me).await })
             .member(|home, me, _: SyncPeers| async move { home.sync_peers(&me).await })

@@ -25,6 +25,14 @@ pub struct Dismiss {
     pub edit: EditId,
 }
 
+/// Adds a peer that is dialled only where a published address would be. A browser's member need not
+/// be the server's operator, and must not reach the operator's network through it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddGuardedPeer {
+    /// `KEY@HOST:PORT`.
+    pub address: String,
+}
+
 /// The reply of a method that has nothing to tell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Done {}

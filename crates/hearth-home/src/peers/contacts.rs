@@ -29,12 +29,14 @@ pub(super) struct Contact {
     /// Who must answer, if that is known.
     pub(super) did: Option<Did>,
     pub(super) kind: PeerKind,
+    /// Whether someone other than the server's operator chose the address.
+    pub(super) guarded: bool,
 }
 
 impl Home {
     /// The peers that the members here added or paired with.
     pub(super) async fn chosen_contacts(&self) -> Result<Vec<Contact>, Error> {
-        let contact = |(member, card, did)| {
+        let contact = |(member, card, did, guarded)| {
             let kind = if did == Some(member) {
                 PeerKind::Own
             } else {
@@ -45,6 +47,7 @@ impl Home {
                 card,
                 did,
                 kind,
+                guarded,
             }
         };
         Ok(self
@@ -90,6 +93,7 @@ impl Home {
             card,
             did: Some(owner),
             kind,
+            guarded: true,
         }));
     }
 
@@ -113,6 +117,7 @@ impl Home {
         self: &Arc<Self>,
         member: &Member,
         address: &str,
+        guarded: bool,
     ) -> Result<PeerInfo, Error> {
         let (did, card): (_, Card) = (member.did, address.parse()?);
         let key = card.key;
@@ -126,9 +131,13 @@ impl Home {
             card: card.clone(),
             did: None,
             kind: PeerKind::Added,
+            guarded,
         };
         self.peers.schedule.lock().reserve(&new, true);
-        let added = self.db.write(move |db| peers::put(db, &did, &card)).await;
+        let added = self
+            .db
+            .write(move |db| peers::put(db, &did, &card, guarded))
+            .await;
         added.inspect_err(|_| self.peers.schedule.lock().reserve(&new, false))?;
         let last = Some(self.meet(&new).await);
         let mut chosen = self.chosen_contacts().await?.into_iter();

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::contacts::Contact;
 use super::site::Resident;
-use crate::api::{Meeting, PeerKind};
+use crate::api::Meeting;
 use crate::home::{Home, now_us};
 use crate::store::peers;
 
@@ -66,9 +66,7 @@ impl Home {
             .await
             .map_err(io::Error::from)?;
         let (mut session, peer) = promptly(async {
-            let mut session = self
-                .dial(&contact.card.endpoint, contact.kind == PeerKind::Published)
-                .await?;
+            let mut session = self.dial(&contact.card.endpoint, contact.guarded).await?;
             let peer = session.knock(&member.device, contact.card.key).await?;
             Ok((session, peer))
         })
@@ -90,13 +88,14 @@ impl Home {
     pub(super) async fn dial(
         &self,
         endpoint: &Endpoint,
-        published: bool,
+        guarded: bool,
     ) -> io::Result<Session<TlsLine>> {
         let found = tokio::net::lookup_host((&*endpoint.host, endpoint.port)).await?;
         let addresses: Vec<SocketAddr> = found.take(ADDRESSES).collect();
-        if published && !addresses.iter().all(|it| self.peers.may_dial(*it)) {
+        if guarded && !addresses.iter().all(|it| self.peers.may_dial(*it)) {
             return Err(io::Error::other(
-                "it is published, and not on the open internet, so it is never dialled",
+                "it is published or was added in a browser, and is not on the open internet, so it \
+                 is never dialled",
             ));
         }
         Ok(Session::new(self.peers.tls.dial(addresses).await?, true))

@@ -154,7 +154,7 @@ impl Home {
         }
         if let Some(card) = endpoint.map(|endpoint| Card { key, endpoint }) {
             self.db
-                .write(move |db| peers::put(db, &did, &card))
+                .write(move |db| peers::put(db, &did, &card, false))
                 .await
                 .map_err(io::Error::from)?;
         }
@@ -193,12 +193,15 @@ impl Home {
             },
         );
         let contact = Contact {
+            guarded: false,
             member: did,
             card: card.clone(),
             did: Some(did),
             kind: PeerKind::Own,
         };
-        self.db.write(move |db| peers::put(db, &did, &card)).await?;
+        self.db
+            .write(move |db| peers::put(db, &did, &card, false))
+            .await?;
         let identity = self.identity(&member);
         let outcome = Resident {
             home: self.clone(),

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::Error;
 
 const SCHEMA: &str = include_str!("schema.sql");
-const SCHEMA_VERSION: u32 = 4;
+const SCHEMA_VERSION: u32 = 5;
 const QUEUED_JOBS: usize = 1024;
 const SETTINGS: &str = "
     PRAGMA journal_mode = TRUNCATE;

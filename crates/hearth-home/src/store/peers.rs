@@ -10,25 +10,39 @@ use crate::Error;
 /// The peers that one member may add.
 const PEERS: usize = 64;
 
-/// Every member's peers, each with its owner if that is known.
-pub(crate) fn all(db: &Connection) -> Result<Vec<(Did, Card, Option<Did>)>, Error> {
+/// A member, their peer, its owner if that is known, and whether its address is guarded.
+pub(crate) type Chosen = (Did, Card, Option<Did>, bool);
+
+/// Every member's peers.
+pub(crate) fn all(db: &Connection) -> Result<Vec<Chosen>, Error> {
     rows(db, "SELECT * FROM peers", [], |row| {
         let endpoint = row.get::<_, String>("endpoint")?.parse().map_err(damaged)?;
         let card = Card {
             key: PublicKey(row.get("key")?),
             endpoint,
         };
-        Ok((did(row, "member")?, card, did(row, "did").ok()))
+        Ok((
+            did(row, "member")?,
+            card,
+            did(row, "did").ok(),
+            row.get("guarded")?,
+        ))
     })
 }
 
 /// Adds a peer, or gives one a new address.
-pub(crate) fn put(db: &Connection, member: &Did, card: &Card) -> Result<(), Error> {
-    let sql = "INSERT INTO peers VALUES (?1, ?2, ?3, NULL) ON CONFLICT DO UPDATE SET endpoint = ?3";
+pub(crate) fn put(db: &Connection, member: &Did, card: &Card, guarded: bool) -> Result<(), Error> {
+    let sql = "INSERT INTO peers VALUES (?1, ?2, ?3, NULL, ?4)
+               ON CONFLICT DO UPDATE SET endpoint = ?3, guarded = ?4";
     execute(
         db,
         sql,
-        (member.as_str(), card.key.0, card.endpoint.to_string()),
+        (
+            member.as_str(),
+            card.key.0,
+            card.endpoint.to_string(),
+            guarded,
+        ),
     )?;
     let sql = "SELECT count(*) FROM peers WHERE member = ?";
     let count = db.query_row(sql, [member.as_str()], |row| row.get(0))?;

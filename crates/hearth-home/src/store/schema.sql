@@ -119,6 +119,8 @@ CREATE TABLE peers (
     endpoint TEXT NOT NULL,
     -- Whose device the key is, once it has answered.
     did TEXT,
+    -- Whether a browser added it, so that it is dialled only where a published address would be.
+    guarded INTEGER NOT NULL,
     PRIMARY KEY (key, member)
 ) WITHOUT ROWID;
 

@@ -19,16 +19,16 @@ use crate::store::web;
 const LINK_MS: u64 = 24 * 3600 * 1000;
 const SESSION_MS: u64 = 30 * LINK_MS;
 
-/// What a session may call. None of these concerns another member or tells a secret key.
+/// What a session may call. None of these concerns another member, tells a secret key, grants a
+/// device that would outlast the session, or dials the operator's own network.
 const METHODS: &[&str] = &[
-    api::AddPeer::NAME,
+    api::AddGuardedPeer::NAME,
     api::DecideRetractions::NAME,
     api::Dismiss::NAME,
     api::Export::NAME,
     api::FindDevices::NAME,
     api::ForgetGroup::NAME,
     api::GetAttachment::NAME,
-    api::OfferPairing::NAME,
     api::RemovePeer::NAME,
     api::Resend::NAME,
     api::RetractAll::NAME,

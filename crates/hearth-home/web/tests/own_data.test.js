@@ -37,11 +37,12 @@ test("records are listed, searched, exported and all retracted", async () => {
   assert.equal(await birch.page.locator(".line").count(), 1);
 });
 
-test("a device is paired and revoked, and a peer is added and removed", async () => {
+test("a device is revoked, and a peer is added and removed", async () => {
+  await dev.kill("home-a");
+  await dev.restart("home-a", [...dev.process("home-a").command, "--peer-network=127.0.0.0/8"]);
   const [ash, laptop] = await Promise.all([signIn(dev.a), dev.addHome("laptop")]);
   await ash.press("My data");
-  await ash.press("Pair another server");
-  await laptop.run("pair", await ash.secret());
+  await laptop.run("pair", (await dev.a.run("pair")).code);
   await ash.confirm("Revoke");
   await ash.sees("revoked");
   await assert.rejects(laptop.run("post", "Fireside", "general", "me?"), { stdout: /key_revoked/ });

@@ -112,9 +112,36 @@ test("a session is for one member, whoever else lives on the server", async () =
     body: "{}",
   });
   assert.notEqual((await exported.json()).items[0].did, did);
-  for (const method of ["show-phrase", "list-residents", "add-member", "web-link", "import"]) {
+  for (const method of [
+    "show-phrase",
+    "list-residents",
+    "add-member",
+    "web-link",
+    "import",
+    "offer-pairing",
+    "add-peer",
+  ]) {
     assert.equal(await status(address, `/api/${method}`, headers, {}), 403);
   }
+});
+
+test("a session cannot make the server dial its own machine", async () => {
+  let dialled = false;
+  const neighbour = createServer().on("connection", (socket) => {
+    dialled = true;
+    socket.destroy();
+  });
+  await once(neighbour.listen(0, "127.0.0.1").unref(), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (neighbour.address());
+  const [ash, { device }] = [await signIn(dev.a), await dev.b.run("whoami")];
+  await ash.press("My data");
+  await ash.fill("A fellow member's address", `${device}@127.0.0.1:${port}`);
+  await ash.press("Add");
+  await ash.sees("is never dialled");
+  await dev.a.run("peer", "sync").catch(() => {});
+  assert.equal(dialled, false);
+  await dev.a.run("peer", "add", `${device}@127.0.0.1:${port}`).catch(() => {});
+  assert.equal(dialled, true, "the operator's own command may");
 });
 
 test("another member's link takes over a browser only if its member agrees", async () => {

@@ -5,14 +5,12 @@ use maud::{Markup, html};
 use super::{Pane, group_name, pager};
 use crate::Error;
 use crate::api::{
-    AddPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary, OfferPairing,
+    AddGuardedPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary,
     PeerKind, PeerList, RemovePeer, RetractAll, RevokeDevice, SyncPeers,
 };
 use crate::web::gather::{Look, Query};
 use crate::web::html::{Call, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
-
-const PAIRING_MS: u64 = 600_000;
 
 pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
     let (home, me) = (look.home, look.me);
@@ -72,9 +70,6 @@ fn retractions(count: usize) -> Markup {
 }
 
 fn devices(known: &Devices, root_key_here: bool) -> Markup {
-    let (lasts_ms, name, phrase) = (PAIRING_MS, String::new(), None);
-    let pair = Call::of(&OfferPairing { lasts_ms, name, phrase })
-        .reveal("On the new server, run “hearth pair” with this code within ten minutes. Whoever uses it can act as you.");
     html! {
         div {
             @for device in &known.devices {
@@ -90,10 +85,12 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
             }
         }
         div.row {
-            @if root_key_here { (pair.button("button", "Pair another server")) }
             (Call::of(&FindDevices {}).button("button", "Look for lost devices"))
         }
-        @if !root_key_here { small { "Pairing and revoking take your recovery phrase, which belongs on the command line." } }
+        small {
+            "To add a device, run " code { "hearth pair" } "."
+            @if !root_key_here { " Revoking one takes your recovery phrase, which belongs on the command line too." }
+        }
     }
 }
 
@@ -121,7 +118,7 @@ fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
                 }
             }
         }
-        (Call::of(&AddPeer { address: String::new() }).clear().form("row fields", add))
+        (Call::of(&AddGuardedPeer { address: String::new() }).clear().form("row fields", add))
         div.row {
             (Call::of(&SyncPeers {}).button("button", "Sync now"))
             @if let Some(address) = own_address { button.button type="button" data-copy=(address) { "Copy my address" } }
