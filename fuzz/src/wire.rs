@@ -115,7 +115,12 @@ pub const MESSAGES: Target = Target {
                 .into(),
             )
             .encode(),
-            ClientMessage::Probe(Probe { group, token: 1 }).encode(),
+            ClientMessage::Probe(Probe {
+                group,
+                token: 1,
+                seq: Default::default(),
+            })
+            .encode(),
             hello().encode(),
             ServerMessage::Frame(SAMPLE.frame()).encode(),
             ServerMessage::Head(Head {
