@@ -160,7 +160,46 @@ where cold reads are a fifth of the apply thread and it has more to win. None of
 
 ### Fifty million entries, on a cluster
 
-RESULTS
+The limit that gave trouble is that the last million edits load at 70% of the first million's rate. An early run of the layers reached about
+60%; its report was lost. One group has one apply thread, which is busy for nine tenths of the loading, so we compared its profile in the
+second million with that in the 26th and 46th.
+
+| What grew | µs for each edit | What we did |
+|---|---|---|
+| Searching the body cache's sorted index for each new post, which is never there | 0.4 by the 11th million | A first version is added without a search. |
+| Reading an old post's verdict and marks | about 1.2 | The `ahead` thread reads them. |
+| Zeroing erased bodies, on other threads. A body file was written megabytes at a time, so Linux cached it in huge folios, and ext4 walks a whole folio for each small write. | about 1.1 on `flush`, and more on the cache's own thread | Bodies are written 32 KiB at a time. |
+
+Reading ahead lost above because it decoded every command twice. Now the apply thread opens up to 1,024 runs, hands over the ids that it
+lacks, and starts admitting. It takes what has been read when each run's turn comes, and never waits.
+
+Other work kept the machine's remaining 12 cores busy, and that moves a million's rate by a quarter either way. Checking signatures is the
+same work in every million, so its CPU time shows how slow the machine was. All times are µs for each edit, averaged over the three nodes.
+
+| Run | Million | Edits a second | Signatures | `apply` | `ahead` | `flush` |
+|---|---|---|---|---|---|---|
+| With the first mend only | 1 | 174,520 | 4.4 | 5.1 | | 1.1 |
+| | 50 | 116,279 (67%) | 4.7 | 7.7 | | 6.0 |
+| With all three | 1 | 158,146 | 4.6 | 5.2 | 0 | 1.1 |
+| | 50 | 99,735 (63%) | 6.0 | 8.7 | 1.7 | 3.2 |
+| The same build, with compilers paused | 1, three times | 157,087, 172,155, 169,803 | 4.0–4.5 | 5.0–5.3 | 0 | 1.0–1.2 |
+| | 54, 55, 56 | 138,443, 145,190, 129,763 (83%) | 4.1–4.7 | 6.0–6.8 | 1.3–1.5 | 2.5–3.0 |
+
+Both whole runs missed the limit. In the second, the machine was 30% slower at the end than at the start. The last pair of rows were taken
+within a minute, by loading on from the kept history (`experiments/storage/load-on-a-kept-history.patch`). A whole run on a quiet machine is
+still owed. One first million, on the build before all three mends, ran at 218,854, against which those three would be 63%. We do not
+know why it was so fast, and have no late million from that moment.
+
+[Performance](../docs/performance.md) has the other figures. The full size also showed three faults that no small test had.
+
+- **A follower can end a burst seconds behind.** Only the leader's applying paces the writers. In the first run, joins took up to 3.2 s for
+  the first four seconds, and then 3 ms. Verdicts were slowed over the same seconds, as they are while a node's apply thread is busy, so we
+  put it down to a follower that was catching up. One that is a second behind now passes its readers on. We did not slow the leader to its
+  slowest follower, since one sick node would then slow every write. The second run had no such joins.
+- **A restart read the whole body cache before its first checkpoint**, because erasures must be durable by then. With 3.3 GB of bodies that
+  held up checkpoints and snapshots for over 25 s. The erased keys now go to a small file instead, and the reading goes on beside.
+- **Every view asked for its missing bodies on the same two-second tick**, and each of the three nodes rebuilt old pages to answer. Joins that
+  met the tick took 20 to 100 ms, going by the seconds in which they fell, so their p99 was 45 ms against 5.7 with 500,000 entries.
 
 ### Wrong guesses
 
@@ -169,10 +208,12 @@ RESULTS
 - **That a body cache may forget old bodies cheaply.** To bound its index we first let it keep four million. Old pages then came without
   their bodies, because an idle personal server is online but not connected, and nobody dials it. The index now takes 18 bytes for each body
   instead of up to 39, and the cache keeps them all.
-- **That the rate falls because of cold reads.** A sixth is lost in the second million, before anything is cold.
+- **That the rate falls only because of cold reads.** A tenth or more is lost in the second million, before much is cold.
+- **That slow joins after a burst were a long tail since the checkpoint.** A new view is placed at the head, and reads no tail.
 
 ### What is left
 
 The bottom layer is rewritten whole, verdicts and all, to reclaim hidden pages; keeping verdicts apart would spare most of that. A restart
-reads every file of the body cache before the shard's first checkpoint. The body cache could be addressed by a post's place in its channel,
-which needs no hashing and 8 bytes.
+reads every file of the body cache, under a lock that applying needs too: for those 22 s, the slowest verdict of a second took
+about 30 ms instead of 4, and a bulk load ran at a third of its rate. The body cache could be addressed by a post's place in its channel, which needs no hashing and 8 bytes.
+A follower that lags can still be elected, and must then catch up before it answers.
