@@ -115,7 +115,8 @@ impl PersonalServer {
         });
         client.push(&device, queued)?;
 
-        if let Some((post, _)) = revises {
+        // A revision of one that is then dropped would wait for it for ever.
+        if let Some((post, _)) = revises.filter(|_| !op.may_refuse) {
             records.set_version(post, id);
         }
         self.awaited.insert(
@@ -171,12 +172,13 @@ impl PersonalServer {
         let Some(awaited) = self.awaited.remove(&id) else {
             return;
         };
-        if let Some((post, replaces)) = awaited.revises
-            && !matches!(fate, Fate::Saved(_))
-        {
+        if let Some((post, replaces)) = awaited.revises {
             let mut records = self.shared.records.borrow_mut();
-            if records.version(post) == id {
-                records.set_version(post, replaces);
+            match fate {
+                Fate::Saved(_) if awaited.may_refuse => records.set_version(post, id),
+                Fate::Saved(_) => {}
+                _ if records.version(post) == id => records.set_version(post, replaces),
+                _ => {}
             }
         }
         let Awaited { op, carrier, .. } = awaited;
