@@ -52,10 +52,11 @@ impl Plan {
     }
 
     /// Deals out the shards. Nodes lead in turn. Each further replica goes to the zone that has
-    /// fewest of this shard's, and there to the node that follows fewest shards.
+    /// fewest of this shard's, and there to the node that holds fewest shards.
     pub(crate) fn placements(&self) -> BTreeMap<ShardId, Placement> {
         let ids: Vec<NodeId> = self.nodes.keys().copied().collect();
-        let mut followed = vec![0_usize; ids.len()];
+        let leads = |at| (at..usize::from(self.shards)).step_by(ids.len()).count();
+        let mut held: Vec<_> = (0..ids.len()).map(leads).collect();
         let mut placements = BTreeMap::new();
         let shards = (0..self.shards).map(ShardId).chain([ShardId::CATALOG]);
         for (turn, shard) in shards.enumerate() {
@@ -64,7 +65,7 @@ impl Plan {
                 let cost = |at: &usize| {
                     let zone = &self.nodes[&ids[*at]].zone;
                     let in_zone = nodes.iter().filter(|node| self.nodes[node].zone == *zone);
-                    (in_zone.count(), followed[*at])
+                    (in_zone.count(), held[*at])
                 };
                 // Ties go to a node that shifts each round, so that the shards of a dead leader
                 // do not all pass to one successor.
@@ -74,7 +75,7 @@ impl Plan {
                 let at = free
                     .min_by_key(cost)
                     .expect("a checked plan has enough nodes");
-                followed[at] += 1;
+                held[at] += 1;
                 nodes.push(ids[at]);
             }
             placements.insert(shard, Placement { version: 0, nodes });
