@@ -30,6 +30,8 @@ const STALL_MS: u64 = 1_250;
 const STALL_AGAIN_MS: u64 = 125;
 /// How long one attempt to connect runs alone before the next server is tried beside it.
 const HEDGE_MS: u64 = 700;
+/// Up to this many servers are tried in their order.
+const FEW_SERVERS: usize = 5;
 /// How long an attempt to connect may take.
 const ATTEMPT_MS: u64 = 10_000;
 /// The longest pause after a failure while there are servers left to try.
@@ -315,7 +317,12 @@ impl Link {
         {
             let attempt = self.dial(now_ms, server);
             self.attempts.push(attempt);
-            (self.next_server, self.next_dial_ms) = (server + 1, now_ms + HEDGE_MS);
+            // Neighbours in a long list may share a zone, and so fail together.
+            let next = match self.servers > FEW_SERVERS {
+                true => rng.random_range(0..self.servers),
+                false => server + 1,
+            };
+            (self.next_server, self.next_dial_ms) = (next, now_ms + HEDGE_MS);
         }
     }
 

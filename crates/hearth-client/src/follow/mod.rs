@@ -120,6 +120,8 @@ impl Follower {
     /// A new connection began, and knows nothing of this follower.
     pub(crate) fn reconnected(&mut self) {
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
+        // The last server's refusal says nothing of this one, which may only be slow.
+        self.unavailable = false;
         self.loading.restart();
         self.missing.restart();
     }

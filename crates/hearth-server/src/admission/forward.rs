@@ -25,6 +25,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
 /// own shards.
 const OVERDUE: Duration = Duration::from_millis(300);
+/// The most backlog that all the nodes together send to one shard at once.
+const SHARD_EDITS: usize = 49_152;
 /// The most backlog that a node sends at once to a shard with live edits, which cannot pass it there.
 const LIVE_SHARD_EDITS: usize = 512;
 /// How long a shard counts as having live edits after the last one.
@@ -36,6 +38,7 @@ struct Batch {
     shard: ShardId,
     tickets: Vec<Ticket>,
     tempo: Tempo,
+    edits: usize,
     /// How much of its window it takes up.
     counted_edits: usize,
     made: Instant,
@@ -90,25 +93,30 @@ impl<'a> Forwarder<'a> {
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     pub(super) fn room(&mut self, tempo: Tempo) -> usize {
-        self.windows[tempo as usize].room()
+        self.windows[tempo as usize].room(self.node.pressure.beats())
     }
 
-    /// How much more backlog each shard with live edits may be sent. Others have no limit of their own.
+    /// How much more backlog each shard may be sent.
+    ///
+    /// All the nodes' backlog for a shard stands in one queue, on nodes that may be far busier than
+    /// this one. So each gate has only its share, and a late batch goes on counting against that.
     pub(super) fn backlog_rooms(&mut self, now: Instant) -> HashMap<ShardId, usize> {
         self.live_shards
             .retain(|_, sent| now.saturating_duration_since(*sent) < LIVE_SPELL);
-        let mut rooms: HashMap<_, _> = self
-            .live_shards
-            .keys()
-            .map(|shard| (*shard, LIVE_SHARD_EDITS / self.id_step as usize))
+        let catalog = self.node.catalog();
+        let sharers = self.id_step as usize * self.node.pressure.beats() as usize;
+        let most_edits = |shard| match self.live_shards.contains_key(shard) {
+            true => LIVE_SHARD_EDITS,
+            false => SHARD_EDITS / catalog.nodes().len().max(1),
+        };
+        let shards = catalog.placements().keys();
+        let mut rooms: HashMap<_, _> = shards
+            .map(|shard| (*shard, most_edits(shard).div_ceil(sharers)))
             .collect();
-        for batch in self
-            .batches
-            .values()
-            .filter(|batch| batch.tempo == Tempo::Backlog)
-        {
+        let batches = self.batches.values();
+        for batch in batches.filter(|batch| batch.tempo == Tempo::Backlog) {
             if let Some(room) = rooms.get_mut(&batch.shard) {
-                *room = room.saturating_sub(batch.counted_edits);
+                *room = room.saturating_sub(batch.edits);
             }
         }
         rooms
@@ -136,6 +144,7 @@ impl<'a> Forwarder<'a> {
                 shard,
                 tickets,
                 tempo,
+                edits: counted_edits,
                 counted_edits,
                 made: now,
                 sent_to: None,
@@ -203,7 +212,8 @@ impl<'a> Forwarder<'a> {
             let is_lost = leader.is_none()
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
             if is_lost || age > ANSWER_WAIT {
-                let is_busy = batch.was_busy && !is_lost;
+                // `no_majority` sends a client to another node, which cannot hurry a slow leader.
+                let is_busy = (batch.was_busy || batch.tempo == Tempo::Backlog) && !is_lost;
                 given_up.push((
                     id,
                     if is_busy {

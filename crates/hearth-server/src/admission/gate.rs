@@ -1,10 +1,12 @@
 //! One admission thread. Each round it takes what a window has room for from a fair queue, checks it
 //! as one batch, and forwards it. Live runs and backlog have rounds of their own, in turn.
 
+use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use hearth_core::wire::Outcome;
-use hearth_core::{OpenRun, Run, Wait};
+use hearth_core::{GroupId, OpenRun, Run, Wait};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Catalog;
 
@@ -42,6 +44,9 @@ pub(super) struct Gate<'a> {
     /// One for each tempo.
     queues: [Queue; 2],
     lobby: Lobby,
+    /// The shards of the groups that have been queued. A blocked queue is searched again and again,
+    /// which is too slow in the catalog.
+    shards: HashMap<GroupId, ShardId>,
     /// Whether all the backlog that waits is for shards with no room. Any mail or review ends that.
     is_blocked: bool,
     foundings: Foundings<'a>,
@@ -57,6 +62,7 @@ impl<'a> Gate<'a> {
             inbox: &admission.inboxes[number],
             queues: Default::default(),
             lobby: Lobby::default(),
+            shards: HashMap::default(),
             is_blocked: false,
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
@@ -73,7 +79,7 @@ impl<'a> Gate<'a> {
                 self.is_blocked || !self.forwarder.is_idle() || !self.foundings.is_empty();
             let has_work = self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog);
             if !has_work {
-                self.admission.node.pressure.rest();
+                self.admission.node.pressure.rest_between_nodes();
             }
             let deadline = has_work.then_some(start);
             let mail = self
@@ -112,6 +118,11 @@ impl<'a> Gate<'a> {
     }
 
     fn enqueue(&mut self, ticket: Ticket) {
+        if let Entry::Vacant(place) = self.shards.entry(ticket.group)
+            && let Some(shard) = self.admission.node.shard_of(&ticket.group)
+        {
+            place.insert(shard);
+        }
         if let Some(refused) = self.queues[ticket.class.tempo() as usize].push(ticket) {
             self.admission.budget.note_refusal();
             self.courier.answer(refused, busy());
@@ -165,18 +176,15 @@ impl<'a> Gate<'a> {
             Tempo::Backlog => self.forwarder.backlog_rooms(now),
         };
         let next = || {
-            let is_open = |group| {
-                catalog
-                    .shard_of(&group)
-                    .is_none_or(|shard| rooms.get(&shard) != Some(&0))
-            };
             while tempo == Tempo::Backlog
-                && !self.queues[tempo as usize].has_ordinary(is_open)
+                && !self.queues[tempo as usize]
+                    .has_ordinary(|group| is_open_in(&self.shards, &rooms, group))
                 && let Some(tickets) = self.lobby.admit()
             {
                 self.courier.note_turn(&tickets[0], now);
                 tickets.into_iter().for_each(|ticket| self.enqueue(ticket));
             }
+            let is_open = |group| is_open_in(&self.shards, &rooms, group);
             let queue = &mut self.queues[tempo as usize];
             let Some(ticket) = queue.pop(is_open) else {
                 self.is_blocked |= !queue.is_empty();
@@ -251,6 +259,15 @@ impl<'a> Gate<'a> {
         self.admission.bodies.ship(shipment);
         self.forwarder.forward(tempo, genuine, &mut self.courier);
     }
+}
+
+/// Whether `group`'s shard has room, or is not known to lack it.
+fn is_open_in(
+    shards: &HashMap<GroupId, ShardId>,
+    rooms: &HashMap<ShardId, usize>,
+    group: GroupId,
+) -> bool {
+    (shards.get(&group)).is_none_or(|shard| rooms.get(shard) != Some(&0))
 }
 
 /// Takes tickets until they reach `edits`, or a round's bytes.

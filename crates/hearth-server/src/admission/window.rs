@@ -58,7 +58,10 @@ impl Window {
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
-    pub(super) fn room(&mut self) -> usize {
+    ///
+    /// Nodes that rest for several `beats` need as many times more on the way.
+    pub(super) fn room(&mut self, beats: u32) -> usize {
+        self.edits = self.edits.max(MIN_EDITS * beats as usize);
         let room = self.edits.saturating_sub(self.used_edits);
         // A few large batches cost less than many small ones.
         if room < self.edits / 8 {

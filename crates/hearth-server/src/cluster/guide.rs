@@ -98,9 +98,8 @@ impl Guide {
             ClientMessage::Follow(follow) => drop(self.groups.insert(follow.group)),
             ClientMessage::Submit(submit) if self.samples > 0 => {
                 self.samples -= 1;
-                let run = submit
-                    .runs
-                    .first()
+                // A backlog ends, and is best checked wherever it happens to arrive.
+                let run = (submit.runs.first().filter(|it| !it.backlog))
                     .and_then(|it| cbor::decode::<Run>(&it.run).ok());
                 self.groups.extend(run.map(|run| run.group));
             }
@@ -121,7 +120,8 @@ impl Part for Guide {
         let now = Instant::now();
         if now >= self.next_look {
             self.next_look = now + LOOK_PERIOD;
-            self.look(true);
+            // A move costs a handshake and a second copy of all that is unanswered.
+            self.look(!self.node.pressure.is_on());
         }
         Some(message)
     }

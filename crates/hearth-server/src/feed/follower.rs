@@ -56,7 +56,10 @@ enum Step {
 impl Follower {
     /// Joins the group's feed. The reader must be [admitted](Self::admit) next.
     pub(crate) fn new(order: Follow, caller: Arc<Caller>) -> Self {
-        let seat = caller.reads.feeds.join(order.group, &caller.reads);
+        let seat = caller
+            .reads
+            .feeds
+            .join(order.group, &caller.reads, caller.is_vouched());
         // A relay is never part of the crowd, since a crowd of its own waits for it.
         let in_crowd = seat.0.readers.load(Relaxed) > FEW_READERS && !caller.is_vouched();
         Self {

@@ -77,7 +77,7 @@ impl Feeds {
     }
 
     /// Counts one more reader of `group`, and starts its feed if it has none.
-    fn join(&self, group: GroupId, reads: &Arc<Reads>) -> Seat {
+    fn join(&self, group: GroupId, reads: &Arc<Reads>, is_server: bool) -> Seat {
         let mut open = self.open.write();
         let feed = open.entry(group).or_insert_with(|| {
             let feed = Arc::new(Feed::new(group, reads.runtime.clone()));
@@ -85,7 +85,8 @@ impl Feeds {
             feed
         });
         feed.readers.fetch_add(1, Relaxed);
-        Seat(feed.clone())
+        feed.servers.fetch_add(is_server.into(), Relaxed);
+        Seat(feed.clone(), is_server)
     }
 
     /// Forgets `feed` if it has no reader, and says whether it did. None can join meanwhile.
@@ -108,6 +109,8 @@ pub(crate) struct Feed {
     /// The same for the crowd, once there has been one.
     crowd: OnceLock<Arc<Crowd>>,
     readers: AtomicUsize,
+    /// How many of those are relays or other nodes.
+    servers: AtomicUsize,
     room: Mutex<pace::Room>,
     downstream: Mutex<pace::Downstream>,
     /// Wakes the pump.
@@ -139,6 +142,7 @@ impl Feed {
             bell: Notify::new(),
             crowd: OnceLock::new(),
             readers: AtomicUsize::new(0),
+            servers: AtomicUsize::new(0),
             room: Mutex::default(),
             downstream: Mutex::default(),
             news: Notify::new(),
@@ -219,9 +223,10 @@ impl Feed {
     fn audience(&self) -> Audience {
         let now = Instant::now();
         let (readers, room) = self.downstream.lock().worst(now);
+        let here = self.readers.load(Relaxed) + pace::fan_out(self.servers.load(Relaxed));
         Audience {
             group: self.group,
-            readers: readers.max(self.readers.load(Relaxed) as u32),
+            readers: readers.max(here as u32),
             room: room.min(self.room.lock().percent(now)),
         }
     }
@@ -238,11 +243,12 @@ impl Feed {
     }
 }
 
-/// One reader's hold on a feed, which lives while it has any.
-struct Seat(Arc<Feed>);
+/// One reader's hold on a feed, which lives while it has any, and whether that reader is a server.
+struct Seat(Arc<Feed>, bool);
 
 impl Drop for Seat {
     fn drop(&mut self) {
         self.0.readers.fetch_sub(1, Relaxed);
+        self.0.servers.fetch_sub(self.1.into(), Relaxed);
     }
 }

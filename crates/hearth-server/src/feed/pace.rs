@@ -61,6 +61,16 @@ impl Progress {
     }
 }
 
+/// The readers that a feed counts as having for the relays and nodes that take it, beside those.
+///
+/// Each opens every frame and sends it on. An audience that is spread over dozens of them is a crowd,
+/// though none has many readers.
+pub(super) fn fan_out(servers: usize) -> usize {
+    const FEW_SERVERS: usize = 2;
+    const READERS_EACH: usize = 9;
+    servers.saturating_sub(FEW_SERVERS) * READERS_EACH
+}
+
 /// How much of the usual backlog a crowd can take.
 #[derive(Default)]
 pub(super) struct Room {
@@ -76,14 +86,18 @@ impl Room {
     /// slow readers change nothing.
     pub(super) fn note(&mut self, behind: Duration, interval: Duration, now: Instant) {
         self.probes += 1;
-        self.late += u32::from(behind > interval + LATE);
+        // A reader's least lag may be from a quiet moment, and then leaves out its round trip.
+        self.late += u32::from(behind > interval.max(IN_ROUNDS) + LATE);
         let is_due = self
             .reviewed
             .is_none_or(|(_, at)| now >= at + REVIEW_PERIOD);
         if is_due && self.probes >= PROBES {
+            // A relay with few readers reviews seldom, and the worst of all relays counts.
+            let since = self.reviewed.map_or(REVIEW_PERIOD, |(_, at)| now - at);
+            let gain = (4.0 * since.div_duration_f32(REVIEW_PERIOD)).min(100.0) as u8;
             let percent = match self.percent(now) {
                 percent if 4 * self.late > self.probes => (percent / 3 * 2).max(LEAST_ROOM),
-                percent => (percent + 4).min(100),
+                percent => (percent + gain).min(100),
             };
             (self.probes, self.late, self.reviewed) = (0, 0, Some((percent, now)));
         }

@@ -94,7 +94,8 @@ impl Driver {
             self.poll(started.elapsed().as_millis() as u64)?;
             // The links write what the poll gave them before this thread rests.
             tokio::task::yield_now().await;
-            self.node.pressure.rest();
+            (self.node.pressure).set_nodes(self.consensus.catalog().nodes().len());
+            self.node.pressure.rest_between_nodes();
             let wake_at = started + Duration::from_millis(self.consensus.next_poll_ms());
             let _ = timeout_at(wake_at, inputs.recv_many(&mut taken, usize::MAX)).await;
             // This gives the links their turn, so that what has reached the sockets is heard before

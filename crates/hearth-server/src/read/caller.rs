@@ -61,8 +61,9 @@ impl Caller {
         self.vouched.load(Relaxed)
     }
 
-    fn line(&self) -> Line<'_> {
+    fn line(&self, call: &Call) -> Line<'_> {
         match self.is_vouched() {
+            true if matches!(call, Call::GetView(_)) => Line::Views,
             true => Line::Relays,
             false => Line::Client(&self.share),
         }
@@ -127,19 +128,16 @@ impl Caller {
 
     /// Answers a call.
     pub(crate) async fn call(&self, call: Call, pass: Option<Pass>) -> Result<Reply, Problem> {
+        let line = self.line(&call);
         let asked = Asked::now();
         limits::check(&call)?;
         let Some(group) = call.group() else {
-            return self
-                .reads
-                .source
-                .call(call, &Asker::Anyone, self.line())
-                .await;
+            return self.reads.source.call(call, &Asker::Anyone, line).await;
         };
         let asker = self.identify(pass)?;
         self.check_route(&group)?;
         let needs_access = call.needs_access();
-        let mut reply = self.reads.source.call(call, &asker, self.line()).await?;
+        let mut reply = self.reads.source.call(call, &asker, line).await?;
         if !asked.is_recent() {
             reply.mark_stale();
         }
@@ -171,7 +169,7 @@ impl Caller {
         let as_anyone = self
             .reads
             .source
-            .call(nothing_of(group), &Asker::Anyone, self.line())
+            .call(nothing_of(group), &Asker::Anyone, Line::Client(&self.share))
             .await;
         as_anyone
             .map(drop)

@@ -23,6 +23,9 @@ use crate::node::Node;
 const WAIT: Duration = Duration::from_secs(1);
 /// The same, if the last read of the shard waited in vain.
 const WAIT_AGAIN: Duration = Duration::from_millis(200);
+/// How many more of those it waits while the shard has a leader. That shard is busy, and a stale answer
+/// would only be asked for again.
+const BUSY_WAITS: u32 = 20;
 
 /// A group's head, at or past what a majority had when it was asked for.
 #[derive(Clone, Copy, Debug)]
@@ -64,20 +67,39 @@ impl Confirmations {
 
     /// Whether this node's replica was found, after this call, to hold all that is committed.
     pub(super) async fn confirm(&self, node: &Arc<Node>, shard: ShardId) -> bool {
-        let node = node.clone();
+        let this = node.clone();
         let round = move || {
-            let node = node.clone();
+            let node = this.clone();
             async move {
-                let confirmed = timeout(WAIT, node.confirm(shard)).await;
-                (confirmed.ok().and_then(Result::ok), Duration::ZERO)
+                let confirmed = while_led(&node, shard, WAIT, node.confirm(shard)).await;
+                (confirmed.and_then(Result::ok), Duration::ZERO)
             }
         };
         let wait = match self.failing.load(Relaxed) {
             true => WAIT_AGAIN,
             false => WAIT,
         };
-        let confirmed = matches!(timeout(wait, self.rounds.join(round)).await, Ok(Some(())));
+        let confirmed = while_led(node, shard, wait, self.rounds.join(round)).await;
+        let confirmed = confirmed.flatten().is_some();
         self.failing.store(!confirmed, Relaxed);
         confirmed
     }
+}
+
+/// Waits for `work` for `wait`, and some seconds more for as long as `shard` has a leader.
+async fn while_led<T>(
+    node: &Node,
+    shard: ShardId,
+    mut wait: Duration,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    let mut work = std::pin::pin!(work);
+    for _ in 0..=BUSY_WAITS {
+        if let Ok(done) = timeout(wait, &mut work).await {
+            return Some(done);
+        }
+        node.route(shard).leader?;
+        wait = WAIT_AGAIN;
+    }
+    None
 }

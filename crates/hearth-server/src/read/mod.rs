@@ -35,7 +35,7 @@ pub(crate) use self::replica::{Replica, Replicas};
 pub(crate) use self::rounds::Rounds;
 pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
-pub(crate) use self::turns::{Line, Turns};
+pub(crate) use self::turns::{Line, Turns, patiently};
 use crate::api::{Part, Service};
 use crate::feed::{Feeds, SendThreads};
 

@@ -95,6 +95,9 @@ impl Replicas {
         // The leader comes last: it has the most to do, and may not be in the placement yet.
         let mut holders = self.node.replicas(shard);
         holders.retain(|holder| Some(*holder) != route.leader);
+        // Nodes differ in which follower they prefer, so that one does not serve them all.
+        let turn = usize::from(self.node.id().0).checked_rem(holders.len());
+        holders.rotate_left(turn.unwrap_or(0));
         holders.extend(route.leader);
         holders.retain(|holder| *holder != self.node.id());
         if holders.is_empty() {

@@ -29,6 +29,9 @@ pub(crate) enum Line<'a> {
     Feeds,
     /// A relay or another node, which has made its own clients take turns.
     Relays,
+    /// A first view that one of those asks for. A storm brings so many that they must wait with
+    /// the clients', or readers' bodies would wait behind them.
+    Views,
     /// One client, and what it has under way.
     Client(&'a Share),
 }
@@ -79,7 +82,7 @@ impl Turns {
         let places = match line {
             Line::Feeds => &self.lines[0],
             Line::Relays => &self.lines[1],
-            Line::Client(_) => &self.lines[2],
+            Line::Views | Line::Client(_) => &self.lines[2],
         };
         let wait = async {
             let share = line.share(CALLS_UPSTREAM).await?;
@@ -95,7 +98,9 @@ impl Turns {
     }
 }
 
-async fn patiently<T>(wait: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
+pub(crate) async fn patiently<T>(
+    wait: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
     let busy = |_| {
         ProblemCode::Unavailable.because("this server has too much to read; try again in a while")
     };

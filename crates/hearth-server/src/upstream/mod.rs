@@ -14,10 +14,11 @@ use futures_util::StreamExt;
 use hearth_client::{Address, Network, WebSocket};
 use hearth_core::wire::{Call, Hello, Pass, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 pub(crate) use self::link::Link;
-use crate::read::{Asker, Passes};
+use crate::read::{Asker, Passes, patiently};
 
 /// How long connecting and the greeting may take.
 const DIAL_WAIT: Duration = Duration::from_secs(2);
@@ -25,12 +26,17 @@ const DIAL_WAIT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(200);
 /// A failure to connect is logged only after this long without any.
 const QUIET_LOG: Duration = Duration::from_secs(10);
+/// The first views that one upstream is asked for at once. The rest wait here, where they end with
+/// their client's connection; upstream they would be built all the same.
+const VIEWS_AT_ONCE: usize = 16;
 
-/// Frames and calls have a connection each, so that a long reply never delays a live frame.
+/// Frames and calls have a connection each, so that a long reply never delays a live frame. First
+/// views have a third, since they are long and come by the thousand.
 #[derive(Clone, Copy)]
 pub(crate) enum Lane {
     Frames,
     Calls,
+    Views,
 }
 
 /// One server to read from. It is connected to when first needed.
@@ -38,7 +44,8 @@ pub(crate) struct Upstream {
     address: Address,
     network: Network,
     passes: Passes,
-    lanes: [tokio::sync::Mutex<Slot>; 2],
+    lanes: [tokio::sync::Mutex<Slot>; 3],
+    views: Semaphore,
     /// When it last failed, or answered that it could not confirm its state.
     faulted: Mutex<Option<Instant>>,
 }
@@ -58,6 +65,7 @@ impl Upstream {
             network,
             passes,
             lanes: Default::default(),
+            views: Semaphore::new(VIEWS_AT_ONCE),
             faulted: Mutex::new(None),
         })
     }
@@ -124,6 +132,13 @@ impl Upstream {
 
     /// Makes a call for `asker`, whose access the server that answers will judge.
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
-        self.link(Lane::Calls).await?.call(call, asker).await
+        let (lane, _turn) = match call {
+            Call::GetView(_) => {
+                let turn = async { Ok(self.views.acquire().await.ok()) };
+                (Lane::Views, patiently(turn).await?)
+            }
+            _ => (Lane::Calls, None),
+        };
+        self.link(lane).await?.call(call, asker).await
     }
 }
