@@ -42,9 +42,6 @@ class Access:
                 may = not may
                 yield entry.seq
 
-    def was_public(self, seq: float) -> bool:
-        return any(start <= seq < end for start, end in self.spans(None, None))
-
     def check(self) -> None:
         facts = self.facts
         let_in: dict[int, float] = {}
@@ -72,10 +69,8 @@ class Access:
         A server that lags may take the group for public still, and serve what was public.
         """
         first, last = self.facts.at_least(since), self.facts.at_most(received)
-        right = any(
-            start <= last and seq <= end and (first < end or self.was_public(end - 1))
-            for start, end in self.spans(request.author, request.key)
-        )
+        own = [span for span in self.spans(request.author, request.key) if first < span[1]]
+        right = any(start <= last and seq <= end for start, end in [*own, *self.spans(None, None)])
         what = "{} served up to {} to {}, whose rights are {}; {} was known"
         about = (describe(request), seq, request.author, self.spans(request.author, request.key))
         self.facts.expect(Promise.PRIVACY, right, what, *about, first)
