@@ -32,7 +32,9 @@ those paths changed.
   in the reader needs none, and gives a thief little. Peers get no grace: they are the easy way in.
 - **Ignoring is not refusing.** A peer's frame under a replaced key is skipped, since an honest peer may hold one. The first version skipped
   it before checking the signature, so a plain forgery no longer ended the session. The test of lying peers caught that.
-- **The key must not enter the catalog,** or it would lie in write-ahead logs and snapshots. Nodes offer it to each other over their own links.
+- **The key must not enter the catalog,** or it would lie in write-ahead logs and snapshots. Nodes offer it to each other over their own links,
+  and only after a majority has confirmed their list of nodes. Without that, a node that was away during a theft could fetch the new key
+  and hand it to the thief, whom it still took for a peer.
 - **Serials are times,** as epochs are, so that a restore from an old backup issues a key above those that the backup never heard of.
 
 ## Relays

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant};
-use hearth_replica::NodeId;
+use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -142,9 +142,11 @@ async fn keep_offering(node: Arc<Node>) {
         if std::mem::replace(&mut since, now) != now {
             offered.clear();
         }
-        // Only the catalog can say that a node has not been removed.
-        let (catalog, mut peers) = (node.catalog(), node.peers().linked());
-        peers.retain(|peer| catalog.nodes().contains_key(peer) && !offered.contains(peer));
+        let mut peers = node.peers().linked();
+        peers.retain(|peer| !offered.contains(peer));
+        // A copy of the catalog that lags may still list a node that was stolen and removed.
+        let is_current = !peers.is_empty() && node.confirm(ShardId::CATALOG).await.is_ok();
+        peers.retain(|peer| is_current && node.catalog().nodes().contains_key(peer));
         let offer = async |peer| node.peers().ask(peer, &file).await.ok().map(|_| peer);
         offered.extend(
             join_all(peers.into_iter().map(offer))
