@@ -78,12 +78,14 @@ export function report(error) {
 async function act(source) {
   const { call: method = "", confirm, then, reveal: about, save, quiet } = source.dataset;
   const [input, label] = [inputOf(source), source.querySelector("button") ?? source];
+  // The next rendering may take the button out of its dialog before the reply has come.
+  const isInDialog = source.closest("dialog") !== null;
   if (busy.has(source) || (confirm && !(await agrees(confirm, label.textContent ?? "")))) return;
   busy.add(source);
   try {
     const output = /** @type {Output} */ (await call(method, input));
     if (source instanceof HTMLFormElement && "clear" in source.dataset) source.reset();
-    if (source.closest("dialog")) adjust({ dialog: "" });
+    if (isInDialog) adjust({ dialog: "" });
     ask();
     const verdict = await verdictOn(output.edits ?? []);
     if (verdict?.status === "rejected") return toast(`Rejected. ${verdict.message}`, "rejected");

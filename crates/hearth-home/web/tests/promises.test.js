@@ -126,6 +126,19 @@ test("a retraction made offline takes the text off its author's pages at once", 
   await birch.sees("Retracted by its author");
 });
 
+test("a post's dialog closes even if the page shows the retraction before its reply comes", async () => {
+  const { birch } = await together();
+  await birch.say("gone in a moment");
+  await birch.until("gone in a moment", "saved");
+  await birch.page.route("**/api/write", async (route) => {
+    const response = await route.fetch();
+    await birch.loses("gone in a moment");
+    await route.fulfill({ response });
+  });
+  await birch.use("gone in a moment", "More");
+  await birch.confirm("Retract");
+});
+
 test("a post whose text nobody has is unavailable, until its owner is back", async () => {
   const { group } = await dev.a.run("group", "create", "Quiet", "--public");
   await dev.a.run("post", group, "general", "only on my server", "--no-cache");
