@@ -200,6 +200,7 @@ know why it was so fast, and have no late million from that moment.
   held up checkpoints and snapshots for over 25 s. The erased keys now go to a small file instead, and the reading goes on beside.
 - **Every view asked for its missing bodies on the same two-second tick**, and each of the three nodes rebuilt old pages to answer. Joins that
   met the tick took 20 to 100 ms, going by the seconds in which they fell, so their p99 was 45 ms against 5.7 with 500,000 entries.
+  Each view now counts its pauses from its own first miss, and a node that is asked looks in its cache first. The runs above were before that.
 
 ### Wrong guesses
 
