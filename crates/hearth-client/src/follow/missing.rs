@@ -41,6 +41,8 @@ pub(super) struct Missing {
     calls: BTreeMap<u64, Vec<EditId>>,
     /// The posts that are not being asked for, by when they are due.
     due: BTreeSet<(u64, EditId)>,
+    /// Pauses are counted from the first miss, so that views do not all ask at the same moment.
+    first_miss_ms: Option<u64>,
 }
 
 impl Missing {
@@ -123,7 +125,8 @@ impl Missing {
             if let Some(wanted) = self.by_post.get_mut(&post).filter(|it| it.due_ms.is_none()) {
                 // Rounding down lets bodies that were missed at different times share a call.
                 let pause_ms = FIRST_PAUSE_MS << wanted.misses.min(DOUBLINGS);
-                let due_ms = (now_ms / pause_ms + 1) * pause_ms;
+                let since_ms = now_ms.saturating_sub(*self.first_miss_ms.get_or_insert(now_ms));
+                let due_ms = now_ms + pause_ms - since_ms % pause_ms;
                 (wanted.due_ms, wanted.misses) = (Some(due_ms), wanted.misses.saturating_add(1));
                 self.due.insert((due_ms, post));
             }

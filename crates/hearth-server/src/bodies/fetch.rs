@@ -162,8 +162,11 @@ impl Bodies {
     ) -> Vec<Body> {
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
-            let asked: Vec<_> = missing.iter().map(|shown| (*shown, ())).collect();
+            let asked: Vec<_> = missing.iter().map(|shown| (*shown, *shown)).collect();
             let look_up = move |this: &Self| {
+                // Most are not here either, and an old post's state is dearer to read than its body.
+                let held = this.held(shard, group, asked).filter(|it| it.1.is_ok());
+                let asked = held.map(|(shown, _)| (shown, ())).collect();
                 let current = this.still_current(shard, group, asked).into_iter();
                 this.split(shard, group, current.map(|(shown, ())| shown).collect())
                     .0
