@@ -24,8 +24,11 @@ use super::places::Place;
 use super::plain::Plain;
 use super::{Outgoing, Part, Service};
 
-/// A turn reads and writes about this much at most, and then lets other connections run.
+/// A turn reads about this much at most, and no more is queued for one write.
 const TURN_BYTES: usize = 128 << 10;
+/// The most writes before other connections run. On a busy node turns are far apart, and a reader
+/// must get in each all that its group has taken since the last.
+const TURN_WRITES: usize = 16;
 /// What a message counts for beyond its bytes.
 const MESSAGE_BYTES: usize = 1 << 10;
 /// Reading stops while this many pongs wait for a client that does not read.
@@ -136,7 +139,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             }
         }
         let was_full = self.is_full();
-        let more_to_write = self.write(cx)?;
+        let mut more_to_write = true;
+        for _ in 0..TURN_WRITES {
+            more_to_write = more_to_write && self.write(cx)?;
+        }
         if more_to_write || (more_to_read || was_full) && !self.is_full() {
             return Poll::Ready(Ok(()));
         }

@@ -27,6 +27,9 @@ const ALL_FEEDS_BYTES: usize = 128 << 20;
 const LEAST_FEED_BYTES: usize = 64 << 10;
 /// Entries in one frame.
 pub(super) const FRAME_ENTRIES: u32 = 1024;
+/// A feed that is at most this far behind is filled at once. To wait its turn among reads, which give
+/// way to writes, would leave it ever further behind on a busy node.
+const NEWEST_ENTRIES: Seq = 16 << 10;
 /// How often a pump lets go of old frames and looks whether its supplier is still the right one.
 const TICK: Duration = Duration::from_secs(1);
 /// How long an upstream may leave a probe unanswered before another is tried.
@@ -179,8 +182,9 @@ impl Pump<'_> {
             let head = replica.head()?;
             let frame = match head.saturating_sub(before) {
                 0 => None,
-                behind if behind <= FRAME_ENTRIES.into() => {
-                    self.newest_frame(&replica, behind as u32).await?
+                behind if behind <= NEWEST_ENTRIES => {
+                    let count = behind.min(FRAME_ENTRIES.into());
+                    self.newest_frame(&replica, count as u32).await?
                 }
                 _ => replica.frame(before, FRAME_ENTRIES, true).await?,
             };
