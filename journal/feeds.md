@@ -52,8 +52,24 @@ sends. For 60,000 readers, 61 ms in place of 152 gave a median of 358 ms in plac
 interval, shorter frames only add messages. For 5,000, 23 ms in place of 46 gave 228 ms in place of 116, with the load tool's readers
 further behind.
 
-**Not shown:** hot-group's limits (10 and 40 ms) and full-house's (400 ms). The best p99s were 21 ms saved and 72 ms visible, in different
-runs, and 454 ms. The 5,000 readers got 208 ms, with no storm.
+### Short frames, sent in turns
+
+That last series changed two things at once: how long a frame is, and how often a reader is sent to. For 60,000 readers a round of sends takes
+most of the interval, so an entry waits up to 152 ms for its frame and nearly as long again for its reader's turn. Now frames are 50 ms
+long, and the crowd is woken a sixteenth at a time, so each reader gets three in one send.
+
+| `full-house.toml` for 12 s, on an AMD EPYC, one run each | Visible p50 | p99 | Four relays' CPU | The readers' CPU |
+|---|---|---|---|---|
+| One frame for each round | 156 ms | 304 | 6.6 cores | 8.0 cores |
+| Short frames, in turns | 111 ms | 256 | 7.4 cores | 9.6 cores |
+
+It is used only from 8,000 readers on. Below that the gain is under 50 ms, and a busy group's frames would become too short to send from a file.
+
+### A feed on a saturated node
+
+With one group at 64,000 edits a second on a slow host, its three readers fell 6 s behind and broke the rule on bodies. By reading, there were two causes. A feed that was
+over 1,024 entries behind was filled by a read of low priority, and a connection wrote 128 KiB in each turn, however far apart its turns were.
+Both limits are now sixteen times as large.
 
 ## What the first runs found
 

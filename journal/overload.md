@@ -112,7 +112,7 @@ I expected the gate to waste time on tiny rounds in a hot group, and had it wait
 when runs came fast ([patch](experiments/admission/gather-live-runs-by-load.patch)). On `hot-ceiling.toml`
 cut to 7 seconds and 10,000 members, it saved 60,400 and 59,500 edits/s, against 61,400 and 58,600 without,
 in alternate runs. The p99 was over a second in all four. Saturated nodes batch by themselves, so I left it
-out. The gate does wait 3 ms between live rounds while backlog is queued.
+out.
 
 ## Serving a storm in turns
 
@@ -144,6 +144,23 @@ became 14.6.
 The deep queue had bought nothing once threads rested. It was also wrong for the worst day, where nearly every shard has a live edit or a read, so
 that nothing can pass: there the hot group's edits spent 130 to 190 ms past the gate. A bound of 18 ms does as well here as the report does. But it
 takes a disk that has become 5 ms slower for a queue, and would then close the window for nothing. With such a disk the report drained in 13.5 s.
+
+## Signatures, shards and the build
+
+`storm.toml` with 20 s of live traffic, one run each, within ten minutes on an idle 32-core EPYC virtual machine whose host was busy. It ran at about
+half the speed of the machine above. The variants are in [one patch](experiments/admission/storm-variants.patch).
+
+| Variant | Drain | Hot p99 | A node's CPU from time 0 |
+|---|---|---|---|
+| **One signature for a run, 64 shards, one unit of optimisation** | 20.1 s | 61 ms | 43 s |
+| One signature for each edit | 34.3 s | 268 | 68 |
+| 12 shards | 18.8 s | 48 | 41 |
+| 256 shards | 21.2 s | 63 | 46 |
+| Thin link-time optimisation | 23.3 s | 356 | 50 |
+
+Runs are worth 1.7 times. Twelve shards gain 6%, which one run cannot tell from noise, and would leave half of a 24-node cluster leading nothing, so 64
+stays. Optimising as one unit takes about three times as long to build. The thin build ran first, on memory that had not been touched, which
+explains some of its p99.
 
 ## Choices that I reasoned about and did not measure
 

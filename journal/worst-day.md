@@ -86,3 +86,30 @@ The limit for the slowest hot edit is 1.5 s, and some took 20 s or more, because
 - About a dozen in each run revise a post, or toggle a reaction, that a queued edit also changes. They must follow it. The outbox now sends
   such a backlog as live, if it has at most 2,048 edits. Our first version moved it into the live queue, where it held up the member's other
   edits, and a test said so.
+
+## 8. Asking the readers
+
+The first full run passed 7 of 13 checks. It was well from the storm's fifth second on, and had two faults.
+
+**The first four seconds.** Visible p99 was 1.6 to 1.8 s. The hot group took its full pace of backlog at once, beside 9,500 retractions and 8,000
+new connections. The relays had processor time left. It was the readers who were short of it, and a relay cannot see that until their sockets are full.
+
+**The last twenty.** The storm took 67 s. Once one of two nodes had only a trickle of the hot group's backlog left, it still kept half the pace.
+
+| Option | |
+|---|---|
+| Watch the unacknowledged bytes in each socket | A reader's kernel acknowledges what its program has not read. Not built. |
+| A slower fixed pace | The hot group's 285,000 queued edits need 4,750 a second to drain in time, on any hardware. Not built. |
+| **Readers put their number in the probes that they send anyway; the pace starts at a tenth; nodes share it by use** | Chosen. |
+
+A reader is judged against its own least lag, so a distant one is not late. A review by reading found that one reader could outvote a crowd by
+probing often, so each is now heard once in two seconds. Frames used to grow up to four times as long for a late crowd, which by itself broke
+the limit. They now grow by half at most.
+
+On the worst day cut to 20 s, with the storm at 6 s, the hot group's visible p99 was 1,746 ms before. In three runs after, it was 413, 258 and
+810 ms; other programs shared the load tool's cores in all of them, and the whole test suite in the last.
+
+**A wrong guess.** I looked for the remaining delay in checkpoints, since all 64 shards took theirs in the same second. They are now spread out.
+But timers in a node showed two larger causes. Syncs on the shared disk stalled for up to 200 ms on all three nodes at once. And on one
+follower the hot shard's commands queued for 100 to 400 ms: every view's confirmation makes its shard live, so "live shards in turn" had become
+"all shards in turn", with one small command a turn for the hot group. The hottest shard now gets as much as all the turns together.
