@@ -70,4 +70,4 @@ is as strict. But that explains only 6 s of the 20.5, and no test now times a la
 ## Known limits
 
 A follower whose machine is slower than the leader's is not waited for: it falls behind, reads from its own
-disk, and says that it is stale. A shard's number of replicas cannot be changed.
+disk, and says that it is stale.
