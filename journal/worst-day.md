@@ -113,3 +113,7 @@ On the worst day cut to 20 s, with the storm at 6 s, the hot group's visible p99
 But timers in a node showed two larger causes. Syncs on the shared disk stalled for up to 200 ms on all three nodes at once. And on one
 follower the hot shard's commands queued for 100 to 400 ms: every view's confirmation makes its shard live, so "live shards in turn" had become
 "all shards in turn", with one small command a turn for the hot group. The hottest shard now gets as much as all the turns together.
+
+With all of this, three full runs in a row passed every check; [Performance](../docs/performance.md#the-worst-day) has them, and two on short hardware
+that did not. In those two, a few live edits took as long as the storm. We suspect a live chain that is put behind the backlog after a slow
+reconnection, and have not shown it.
