@@ -17,7 +17,7 @@ use hearth_core::wire::{Follow, Pass, Problem, ProblemCode};
 use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame};
-use super::{Feed, Seat, State};
+use super::{Feed, Seat, State, retry};
 use crate::api::Outgoing;
 use crate::read::Caller;
 
@@ -182,7 +182,8 @@ impl Follower {
     async fn read_log(&mut self, last: Seq, bodies: bool) -> Result<Outgoing, Problem> {
         let (reads, group, after) = (self.caller.reads.clone(), self.feed().group, self.cursor);
         let limit = (last - after).min(FRAME_ENTRIES.into()) as u32;
-        let read = async move { reads.source.frame(group, after, limit, bodies).await };
+        let read =
+            async move { retry::briefly(|| reads.source.frame(group, after, limit, bodies)).await };
         let frame = self.caller.reads.finish(read).await?.ok_or_else(lagging)?;
         self.cursor = frame.header.unverified()?.last;
         Ok(self.filter.encode(&frame).into())

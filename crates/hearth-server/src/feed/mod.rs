@@ -11,6 +11,7 @@ mod crowd;
 mod follower;
 mod pace;
 mod pump;
+mod retry;
 mod shared;
 mod threads;
 

@@ -16,7 +16,7 @@ use hearth_core::{Checkpoint, Frame, FrameHeader, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::buffer::{self, Buffer};
-use super::{Contents, Feed, State, pace};
+use super::{Contents, Feed, State, pace, retry};
 use crate::read::{Asker, Confirmed, Line, Place, Reads, Replica};
 use crate::upstream::{Lane, Link, Upstream};
 
@@ -125,8 +125,8 @@ impl<P: Into<Problem>> From<P> for Halt {
 impl Pump<'_> {
     async fn supply(&mut self) -> Result<Infallible, Problem> {
         let group = self.feed.group;
-        let call = GetGroup { group }.into_call();
-        let found = self.reads.source.call(call, &Asker::Operator, Line::Feeds);
+        let (source, call) = (&self.reads.source, || GetGroup { group }.into_call());
+        let found = retry::briefly(|| source.call(call(), &Asker::Operator, Line::Feeds));
         let found = GetGroup::output(found.await?)?;
         self.head = found.seq;
         let contents = Contents {
