@@ -6,8 +6,10 @@
 //!
 //! Safety: the cache changes with the log, in [`Observer::applied`]. Any other way in takes a
 //! ticket, checks the post's state, and is refused if the post was erased meanwhile. Any way out
-//! that can take time checks the post's state last.
+//! that can take time checks the post's state last, and none is open until the replica has
+//! [`caught_up`].
 
+mod caught_up;
 mod fetch;
 mod holders;
 mod inherit;
@@ -25,13 +27,14 @@ use bytes::Bytes;
 use hearth_core::page::{Core, Mark, Wrapper};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Page, PageKey};
+use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Post};
 use hearth_store::bodies::{BodyCache, Shelf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::caught_up::CaughtUp;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::transit::Shipment;
@@ -56,6 +59,7 @@ pub(crate) struct Bodies {
     transit: Transit,
     flights: Flights,
     turns: Turns,
+    caught_up: CaughtUp,
     /// How many of the operator's orders the disk has been brought in line with.
     orders_done: AtomicU64,
     /// The shards that have had their bodies since they came to this node.
@@ -109,10 +113,12 @@ impl Bodies {
             transit: Transit::default(),
             flights: Flights::default(),
             turns,
+            caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
             filled: Mutex::new(node.machine().flushed().into_keys().collect()),
             holders: Arc::default(),
         });
+        tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_inheriting());
         let this = bodies.clone();
         node.peers()
@@ -143,38 +149,49 @@ impl Bodies {
         Ok(bodies)
     }
 
-    /// The body of each entry, for a frame, if it is here and its post may still be shown.
+    /// The body of each entry, for a frame, if it is here and its post may still be shown. The
+    /// group's log ended at `head` when they were read.
     pub(crate) fn at_hand(
         &self,
         shard: ShardId,
         group: GroupId,
         entries: &[Entry],
+        head: Seq,
     ) -> Vec<Option<Bytes>> {
-        // Entries can be read a moment before the cache has seen them.
+        if !self.caught_up.has(shard) {
+            return Vec::new();
+        }
+        // Entries can be read a moment before the cache has seen them. So the cache is taken at
+        // its word only for a frame that ends at the head, and shows every retraction itself.
+        let ends_at_head = entries.last().is_some_and(|last| last.seq == head);
         let withdrawn: foldhash::HashSet<_> = entries.iter().filter_map(withdraws).collect();
         let in_transit = self.transit.peek(entries.iter().map(|entry| &entry.id));
         let shelf = self.cache.shelf(shard).ok();
         let catalog = self.node.catalog();
         let core = self.core(shard, group);
         let core = core.as_deref().and_then(Page::core);
-        let body_of = |(entry, in_transit): (&Entry, Option<(Blob, bool)>)| {
+        let (mut doubtful, mut posts) = (Vec::new(), Vec::new());
+        let body_of = |(place, (entry, in_transit)): (usize, (&Entry, Option<(Blob, bool)>))| {
             let (post, content) = entry
                 .content()
                 .filter(|_| core.is_some_and(|core| core.hides(&entry.author).is_none()))
                 .filter(|(post, _)| !withdrawn.contains(post))
                 .filter(|(post, _)| !catalog.orders().withhold(&group, post))?;
-            match in_transit {
-                Some((body, _)) => {
-                    let shown = self.shown(shard, group, &[post]).pop().flatten()?;
-                    (shown.version == entry.id).then_some(body.0)
-                }
-                None => shelf
-                    .as_ref()?
-                    .get(&post)
-                    .filter(|body| content.matches(body)),
+            let is_sure = ends_at_head && in_transit.is_none();
+            let cached = || shelf.as_ref()?.get(&post).filter(|it| content.matches(it));
+            let body = in_transit.map(|(body, _)| body.0).or_else(cached)?;
+            if !is_sure {
+                doubtful.push(place);
+                posts.push(post);
             }
+            Some(body)
         };
-        entries.iter().zip(in_transit).map(body_of).collect()
+        let held = entries.iter().zip(in_transit).enumerate();
+        let mut bodies: Vec<_> = held.map(body_of).collect();
+        for (place, shown) in doubtful.into_iter().zip(self.shown(shard, group, &posts)) {
+            bodies[place].take_if(|_| shown.is_none_or(|it| it.version != entries[place].id));
+        }
+        bodies
     }
 
     /// Those of the bodies that may be shown and can be had, from here or from elsewhere.
@@ -185,7 +202,7 @@ impl Bodies {
         refs: Vec<BodyRef>,
         line: Line<'_>,
     ) -> Result<Vec<Body>, Problem> {
-        if refs.is_empty() {
+        if refs.is_empty() || !self.caught_up.has(shard) {
             return Ok(Vec::new());
         }
         let look_up = move |this: &Self| this.look_up(shard, group, &refs);
@@ -257,7 +274,7 @@ impl Bodies {
     ) -> impl Iterator<Item = (T, Result<Body, Shown>)> {
         let in_transit = self.transit.peek(wanted.iter().map(|it| &it.1.version));
         let shelf = self.cache.shelf(shard).ok();
-        let catalog = self.node.catalog();
+        let (catalog, is_caught_up) = (self.node.catalog(), self.caught_up.has(shard));
         let body = move |((label, shown), in_transit): ((T, Shown), Option<_>)| {
             let uri = shown.reference.uri;
             let cached = || Some((Blob(shelf.as_ref()?.get(&uri.post)?), false));
@@ -266,7 +283,7 @@ impl Bodies {
                 Some((Blob(self.parts.shelf(shard).ok()?.get(&id)?), false))
             };
             let found = shown.part.map_or_else(|| in_transit.or_else(cached), part);
-            let found = found.filter(|it| shown.matches(&it.0));
+            let found = found.filter(|it| is_caught_up && shown.matches(&it.0));
             let found = found.filter(|_| !catalog.orders().withhold(&group, &uri.post));
             let body = found.map(|(bytes, uncached)| Body {
                 uri,
@@ -299,6 +316,9 @@ impl Bodies {
     /// Each post's current version, unless it is unknown, retracted, hidden or withheld, or this
     /// replica may not answer.
     fn shown(&self, shard: ShardId, group: GroupId, posts: &[EditId]) -> Vec<Option<Shown>> {
+        if posts.is_empty() {
+            return Vec::new();
+        }
         let reader = self
             .node
             .machine()
@@ -394,6 +414,10 @@ impl Observer for Bodies {
         });
     }
 
+    fn confirmed(&self, shard: ShardId) {
+        self.caught_up.add(shard);
+    }
+
     fn before_flush(&self, shard: ShardId) -> io::Result<()> {
         self.shelves(shard)?
             .iter()
@@ -401,6 +425,7 @@ impl Observer for Bodies {
     }
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {
+        self.caught_up.remove(shard);
         self.shelves(shard)?
             .iter()
             .try_for_each(|shelf| shelf.discard())

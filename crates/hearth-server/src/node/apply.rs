@@ -100,7 +100,10 @@ impl Applier {
                     replies.push(origin, Fate::Applied(applied.answers, queued));
                 }
             }
-            (Outcome::Read(_), Some(Waiter::Read(reader))) => drop(reader.send(Ok(()))),
+            (Outcome::Read(_), Some(Waiter::Read(reader))) => {
+                self.herald.announce(|observer| observer.confirmed(shard));
+                reader.send(Ok(())).ok();
+            }
             (outcome, waiter) => {
                 if matches!(outcome, Outcome::Queued) {
                     self.background.try_send(()).ok();

@@ -63,6 +63,8 @@ pub(crate) fn half_the_cores() -> usize {
 pub trait Observer: Send + Sync {
     /// A command was applied, and readers of the machine can see its entries.
     fn applied(&self, shard: ShardId, applied: &Applied) {}
+    /// A majority has confirmed that this replica holds all that was committed a moment ago.
+    fn confirmed(&self, shard: ShardId) {}
     /// A flush is about to become real, after which its commands are never applied again.
     fn before_flush(&self, shard: ShardId) -> std::io::Result<()> {
         Ok(())

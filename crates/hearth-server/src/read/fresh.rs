@@ -6,7 +6,7 @@
 //! was frozen and deposed, whether before its confirmation or after, says "stale".
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use hearth_client::now_ms;
@@ -55,7 +55,6 @@ impl Asked {
 pub(super) struct Confirmations {
     rounds: Rounds<()>,
     failing: AtomicBool,
-    has_succeeded: AtomicBool,
 }
 
 impl Confirmations {
@@ -63,13 +62,7 @@ impl Confirmations {
         Self {
             rounds: Rounds::new(runtime),
             failing: AtomicBool::new(false),
-            has_succeeded: AtomicBool::new(false),
         }
-    }
-
-    /// Whether the replica has caught up since this process started.
-    pub(super) fn has_succeeded(&self) -> bool {
-        self.has_succeeded.load(Acquire)
     }
 
     /// Whether this node's replica was found, after this call, to hold all that is committed.
@@ -89,7 +82,6 @@ impl Confirmations {
         let confirmed = while_led(node, shard, wait, self.rounds.join(round)).await;
         let confirmed = confirmed.flatten().is_some();
         self.failing.store(!confirmed, Relaxed);
-        self.has_succeeded.fetch_or(confirmed, Release);
         confirmed
     }
 }

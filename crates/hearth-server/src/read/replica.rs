@@ -281,11 +281,8 @@ impl Replica {
         bodies: bool,
     ) -> Result<Unsealed, Problem> {
         let (head, entries) = group.log(after, limit as usize).map_err(unreadable)?;
-        // A node that is replaying its log may yet come to retractions that it passed on before.
-        let confirmations = self.all.confirmations.lock().get(&self.shard).cloned();
-        let bodies = bodies && confirmations.is_some_and(|it| it.has_succeeded());
         let bodies = match bodies && head.saturating_sub(after) <= BODIES_BEHIND {
-            true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries()),
+            true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries(), head),
             false => Vec::new(),
         };
         Ok(Unsealed { entries, bodies })

@@ -3,11 +3,12 @@
 use std::path::Path;
 
 use futures_util::future::join_all;
-use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, Method};
+use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetPosts, Method};
 use hearth_core::wire::{AttachedBody, Beat, ClientMessage, Hold, Pass, Request};
-use hearth_core::wire::{ServerMessage, Submission, Supply, Want};
+use hearth_core::wire::{PostStatus, ServerMessage, Submission, Supply, Want};
 use hearth_core::{Action, Blob, Cid, Content, PostUri};
 
+use crate::reader::{Reader, after};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
 const TEXT: &[u8] = b"the tide table is wrong for Thursday";
@@ -239,6 +240,42 @@ async fn a_node_that_was_away_erases_when_it_returns_and_keeps_the_rest() {
     assert_eq!(body(&cluster, 3, group, seq, gone).await, None);
     until_copies(&cluster, TEXT, 3).await;
     assert!(body(&cluster, 3, group, seq, kept).await.is_some());
+}
+
+#[tokio::test]
+async fn a_restarted_node_gives_out_no_body_until_it_has_caught_up() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let ((gone, run), (kept, kept_run)) = (post(&owner, group), post(&owner, group));
+    let runs = [attach(run, TEXT, false), attach(kept_run, TEXT, false)];
+    let posted = client.save(&runs).await[1];
+    until_copies(&cluster, TEXT, 6).await;
+    cluster.until_checkpoint(3, group, posted).await;
+    cluster.kill(3);
+    let seq = client.save(&[retraction(&owner, group, gone)]).await[0];
+    cluster.kill(1);
+    cluster.kill(2);
+
+    cluster.start_node(3);
+    // Each call waits in vain for a majority, so the cache's files are read long before the last.
+    assert_eq!(body(&cluster, 3, group, posted, gone).await, None);
+    let newest = GetPosts {
+        group: group.id,
+        channel: 0,
+        before: None,
+        limit: None,
+    };
+    let posts = call(&cluster, 3, newest).await;
+    assert!(posts.stale);
+    let statuses: Vec<_> = posts.posts.iter().map(|post| post.status).collect();
+    assert_eq!(statuses, [PostStatus::Unavailable; 2]);
+    let mut reader = Reader::start(cluster.configs[&3].listen, after(group, 0)).await;
+    reader.reach(posted).await;
+    assert!(reader.bodies.is_empty());
+
+    cluster.start_node(1);
+    assert_eq!(body(&cluster, 3, group, seq, gone).await, None);
+    let is_back = async || body(&cluster, 3, group, seq, kept).await;
+    eventually("the other body is served again", is_back).await;
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use hearth_core::wire::call::{GetLog, GetPages};
+use hearth_core::wire::call::GetLog;
 
 use crate::reader::connect;
 use crate::support::*;
@@ -14,20 +14,7 @@ async fn flushed() -> (Cluster, Group) {
     let owner = Member::new();
     let group = cluster.connect(2).await.found(&owner).await;
     cluster.connect(2).await.save(&owner.posts(group, 10)).await;
-    eventually("node 1 has a checkpoint", async || {
-        let call = GetPages {
-            group: group.id,
-            keys: vec![],
-            newest: vec![],
-        };
-        let pages = connect(cluster.configs[&1].listen)
-            .await
-            .call(call, None)
-            .await
-            .ok()?;
-        (pages.checkpoint?.unverified().ok()?.seq == 12).then_some(())
-    })
-    .await;
+    cluster.until_checkpoint(1, group, 12).await;
     cluster.stop(1);
     (cluster, group)
 }

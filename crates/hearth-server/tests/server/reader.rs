@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hearth_core::wire::call::Method;
+use hearth_core::wire::call::{GetPages, Method};
 use hearth_core::wire::{
     AttachedBody, ClientMessage, Follow, Head, Pass, Probe, Problem, Request, ServerMessage,
 };
@@ -12,13 +12,30 @@ use hearth_core::{Action, ChannelNo, Checkpoint, Device, EditId, Entry, GroupId,
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::support::{Client, Group, Member};
+use crate::support::{Client, Cluster, Group, Member, eventually};
 
 /// How long to listen for something that must not come.
 pub(crate) const QUIET: Duration = Duration::from_millis(1500);
 
 pub(crate) async fn connect(address: SocketAddr) -> Client {
     Client::over(TcpStream::connect(address).await.unwrap()).await
+}
+
+impl Cluster {
+    /// Waits until a node has stored the group's checkpoint at `seq`.
+    pub(crate) async fn until_checkpoint(&self, node: usize, group: Group, seq: Seq) {
+        eventually("the node has a checkpoint", async || {
+            let call = GetPages {
+                group: group.id,
+                keys: vec![],
+                newest: vec![],
+            };
+            let mut client = connect(self.configs[&node].listen).await;
+            let pages = client.call(call, None).await.ok()?;
+            (pages.checkpoint?.unverified().ok()?.seq == seq).then_some(())
+        })
+        .await;
+    }
 }
 
 impl Client {
