@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import json
 import logging
 import os
 import secrets
@@ -15,6 +16,7 @@ from pathlib import Path
 from .check import check
 from .history import History
 from .model.formats import Device
+from .run import disks
 from .run.session import Plan, run_against, run_own
 
 SHORT = (
@@ -31,11 +33,16 @@ def parser() -> argparse.ArgumentParser:
     against = modes.add_parser("against", help="load on a running cluster, with no faults")
     judge = modes.add_parser("judge", help="check a history that was kept")
     judge.add_argument("history", type=Path)
+    judge.add_argument("--outages", type=Path, help="lines of START END [SERVER...], in Unix time")
+    judge.add_argument("--disks", type=Path, nargs="+", default=[], help="what `search` printed")
+    search = modes.add_parser("search", help="list the checker's texts in a node's files")
+    search.add_argument("data", type=Path, help="its data folder")
+    search.add_argument("log", type=Path, nargs="*", help="its log files")
     for mode, seed, rate in ((short, 1, 150), (long, None, 300), (against, None, 300)):
         mode.add_argument("--seed", type=int, default=seed or secrets.randbelow(1_000_000))
         mode.add_argument("--rate", type=float, default=rate, help="edits a second")
-        mode.add_argument("--keep", action="store_true", help="keep the files of a clean run too")
     for mode, shards in ((short, 4), (long, 16)):
+        mode.add_argument("--keep", action="store_true", help="keep the files of a clean run too")
         mode.add_argument(
             "--hearth", type=Path, default=os.environ.get("HEARTH"), help="the binary"
         )
@@ -45,7 +52,7 @@ def parser() -> argparse.ArgumentParser:
         mode.add_argument("--fault", action="append", default=[], help="only this one; repeatable")
     long.add_argument("--seconds", type=float, default=300)
     against.add_argument("--seconds", type=float, default=60)
-    against.add_argument("url", nargs="+", help="each node and relay, as ws://… or wss://…")
+    against.add_argument("servers", type=Path, help="a file with the URL of each node and relay")
     against.add_argument("--founder", type=Path, help="a file for the founder's key, made if new")
     return top
 
@@ -64,7 +71,7 @@ def make_history(options: argparse.Namespace, folder: Path) -> History:
     if options.mode == "against":
         founder = founder_in(options.founder)
         print(f"The founder is {founder.author}", flush=True)
-        return asyncio.run(run_against(options.url, founder, seed, rate, options.seconds))
+        return asyncio.run(run_against(options.servers, founder, seed, rate, options.seconds))
     if options.mode == "short":
         plan = Plan(seed, rate, options.fault or SHORT, lengths=(0.5, 1.5))
     else:
@@ -79,10 +86,24 @@ def stamp(record: logging.LogRecord) -> bool:
     return True
 
 
+def kept_history(options: argparse.Namespace) -> History:
+    history = History.load(options.history)
+    if options.outages:
+        history.add_outages(options.outages.read_text())
+    for file in options.disks:
+        history.add_disk(str(file), json.loads(file.read_text()))
+    return history
+
+
 def main() -> int:
     options = parser().parse_args()
+    if options.mode == "search":
+        if missing := [str(path) for path in (options.data, *options.log) if not path.exists()]:
+            sys.exit(f"There is no {', '.join(missing)}")
+        print(json.dumps(disks.search(options.data, options.log)))
+        return 0
     if options.mode == "judge":
-        report = check(History.load(options.history))
+        report = check(kept_history(options))
         print(report)
         return int(bool(report.broken))
 
@@ -95,7 +116,9 @@ def main() -> int:
     history.save(folder / "history.cbor")
     report = check(history)
     print(report)
-    if report.broken or options.keep:
+    if options.mode == "against":
+        print(f"The history is {folder}/history.cbor")
+    elif report.broken or options.keep:
         print(f"Seed {options.seed}: the history, the nodes' logs and their data are in {folder}")
     else:
         shutil.rmtree(folder)

@@ -1,8 +1,9 @@
 """What clients sent and got, unjudged. Times are seconds on one monotonic clock."""
 
+import time
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
 
 from .model.formats import Map, decode, encode
 from .model.rules import Edit
@@ -86,6 +87,10 @@ class Observation:
 class History:
     servers: list[str] = field(default_factory=list)
     """The nodes and relays that run at the end."""
+    unix_zero: float = field(default_factory=lambda: time.time() - time.monotonic())
+    """The Unix time at which the history's clock showed 0."""
+    texts: dict[str, bytes] = field(default_factory=dict)
+    """The edit that each text's digits belong to."""
     uncached: list[bytes] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     answers: list[Answer] = field(default_factory=list)
@@ -96,10 +101,8 @@ class History:
     observations: list[Observation] = field(default_factory=list)
 
     def save(self, file: Path) -> None:
-        def plain(item: Any) -> Any:
-            return item if isinstance(item, str | bytes) else vars(item)
-
-        file.write_bytes(encode({name: list(map(plain, v)) for name, v in vars(self).items()}))
+        records = {name: list(map(vars, getattr(self, name))) for name in RECORDS}
+        file.write_bytes(encode(vars(self) | records))
 
     @staticmethod
     def load(file: Path) -> "History":
@@ -107,6 +110,22 @@ class History:
         for name, kind in RECORDS.items():
             lists[name] = [kind(**fields) for fields in lists[name]]
         return History(**lists)
+
+    def add_outages(self, lines: str) -> None:
+        """Each line is `START END SERVER...` in Unix seconds. With no server, it is all of them."""
+        asked = {answer.server for answer in self.answers} | {feed.server for feed in self.feeds}
+        asked |= {call.server for call in self.calls}
+        for start, end, *servers in filter(None, map(str.split, lines.splitlines())):
+            if unknown := set(servers) - asked:
+                raise ValueError(f"no client reached {', '.join(unknown)}")
+            first, last = float(start) - self.unix_zero, float(end) - self.unix_zero
+            self.outages.append(Outage(servers or sorted(asked), first, last))
+
+    def add_disk(self, server: str, found: Mapping[str, Sequence[str]]) -> None:
+        """`found` has the digits of the texts in each of a node's files, of any run."""
+        for file, texts in found.items():
+            if edits := [self.texts[digits] for digits in texts if digits in self.texts]:
+                self.residues.append(Residue(server, file, edits))
 
 
 RECORDS: dict[str, type] = {

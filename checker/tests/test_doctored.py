@@ -8,7 +8,7 @@ import pytest
 from hearthcheck.check import Promise, check
 from hearthcheck.check.bodies import forbidden_texts
 from hearthcheck.check.facts import frames_of, header
-from hearthcheck.history import Answer, Call, Feed, History, Outage, Residue
+from hearthcheck.history import Answer, Call, Feed, History, Outage
 from hearthcheck.model.formats import Map, cid_of, decode, encode, post_uri
 
 Doctor = Callable[[History], None]
@@ -211,7 +211,7 @@ def a_retracted_posts_attachment_is_fetched(history: History) -> None:
 @breaks(Promise.ERASURE)
 def a_retracted_text_stays_in_a_cache(history: History) -> None:
     edit = next(edit for edit, why in forbidden_texts(history).items() if why == "retracted")
-    history.residues.append(Residue("node-1", "bodies/0", [edit]))
+    history.add_disk("node-1", {"bodies/0": [d for d, id in history.texts.items() if id == edit]})
 
 
 @breaks(Promise.ERASURE)
@@ -239,6 +239,12 @@ def a_reply_is_fresh_without_a_majority(history: History) -> None:
 @breaks(Promise.MAJORITY)
 def an_edit_is_saved_without_a_majority(history: History) -> None:
     history.outages[0].end += 1000
+
+
+@breaks(Promise.MAJORITY)
+def an_edit_is_saved_in_an_outage_that_the_operator_noted(history: History) -> None:
+    start = history.unix_zero + history.outages[0].end
+    history.add_outages(f"{start} {start + 1000}\n")
 
 
 @breaks(Promise.PRIVACY)

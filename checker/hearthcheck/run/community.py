@@ -75,8 +75,6 @@ class Community:
         self.invites: dict[bytes, Device] = {}
         self.attachments: list[Map] = []
         """What `getParts` takes, for each version that has one."""
-        self.texts: dict[str, bytes] = {}
-        """The edit that each text's digits belong to."""
 
     def found(self, host: bytes, public: bool, open: bool, changes_access: bool) -> Draft:
         self.profile = {"name": "Checked", "about": "", "public": public, "open": open}
@@ -141,7 +139,7 @@ class Community:
             self.attachments.append(
                 {"post": {"uri": uri, "cid": cid_of(bodies[0])}, "parts": parts}
             )
-        self.texts[digits] = id
+        self.world.history.texts[digits] = id
         return Draft(edit, device, encoded, {"bytes": bodies[0], **flags})
 
     def compose(self, text: str) -> list[bytes]:

@@ -1,23 +1,21 @@
-"""Looks for members' texts in the raw files of the nodes."""
+"""Looks for members' texts in the raw files of a node."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 
-from ..history import Residue
-from .cluster import Node
 from .community import MARKER
 
 TEXT = re.compile(MARKER.encode() + rb"([0-9a-f]{32})")
 
 
-def scan(nodes: Sequence[Node], texts: Mapping[str, bytes]) -> list[Residue]:
-    residues = []
-    for node in nodes:
-        for file in [node.process.log_file, *node.data.rglob("*")]:
-            with suppress(FileNotFoundError, IsADirectoryError):
-                found = {digits.decode() for digits in TEXT.findall(file.read_bytes())}
-                if edits := [texts[digits] for digits in found if digits in texts]:
-                    name = file.relative_to(node.data) if node.data in file.parents else file.name
-                    residues.append(Residue(node.name, str(name), edits))
-    return residues
+def search(data: Path, logs: Sequence[Path]) -> dict[str, list[str]]:
+    """The digits of the texts in each file, which is named from `data` if it is in there."""
+    found = {}
+    for file in [*logs, *data.rglob("*")]:
+        with suppress(FileNotFoundError, IsADirectoryError):
+            if texts := {digits.decode() for digits in TEXT.findall(file.read_bytes())}:
+                name = file.relative_to(data) if data in file.parents else file.name
+                found[str(name)] = sorted(texts)
+    return found

@@ -87,7 +87,7 @@ async def run_own(plan: Plan, hearth: Path, folder: Path) -> History:
             )
             communities = await load(world, random, founder, plan.rate, strike)
             log.info("searching the disks")
-            await look_at_disks(cluster, communities)
+            await look_at_disks(cluster)
             await guards.try_admin(cluster, communities[0].group)
             for server in world.urls:
                 await guards.try_founding(world, server)
@@ -100,13 +100,24 @@ async def run_own(plan: Plan, hearth: Path, folder: Path) -> History:
 
 
 async def run_against(
-    urls: Sequence[str], founder: Device, seed: int, rate: float, seconds: float
+    servers: Path, founder: Device, seed: int, rate: float, seconds: float
 ) -> History:
-    """Loads a cluster that someone else runs, and may strike."""
+    """Loads a cluster that someone else runs, and may strike or change. `servers` lists it."""
     async with http_session() as session:
-        world = World(session, urls={url: url for url in urls})
+        world = World(session)
+
+        def read_servers() -> None:
+            world.urls = {url: url for url in servers.read_text().split()} or world.urls
+
+        async def watch() -> None:
+            end = monotonic() + seconds
+            while monotonic() < end:
+                await asyncio.sleep(0.5)
+                read_servers()
+
+        read_servers()
         try:
-            await load(world, Random(seed), founder, rate, partial(asyncio.sleep, seconds))
+            await load(world, Random(seed), founder, rate, watch)
         except* Stuck as stuck:
             note(world.history, stuck)
     return world.history
@@ -181,12 +192,14 @@ async def found_groups(writers: Writers) -> None:
     await until(writers.drained, "a key to be revoked")
 
 
-async def look_at_disks(cluster: Cluster, communities: Sequence[Community]) -> None:
+async def look_at_disks(cluster: Cluster) -> None:
     """Records the texts on the disks, once none is left that should go, or time is up."""
     history, end = cluster.world.history, monotonic() + ERASURE_S
-    texts = {digits: id for community in communities for digits, id in community.texts.items()}
     while True:
-        history.residues = await asyncio.to_thread(disks.scan, cluster.nodes, texts)
+        history.residues = []
+        for node in cluster.nodes:
+            found = await asyncio.to_thread(disks.search, node.data, [node.process.log_file])
+            history.add_disk(node.name, found)
         if monotonic() > end or not unerased(history):
             return
         await asyncio.sleep(1)
