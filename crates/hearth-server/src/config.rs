@@ -11,7 +11,7 @@ use ip_network::IpNetwork;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Limits;
-use crate::files::folder_of;
+use crate::files::{folder_of, read_text};
 
 /// A node's settings. In the file, paths are relative to the file's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +95,7 @@ impl Config {
     /// Reads the file at `path`. It is checked once flags have had their say.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || {
-            let text = String::from_utf8(fs::read(path)?).ok();
-            let mut config: Self = toml::from_str(&text.context("save it as UTF-8")?)?;
+            let mut config: Self = toml::from_str(&read_text(path)?)?;
             let folder = folder_of(path)?;
             config.paths().for_each(|path| *path = folder.join(&*path));
             anyhow::Ok(config)

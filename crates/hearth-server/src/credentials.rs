@@ -7,9 +7,10 @@
 //! | `ca.pem` | The certificate of the cluster's own authority, the only one that nodes trust. |
 //! | `node.pem`, `node.key` | The node's certificate, which names its number, and its key. |
 //! | `signing.key` | The key that signs frames and checkpoints, with the host's warrant. |
-//! | `cluster.secret` | What challenges and the first admin token are made from. |
+//! | `cluster.secret` | What challenges are made from. |
+//! | `admin.token` | What the operator shows. It follows from no other secret, so one that was replaced never returns. |
 //!
-//! The last two are the same on all nodes. `host.key`, which warrants signing keys and grants
+//! All nodes start with the same last three. `host.key`, which warrants signing keys and grants
 //! relays, is only in the authority's folder.
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use data_encoding::HEXLOWER;
+use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use hearth_core::{Hash, SecretKey};
 use hearth_replica::NodeId;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair};
@@ -36,10 +37,11 @@ use crate::signing::{self, KeyFile, Keyring};
 /// The file with the authority's certificate.
 pub(crate) const AUTHORITY: &str = "ca.pem";
 /// What a node passes on to one that joins.
-const SHARED: [&str; 4] = [AUTHORITY, signing::FILE, SECRET, "admin.token"];
+const SHARED: [&str; 4] = [AUTHORITY, signing::FILE, SECRET, ADMIN_TOKEN];
 /// The authority's file with the seed of the host's key.
 pub(crate) const HOST_KEY: &str = "host.key";
 const SECRET: &str = "cluster.secret";
+pub(crate) const ADMIN_TOKEN: &str = "admin.token";
 
 /// Files of credentials, by name.
 type Files = BTreeMap<String, String>;
@@ -69,15 +71,15 @@ impl Credentials {
     }
 
     fn read(folder: &Path) -> Result<Self> {
-        let read = |name: &'static str| fs::read_to_string(folder.join(name)).context(name);
+        let read = |name: &'static str| files::read_text(&folder.join(name)).context(name);
         let id = NodeId(read("node.id")?.trim().parse().context("node.id")?);
         let secret = Secret(seed_in(&folder.join(SECRET))?);
 
         let own =
             CertificateDer::from_pem_slice(read("node.pem")?.as_bytes()).context("node.pem")?;
         anyhow::ensure!(names(&own, id), "node.pem is not for node {id}");
-        let key =
-            PrivateKeyDer::from_pem_slice(read("node.key")?.as_bytes()).context("node.key")?;
+        let key = files::read_secret(&folder.join("node.key")).context("node.key")?;
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).context("node.key")?;
         let authority = read(AUTHORITY)?;
         let roots = roots_of(&authority).context(AUTHORITY)?;
 
@@ -146,10 +148,15 @@ impl HostKey {
 }
 
 fn seed_in(path: &Path) -> Result<[u8; 32]> {
-    let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let seed = HEXLOWER.decode(text.trim_ascii()).ok();
+    let text = files::read_secret(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let seed = HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).ok();
     let seed = seed.and_then(|seed| seed.try_into().ok());
     seed.with_context(|| format!("{} is not 64 hexadecimal digits", path.display()))
+}
+
+/// The text of a new `admin.token`.
+pub(crate) fn new_admin_token() -> String {
+    HEXLOWER.encode(&rand::random::<[u8; 32]>()) + "\n"
 }
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {
@@ -193,6 +200,8 @@ pub(crate) struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
     host: HostKey,
     shared: Files,
+    /// It is not saved with the authority, where it would outlast its replacement.
+    admin_token: String,
 }
 
 impl Authority {
@@ -201,6 +210,7 @@ impl Authority {
         Ok(Self {
             issuer: CertifiedIssuer::self_signed(authority_params(), KeyPair::generate()?)?,
             shared: host.for_nodes(0),
+            admin_token: new_admin_token(),
             host,
         })
     }
@@ -219,7 +229,9 @@ impl Authority {
 
     /// Writes the credentials of `node`.
     pub(crate) fn issue(&self, node: NodeId, folder: &Path) -> Result<()> {
-        self.write(folder, own_files(node, &self.issuer)?)
+        let mut files = own_files(node, &self.issuer)?;
+        files.insert(ADMIN_TOKEN.into(), self.admin_token.clone());
+        self.write(folder, files)
     }
 
     /// Writes `files`, and those that all share.
@@ -252,11 +264,12 @@ fn own_files(node: NodeId, issuer: &Issuer<KeyPair>) -> Result<Files> {
 
 /// A new node's own files, from the authority that was saved in `folder`, with its certificate.
 pub(crate) fn certify(folder: &Path, node: NodeId) -> Result<Files> {
-    let read = |name: &'static str| fs::read_to_string(folder.join(name)).context(name);
     let certify = || {
-        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&read("ca.key")?)?);
+        let key = files::read_secret(&folder.join("ca.key")).context("ca.key")?;
+        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&key)?);
+        let certificate = files::read_text(&folder.join(AUTHORITY)).context(AUTHORITY)?;
         let mut files = own_files(node, &issuer)?;
-        files.insert(AUTHORITY.into(), read(AUTHORITY)?);
+        files.insert(AUTHORITY.into(), certificate);
         anyhow::Ok(files)
     };
     certify().with_context(|| format!("cannot use the authority in {}", folder.display()))
@@ -266,7 +279,7 @@ pub(crate) fn certify(folder: &Path, node: NodeId) -> Result<Files> {
 pub(crate) fn read_shared(folder: &Path) -> Result<Files> {
     let mut files = Files::new();
     for name in SHARED.into_iter().filter(|name| folder.join(name).exists()) {
-        files.insert(name.into(), fs::read_to_string(folder.join(name))?);
+        files.insert(name.into(), files::read_text(&folder.join(name))?);
     }
     Ok(files)
 }

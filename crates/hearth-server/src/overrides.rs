@@ -47,6 +47,9 @@ pub(crate) struct Overrides {
     /// The disk space for cached bodies.
     #[arg(long, value_name = "MIB", env = "HEARTH_BODY_CACHE_MIB")]
     body_cache_mib: Option<u32>,
+    /// The same for attachments.
+    #[arg(long, value_name = "MIB", env = "HEARTH_ATTACHMENT_CACHE_MIB")]
+    attachment_cache_mib: Option<u32>,
     /// The size that the write-ahead log is compacted down to.
     #[arg(long, value_name = "MIB", env = "HEARTH_LOG_MIB")]
     log_mib: Option<u32>,
@@ -102,6 +105,7 @@ impl Overrides {
             founders: self.founders.unwrap_or(file.founders),
             anyone_may_found: self.anyone_may_found.unwrap_or(file.anyone_may_found),
             body_cache_mib: self.body_cache_mib.unwrap_or(file.body_cache_mib),
+            attachment_cache_mib: self.attachment_cache_mib.unwrap_or(file.attachment_cache_mib),
             log_mib: self.log_mib.unwrap_or(file.log_mib),
             lagging_log_mib: self.lagging_log_mib.unwrap_or(file.lagging_log_mib),
             ..file

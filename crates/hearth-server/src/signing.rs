@@ -5,7 +5,6 @@
 //! catches up by itself, and the key never enters the catalog, a data folder or a backup.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -61,7 +60,7 @@ impl KeyFile {
 
     pub(crate) fn load(folder: &Path) -> Result<Self> {
         // The parser's own message would quote the secret.
-        let parsed = toml::from_str(&fs::read_to_string(folder.join(FILE)).context(FILE)?);
+        let parsed = toml::from_str(&files::read_secret(&folder.join(FILE)).context(FILE)?);
         parsed.ok().with_context(|| format!("{FILE} is damaged"))
     }
 

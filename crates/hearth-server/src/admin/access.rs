@@ -13,34 +13,29 @@ use anyhow::{Context, Result, ensure};
 use axum::extract::{Request, State};
 use axum::http::header;
 use axum::http::uri::Authority;
-use data_encoding::HEXLOWER;
 use hearth_core::Hash;
 use hearth_core::wire::ProblemCode;
 
 use crate::Config;
 use crate::api::xrpc::Failure;
-use crate::credentials::Credentials;
+use crate::credentials::{ADMIN_TOKEN, new_admin_token};
 use crate::files;
 
-const FILE: &str = "admin.token";
 const SHORTEST: usize = 32;
 
-/// The admin token of the node that `config` sets up. If its credentials have none yet, they get
-/// the one that all the cluster's nodes start with.
-pub fn token(config: &Config) -> Result<String> {
-    let path = config.credentials.join(FILE);
+/// The admin token of the node that `config` sets up. If its credentials have none, they get a new one.
+pub(super) fn own_token(config: &Config) -> Result<String> {
+    let path = config.credentials.join(ADMIN_TOKEN);
     if fs::metadata(&path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-        let token = HEXLOWER.encode(&Credentials::load(&config.credentials)?.secret.of("admin").0);
-        // The folder may be read-only, and the token is the same next time.
-        files::write_private(&path, format!("{token}\n").as_bytes()).ok();
-        return Ok(token);
+        files::write_private(&path, new_admin_token().as_bytes())
+            .with_context(|| format!("{} is missing, and cannot be written", path.display()))?;
     }
     read_token(&path)
 }
 
 pub(super) fn read_token(path: &Path) -> Result<String> {
     let read = || {
-        let token = fs::read_to_string(path)?.trim().to_owned();
+        let token = files::read_secret(path)?.trim().to_owned();
         ensure!(
             token.len() >= SHORTEST && token.bytes().all(|byte| byte.is_ascii_graphic()),
             "it must be one word of at least {SHORTEST} ASCII characters"

@@ -27,7 +27,7 @@ pub(crate) enum Command {
     Page(AdminArgs),
     /// Saves every group of a running cluster to one file, which holds no bodies and no keys.
     Backup {
-        /// The file to write. It is replaced only by a whole backup.
+        /// The file to write. An older backup of this cluster is replaced, once the new one is whole.
         file: PathBuf,
         #[command(flatten)]
         node: AdminArgs,

@@ -20,7 +20,6 @@ use hearth_core::wire::ProblemCode;
 
 use self::access::Access;
 pub(crate) use self::access::is_loopback;
-pub use self::access::token;
 pub use self::client::{AdminArgs, AdminClient};
 use crate::Config;
 use crate::admission::Admission;
@@ -54,7 +53,7 @@ impl AdminListener {
         let tls = config.tls.as_ref().filter(|_| !is_local);
         Ok(Self {
             listener: Listener::bind(config.admin_listen, tls, &config.limits(), false)?,
-            access: Access::new(&token(config)?, is_local),
+            access: Access::new(&access::own_token(config)?, is_local),
         })
     }
 

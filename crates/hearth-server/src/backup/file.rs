@@ -3,7 +3,8 @@
 //! Each record is its length (4 bytes, little-endian), its encoding, and a hash of that and of the
 //! hash before. So a file that is damaged, reordered or cut short is refused.
 
-use std::io::{BufRead, BufWriter, ErrorKind, Read, Write};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -111,6 +112,9 @@ pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
     let (mut draft, mut size_bytes) = (BufWriter::new(files::draft_of(path)?), 0);
     loop {
         let record = reader.next()?;
+        if let Record::Start { host, .. } = record {
+            ensure_replaceable(path, host)?;
+        }
         let bytes = writer.encode(&record);
         draft.write_all(&bytes)?;
         size_bytes += bytes.len() as u64;
@@ -120,4 +124,19 @@ pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
             return Ok(Summary { groups, size_bytes });
         }
     }
+}
+
+/// A slip of the hand must not cost some other file, or the only backup of another cluster.
+fn ensure_replaceable(path: &Path, host: PublicKey) -> Result<()> {
+    let found = match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        found => found?,
+    };
+    let first = || Reader::new(BufReader::new(File::open(path)?))?.next();
+    let is_ours = || matches!(first(), Ok(Record::Start { host: its, .. }) if its == host);
+    ensure!(
+        found.is_file() && (found.len() == 0 || is_ours()),
+        "it exists, and is not a backup of this cluster; name another file"
+    );
+    Ok(())
 }

@@ -150,7 +150,7 @@ impl Bodies {
 
 impl Shown {
     /// The part with this hash, if it is among those that this version pins.
-    fn part(self, pinned: &[Content], cid: &Cid) -> Option<Self> {
+    pub(super) fn part(self, pinned: &[Content], cid: &Cid) -> Option<Self> {
         let (place, content) = (0..).zip(pinned).find(|(_, part)| part.cid == *cid)?;
         Some(Self {
             reference: BodyRef {

@@ -32,6 +32,8 @@ impl Folder {
         };
         let context = || format!("cannot use the data folder {}", path.display());
         let (disk, lock) = open().with_context(context)?;
+        // The files inside have no protection of their own.
+        crate::files::close(path).with_context(context)?;
         match lock.try_lock() {
             Ok(()) => crate::format::claim(path)
                 .with_context(context)

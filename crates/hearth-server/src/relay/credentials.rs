@@ -1,6 +1,6 @@
 //! What makes a process one of the operator's relays.
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -10,6 +10,7 @@ use hearth_core::{Device, Did, Hash, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{HOST_KEY, HostKey};
+use crate::files;
 use crate::read::Passes;
 
 /// A key that the host's key has granted, as a member's root key grants a device. It can read
@@ -46,7 +47,8 @@ impl RelayCredentials {
 
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
-        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+        // The parser's own message would quote the secret.
+        let read = || (toml::from_str(&files::read_secret(path)?).ok()).context("it is damaged");
         read().with_context(|| {
             format!(
                 "cannot use the credentials in {}; `hearth relay credentials` makes them",
