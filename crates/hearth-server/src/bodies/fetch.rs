@@ -121,15 +121,11 @@ impl Bodies {
         }
         drop(replies);
 
-        let (mut records, mut parts) = (Vec::new(), Vec::new());
-        for shown in &ask.wanted {
-            let body = found.get(&shown.reference).filter(|body| !body.uncached);
-            match (body.map(|body| body.bytes.clone()), shown.part) {
-                (Some(bytes), None) => records.push((shown.reference.uri.post, bytes)),
-                (Some(bytes), Some(_)) => parts.push((*shown, bytes)),
-                (None, _) => {}
-            }
-        }
+        let cacheable = ask.wanted.iter().filter_map(|shown| {
+            let body = found.get(&shown.reference).filter(|body| !body.uncached)?;
+            Some((*shown, body.bytes.clone()))
+        });
+        let cacheable: Vec<_> = cacheable.collect();
         result.send(Arc::new(found)).ok();
         let Ask {
             shard,
@@ -137,11 +133,8 @@ impl Bodies {
             wanted,
             ..
         } = ask;
-        if !(records.is_empty() && parts.is_empty()) {
-            let refill = move |this: &Self| match parts.is_empty() {
-                true => this.refill(shard, group, &records),
-                false => this.refill_parts(shard, group, parts),
-            };
+        if !cacheable.is_empty() {
+            let refill = move |this: &Self| this.refill_any(shard, group, cacheable);
             self.read(Line::Feeds, refill).await.ok();
         }
         sleep(RESULT_STAY).await;

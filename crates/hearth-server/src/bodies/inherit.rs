@@ -2,16 +2,18 @@
 //!
 //! A snapshot holds no bodies, so without this a few moves would leave an old post unavailable for
 //! as long as its owner is offline. The new replica goes through its own logs, and takes each body
-//! by the same checks as any that comes late. It is best effort, and no write waits for it.
+//! and attachment by the same checks as any that comes late.
+//! It is best effort, and no write waits for it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hearth_core::{GroupId, Seq};
+use foldhash::HashMap;
+use hearth_core::{Blob, GroupId, Seq};
 use hearth_replica::ShardId;
 
-use super::Bodies;
-use super::fetch::Ask;
+use super::fetch::{Ask, genuine};
+use super::{Bodies, Shown};
 use crate::read::Line;
 
 /// Only bodies from this many of a group's newest entries are copied.
@@ -63,30 +65,73 @@ impl Bodies {
         let head = head.await.ok()??;
         let mut after = head.saturating_sub(ENTRIES);
         while after < head {
-            let lacking = move |this: &Self| {
+            let listed = move |this: &Self| {
                 let (_, log) = reader(this)?.log(after, BATCH).ok()?;
                 let posts = log.entries().iter().filter_map(|entry| entry.content());
                 let posts: Vec<_> = posts.map(|(post, _)| post).collect();
                 let shown = this.shown(shard, group, &posts).into_iter().flatten();
-                let held = this.held(shard, group, shown.map(|shown| ((), shown)).collect());
-                let wanted: Vec<_> = held.filter_map(|((), body)| body.err()).collect();
-                Some((log.entries().last()?.seq, wanted))
+                Some((log.entries().last()?.seq, shown.collect::<Vec<_>>()))
             };
-            let mut wanted;
-            (after, wanted) = self.read(Line::Relays, lacking).await.ok()??;
-            for peer in self.node.replicas(shard) {
-                if peer == self.node.id() || wanted.is_empty() {
-                    continue;
-                }
-                let ask = Ask::of_cache(shard, group, wanted.clone());
-                let found = self.node.peers().ask(peer, &ask).await.unwrap_or_default();
-                wanted.retain(|it| found.iter().all(|body| body.uri != it.reference.uri));
-                let found = found.into_iter().filter(|body| !body.uncached);
-                let found: Vec<_> = found.map(|body| (body.uri.post, body.bytes)).collect();
-                let refill = move |this: &Self| this.refill(shard, group, &found);
-                self.read(Line::Relays, refill).await.ok()?;
+            let records;
+            (after, records) = self.read(Line::Relays, listed).await.ok()??;
+            let records = self.copy(shard, group, records).await?;
+            let parts = records
+                .iter()
+                .flat_map(|(shown, record)| shown.parts(record));
+            for some in parts.collect::<Vec<_>>().chunks(BATCH) {
+                self.copy(shard, group, some.to_vec()).await?;
+                // A shelf drops what it has no time to write.
+                let write =
+                    move |this: &Self| this.with_shelves(shard, |_| this.parts.tend().map(drop));
+                self.read(Line::Relays, write).await.ok()?;
             }
         }
         Some(())
+    }
+
+    /// Caches those of some records, or of some parts, that other replicas have. Returns all that
+    /// are then here.
+    async fn copy(
+        self: &Arc<Self>,
+        shard: ShardId,
+        group: GroupId,
+        all: Vec<Shown>,
+    ) -> Option<Vec<(Shown, Blob)>> {
+        let look_up = move |this: &Self| {
+            let labelled = all.into_iter().map(|shown| (shown, shown)).collect();
+            let (mut here, mut wanted) = (Vec::new(), Vec::new());
+            for (shown, body) in this.held(shard, group, labelled) {
+                match body {
+                    Ok(body) => here.push((shown, body.bytes)),
+                    Err(_) => wanted.push(shown),
+                }
+            }
+            (here, wanted)
+        };
+        let (mut here, mut wanted) = self.read(Line::Relays, look_up).await.ok()?;
+        for peer in self.node.replicas(shard) {
+            if peer == self.node.id() || wanted.is_empty() {
+                continue;
+            }
+            let ask = Ask::of_cache(shard, group, wanted.clone());
+            let bodies = self.node.peers().ask(peer, &ask).await.unwrap_or_default();
+            let bodies: HashMap<_, _> = genuine(&wanted, bodies).collect();
+            let mut found = Vec::new();
+            wanted.retain(|shown| {
+                let body = bodies.get(&shown.reference);
+                found.extend(
+                    body.filter(|it| !it.uncached)
+                        .map(|it| (*shown, it.bytes.clone())),
+                );
+                body.is_none()
+            });
+            here.extend(found.iter().cloned());
+            self.read(Line::Relays, move |this| {
+                this.refill_any(shard, group, found)
+            })
+            .await
+            .ok()?;
+        }
+        Some(here)
     }
 }

@@ -130,6 +130,21 @@ impl Bodies {
         self.read(Line::Relays, refill).await.ok();
     }
 
+    /// Caches some records, or else some parts.
+    pub(super) fn refill_any(&self, shard: ShardId, group: GroupId, bodies: Vec<(Shown, Blob)>) {
+        let (parts, records): (Vec<_>, Vec<_>) =
+            bodies.into_iter().partition(|it| it.0.part.is_some());
+        let by_post = |(shown, bytes): (Shown, _)| (shown.reference.uri.post, bytes);
+        match parts.is_empty() {
+            true => self.refill(
+                shard,
+                group,
+                &Vec::from_iter(records.into_iter().map(by_post)),
+            ),
+            false => self.refill_parts(shard, group, parts),
+        }
+    }
+
     /// Caches parts, if their posts are still at the versions that pin them.
     pub(super) fn refill_parts(&self, shard: ShardId, group: GroupId, parts: Vec<(Shown, Blob)>) {
         let Ok(shelf) = self.parts.shelf(shard) else {
@@ -149,8 +164,15 @@ impl Bodies {
 }
 
 impl Shown {
+    /// All the parts that this version's `record` pins.
+    pub(super) fn parts(self, record: &[u8]) -> Vec<Self> {
+        let pinned = Record::parts_of(record);
+        let parts = pinned.iter().filter_map(|it| self.part(&pinned, &it.cid));
+        parts.collect()
+    }
+
     /// The part with this hash, if it is among those that this version pins.
-    pub(super) fn part(self, pinned: &[Content], cid: &Cid) -> Option<Self> {
+    fn part(self, pinned: &[Content], cid: &Cid) -> Option<Self> {
         let (place, content) = (0..).zip(pinned).find(|(_, part)| part.cid == *cid)?;
         Some(Self {
             reference: BodyRef {

@@ -3,16 +3,17 @@
 use std::path::Path;
 
 use futures_util::future::join_all;
-use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetPosts, Method};
+use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetParts, GetPosts, Method};
 use hearth_core::wire::{AttachedBody, Beat, ClientMessage, Hold, Pass, Request};
 use hearth_core::wire::{PostStatus, ServerMessage, Submission, Supply, Want};
-use hearth_core::{Action, Blob, Cid, Content, PostUri};
+use hearth_core::{Action, Attachment, Blob, Cid, Content, PostUri, Record, Salt};
 
 use crate::reader::{Reader, after};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
 const TEXT: &[u8] = b"the tide table is wrong for Thursday";
 const REVISED: &[u8] = b"the tide table is wrong for Friday";
+const FILE: &[u8] = b"a chart of the estuary";
 
 /// Three nodes, and a group with its owner connected to the first.
 async fn setting() -> (Cluster, Client, Member, Group) {
@@ -416,6 +417,39 @@ async fn a_wrapper_cannot_borrow_another_members_text() {
     no_want(&mut client).await;
 }
 
+/// Saves a post with [`FILE`] attached, and has every replica cache that.
+async fn post_with_file(cluster: &Cluster, client: &mut Client, owner: &Member, group: Group) {
+    let (attachment, parts) = Attachment::cut("chart".into(), "text/plain".into(), FILE);
+    let cids = attachment.parts.clone();
+    let record = Blob::of(&Record {
+        attachments: vec![attachment],
+        ..Record::post(String::new(), Salt([1; 16]))
+    });
+    let (post, run) = owner.edit(group.id, group.post(&record));
+    let seq = client.save(&[attach(run, &record, false)]).await[0];
+    let (owner, own_pass) = (owner.device.author, pass(client, owner));
+    let (uri, cid) = (PostUri { owner, post }, Cid::of(&record));
+    let post = BodyRef { uri, cid };
+    for node in 1..=3 {
+        eventually("it has the record", async || {
+            body(cluster, node, group, seq, post).await
+        })
+        .await;
+    }
+    hold(client, own_pass).await;
+    let warm = GetParts {
+        group: group.id,
+        post,
+        parts: cids,
+        warm: true,
+    };
+    tokio::join!(call(cluster, 2, warm), async {
+        let want = want(client).await;
+        supply(client, want, &parts[0], false).await;
+    });
+    until_copies(cluster, FILE, 3).await;
+}
+
 #[tokio::test]
 async fn bodies_follow_a_shard_until_all_its_nodes_are_new() {
     let (mut cluster, mut client, owner, group) = setting().await;
@@ -424,6 +458,7 @@ async fn bodies_follow_a_shard_until_all_its_nodes_are_new() {
     client.save(&runs).await;
     let seq = client.save(&[retraction(&owner, group, gone)]).await[0];
     until_copies(&cluster, TEXT, 3).await;
+    post_with_file(&cluster, &mut client, &owner, group).await;
     for _ in 0..3 {
         let node = cluster.join(&cluster.token()).await.unwrap();
         cluster.start_node(node);
@@ -435,6 +470,7 @@ async fn bodies_follow_a_shard_until_all_its_nodes_are_new() {
     until_copies(&cluster, TEXT, 3).await;
     for node in 4..=6 {
         assert_eq!(copies(&cluster.configs[&node].data, TEXT), 1);
+        assert_eq!(copies(&cluster.configs[&node].data, FILE), 1);
         assert!(body(&cluster, node, group, seq, kept).await.is_some());
     }
 }
