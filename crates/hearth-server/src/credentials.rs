@@ -148,7 +148,8 @@ impl HostKey {
 }
 
 fn seed_in(path: &Path) -> Result<[u8; 32]> {
-    let text = files::read_secret(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        files::read_secret(path).with_context(|| format!("cannot read {}", path.display()))?;
     let seed = HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).ok();
     let seed = seed.and_then(|seed| seed.try_into().ok());
     seed.with_context(|| format!("{} is not 64 hexadecimal digits", path.display()))

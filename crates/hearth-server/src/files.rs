@@ -32,9 +32,14 @@ pub(crate) fn close(path: &Path) -> Result<()> {
     if mode & 0o077 == 0 || !(found.is_file() || found.is_dir()) {
         return Ok(());
     }
-    ensure!(mode & STICKY == 0, "all users share it; name a folder inside it");
+    ensure!(
+        mode & STICKY == 0,
+        "all users share it; name a folder inside it"
+    );
     match fs::set_permissions(path, Permissions::from_mode(mode & !0o077)) {
-        Ok(()) => tracing::warn!(path = %path.display(), "this was open to other users, and is now closed"),
+        Ok(()) => {
+            tracing::warn!(path = %path.display(), "this was open to other users, and is now closed")
+        }
         Err(error) => ensure!(
             mode & 0o007 == 0,
             "it is open to all users, and cannot be closed ({error}); run chmod o-rwx on it"

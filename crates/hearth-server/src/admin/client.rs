@@ -61,7 +61,9 @@ impl AdminArgs {
         );
         let token = match (&self.token_file, &config) {
             (Some(path), _) => access::read_token(path)?,
-            (None, Some(config)) => access::read_token(&config.credentials.join(credentials::ADMIN_TOKEN))?,
+            (None, Some(config)) => {
+                access::read_token(&config.credentials.join(credentials::ADMIN_TOKEN))?
+            }
             (None, None) => bail!("give the admin token with --token-file, or with --config"),
         };
         let roots = match &self.admin_ca {

@@ -76,8 +76,8 @@ pub(crate) enum Command {
 
 #[derive(Debug, Args)]
 pub(crate) struct GroupArgs {
-    /// The group's id.
-    group: GroupId,
+    /// The group's id, or the short form that the status page shows.
+    group: String,
     #[command(flatten)]
     node: AdminArgs,
 }
@@ -128,7 +128,12 @@ impl Command {
 impl GroupArgs {
     fn order(&self, order: impl FnOnce(GroupId) -> Order, done: &str) -> Result<()> {
         let client = self.node.client()?;
-        client.post::<Value>("/orders", &order(self.group))?;
+        let is_plain = self.group.bytes().all(|byte| byte.is_ascii_alphanumeric());
+        let group = match self.group.parse() {
+            Err(_) if is_plain => client.get(&format!("/ids/{}", self.group))?,
+            parsed => parsed?,
+        };
+        client.post::<Value>("/orders", &order(group))?;
         println!("{done}");
         Ok(())
     }

@@ -6,6 +6,7 @@ mod client;
 pub(crate) mod commands;
 mod metrics;
 pub(crate) mod page;
+mod short_id;
 mod status;
 
 use std::sync::Arc;
@@ -63,6 +64,7 @@ impl AdminListener {
             .route("/epoch", post(actions::epoch))
             .route("/backup", get(actions::backup))
             .route("/signing-key", post(actions::signing_key))
+            .route("/ids/{short}", get(short_id::expand))
             .route("/orders", post(actions::order))
             .route_layer(map_request_with_state(self.access, access::to_act));
         let views = Router::new()

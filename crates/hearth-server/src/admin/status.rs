@@ -8,7 +8,7 @@ use hearth_replica::ShardId;
 use hearth_replica::consensus::ReplicaStatus;
 use serde_json::{Value, json};
 
-use super::Admin;
+use super::{Admin, short_id};
 use crate::api::xrpc::Failure;
 use crate::node::Node;
 
@@ -31,8 +31,8 @@ pub(super) async fn status(
         "node": node.id(),
         "ready": status.ready,
         "epoch": node.epoch(),
-        "halted": catalog.halted(),
-        "suspended": catalog.orders().suspended,
+        "halted": Value::from_iter(catalog.halted().iter().map(short_id::of)),
+        "suspended": Value::from_iter(catalog.orders().suspended.iter().map(short_id::of)),
         "purged": catalog.orders().purged.len(),
         "host": node.host(),
         "serial": node.signing_key().warrant().serial,

@@ -11,7 +11,8 @@ use serde::Serialize;
 
 use super::intake::{Intake, Meter};
 
-/// Descriptors that clients may not take, so that the node can still open its files and links.
+/// Descriptors that clients may not take, so that the node can still open its files and links. It keeps
+/// an eighth of them if that is more, since its caches take one for each 8 MiB.
 const SPARE_DESCRIPTORS: u64 = 2048;
 
 /// What clients may take of a listener.
@@ -99,10 +100,11 @@ impl Places {
     pub(super) fn new(limits: &Limits, behind_proxy: bool) -> Arc<Self> {
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
         let descriptors = limit.current.unwrap_or(u64::MAX).min(1 << 20);
+        let spare = SPARE_DESCRIPTORS.clamp(descriptors / 8, descriptors / 2);
         Arc::new(Self {
             per_address: (!behind_proxy).then_some(limits.connections_per_address),
             trusted: limits.trusted_networks.clone(),
-            most: (descriptors - SPARE_DESCRIPTORS.min(descriptors / 2)) as usize,
+            most: (descriptors - spare) as usize,
             taken: Mutex::default(),
             intake: Intake::new((limits.half_received_mib as usize) << 20),
         })

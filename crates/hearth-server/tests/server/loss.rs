@@ -77,7 +77,7 @@ async fn until_halted(cluster: &Cluster, node: usize, groups: &[Group]) {
     let is_halted = async || {
         let halted = &cluster.admin(node, "/status").await["halted"];
         let halted = halted.as_array().unwrap();
-        let has = |group: &Group| halted.contains(&serde_json::json!(group.id));
+        let has = |group: &Group| halted.contains(&group.id.to_string()[..12].into());
         (halted.len() == groups.len() && groups.iter().all(has)).then_some(())
     };
     eventually("exactly these groups are halted", is_halted).await;

@@ -3,10 +3,12 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hearth_server::Config;
+use hearth_server::relay::RelayCredentials;
 use serde_json::Value;
 
 use crate::harness::{Dev, HEARTH, NODES, eventually};
@@ -29,6 +31,7 @@ fn flags_go_before_variables_and_those_before_the_file() {
                 anyone_may_found = true\r\nlisten = '0.0.0.0:1'\r\n";
     let variables = [
         ("HEARTH_BODY_CACHE_MIB", "2"),
+        ("HEARTH_ATTACHMENT_CACHE_MIB", "2"),
         ("HEARTH_LAGGING_LOG_MIB", "2"),
         ("HEARTH_ANYONE_MAY_FOUND", "0"),
     ];
@@ -37,6 +40,7 @@ fn flags_go_before_variables_and_those_before_the_file() {
     for line in [
         "log_mib = 1",
         "body_cache_mib = 2",
+        "attachment_cache_mib = 2",
         "lagging_log_mib = 3",
         "anyone_may_found = false",
     ] {
@@ -124,4 +128,36 @@ fn a_data_folder_or_a_peer_of_a_newer_format_is_refused() {
     eventually("the node says why", || {
         !dev.files_holding("logs", "upgrade this node").is_empty()
     });
+}
+
+#[test]
+fn a_node_closes_its_data_and_secrets_to_other_users_and_reads_them_as_editors_save_them() {
+    let mut dev = Dev::start();
+    dev.kill("node-2");
+    let folder = dev.process("node-2").dir.clone();
+    let secrets = ["signing.key", "cluster.secret", "admin.token", "node.key"];
+    let mut paths = Vec::from(secrets.map(|name| folder.join("credentials").join(name)));
+    for path in paths.iter().chain([&folder.join("credentials/node.id")]) {
+        let text = fs::read_to_string(path).unwrap().replace('\n', "\r\n");
+        fs::write(path, format!("\u{feff}{text}")).unwrap();
+    }
+    paths.push(folder.join("data"));
+    for path in &paths {
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    dev.restart("node-2");
+    dev.until_ready("node-2");
+    for path in &paths {
+        let mode = fs::metadata(path).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{}", path.display());
+    }
+    dev.order("node-2", &["page"]);
+}
+
+#[test]
+fn damaged_relay_credentials_are_not_quoted_in_a_log() {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(b"seed = \"confidential").unwrap();
+    let refusal = RelayCredentials::load(file.path()).err().unwrap();
+    assert!(!format!("{refusal:#}").contains("confidential"));
 }

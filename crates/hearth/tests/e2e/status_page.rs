@@ -49,10 +49,14 @@ fn the_page_shows_the_busiest_groups_and_a_node_that_has_died() {
         a.queue_posts(busy, 30);
         a.post(quiet, "hello");
         page = browse(link.trim());
-        page.contains("Every node answers") && part(&page, busy, "</table>").contains(quiet)
+        page.contains("Every node answers") && part(&page, busy, "</table>").contains(&quiet[..12])
     });
     assert!(page.contains("&lt;img src=x&gt; &amp; co") && !page.contains("<img"));
-    assert!(!page.contains("Back room"));
+    assert!(!page.contains("Back room") && !page.contains(quiet));
+    dev.order("node-1", &["suspend", &quiet[..12]]);
+    let status = dev.look("node-1", "/status").unwrap();
+    assert!(status.contains(&format!(r#""suspended":["{}"]"#, &quiet[..12])));
+    assert_eq!(dev.look("node-1", &format!("/ids/{}", &quiet[..12])), None);
     assert_eq!(
         page.matches("replica leader").count(),
         page.matches("<li ").count()

@@ -7,6 +7,7 @@ use maud::{Markup, html};
 use super::plot::plot;
 use super::pulse::{RECENT_S, Second};
 use super::survey::{Shard, Standing, Survey};
+use crate::admin::short_id;
 
 /// Replicas are asked at slightly different moments, so a busy one is always a few batches apart.
 const LAG_OF_NOTE: u64 = 100;
@@ -165,7 +166,7 @@ fn groups(survey: &Survey) -> Markup {
                                 @if catalog.orders().suspended.contains(&group.id) {
                                     span.state.warn { "suspended" }
                                 }
-                                code { (group.id) }
+                                code { @if group.name.is_some() { (group.id) } @else { (short_id::of(&group.id)) } }
                             }
                             td.n.wide { @if let Some(shard) = catalog.shard_of(&group.id) { (shard) } }
                             td.n { (figure(group.rate)) }

@@ -1,0 +1,32 @@
+//! Naming a group to someone who may only look. A whole id would let them join it if it is open,
+//! and so read it even if it is private.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use hearth_core::GroupId;
+use hearth_core::wire::ProblemCode;
+
+use super::Admin;
+use crate::api::xrpc::Failure;
+
+const CHARACTERS: usize = 12;
+
+/// The beginning of an id.
+pub(super) fn of(group: &GroupId) -> String {
+    group.to_string()[..CHARACTERS].into()
+}
+
+/// The whole id, for the holder of the admin token.
+pub(super) async fn expand(
+    State(Admin { node, .. }): State<Admin>,
+    Path(short): Path<String>,
+) -> Result<Json<GroupId>, Failure> {
+    let catalog = node.catalog();
+    let mut found = catalog.groups().keys().filter(|group| of(group) == short);
+    match (found.next(), found.next()) {
+        (Some(group), None) => Ok(Json(*group)),
+        _ => Err(ProblemCode::NotFound
+            .because("that names no one group of this cluster; give its whole id")
+            .into()),
+    }
+}
