@@ -1,4 +1,4 @@
-//! A personal server's folder, which only its owner can enter.
+//! A personal server's folder, whose files only its owner can read.
 //!
 //! ```text
 //! home.db    members, records, the outbox and views
@@ -65,6 +65,13 @@ impl Folder {
         // SQLite gives its journal the permissions of the database. The file is opened only while
         // SQLite has not, since closing it would drop SQLite's locks.
         private().open(self.database())?;
+        // A folder that was restored or copied may have lost its files' modes.
+        for name in ["home.db", "home.db-journal", "api.json", "lock"] {
+            match fs::set_permissions(self.0.join(name), Permissions::from_mode(0o600)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                closed => closed?,
+            }
+        }
         sync_folder(&self.0)?;
         Ok(lock)
     }

@@ -23,14 +23,24 @@ impl Seed {
         Self(rand::random())
     }
 
-    /// The seed that a recovery phrase spells.
+    /// The seed that a recovery phrase spells. Its words may be numbered, and set apart in any way.
     pub(crate) fn from_phrase(phrase: &str) -> Result<Self, Error> {
         let refused = |why: &dyn std::fmt::Display| {
             Error::Invalid(format!(
                 "this is not a recovery phrase ({why}); give all 24 words, in order"
             ))
         };
-        let words = Mnemonic::parse(phrase.to_lowercase()).map_err(|why| refused(&why))?;
+        let phrase = phrase.to_lowercase();
+        let pieces = phrase.split(|it: char| !it.is_alphanumeric());
+        let pieces = pieces.filter(|it| !it.is_empty());
+        let (numbers, words): (Vec<_>, Vec<_>) = pieces.partition(|it| it.parse::<u8>().is_ok());
+        if !numbers.iter().is_sorted_by_key(|it| it.parse::<u8>().ok()) {
+            return Err(refused(&"its numbers are out of order"));
+        }
+        let words = Mnemonic::parse(words.join(" ")).map_err(|why| match why {
+            bip39::Error::UnknownWord(at) => refused(&format!("word {} is misspelt", at + 1)),
+            why => refused(&why),
+        })?;
         let seed = words.to_entropy().try_into();
         seed.map(Self).map_err(|_| refused(&"it is too short"))
     }
@@ -88,7 +98,9 @@ impl KeyFiles {
             }
             Ok(_) => {}
         }
-        let seed = Seed::from_text(String::from_utf8_lossy(&fs::read(&path)?).trim());
+        let text = String::from_utf8(fs::read(&path)?);
+        let text = text.map_err(|_| faulty("is not UTF-8; save it as that"))?;
+        let seed = Seed::from_text(text.trim_start_matches('\u{feff}').trim());
         let seed = seed.filter(|seed| seed.key().public() == key);
         seed.map(Some)
             .ok_or_else(|| faulty("is damaged; restore it from a backup"))
@@ -122,4 +134,30 @@ async fn blocking(
 ) -> Result<(), Error> {
     let done = tokio::task::spawn_blocking(work).await;
     Ok(done.map_err(std::io::Error::other)??)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_phrase_is_read_as_people_write_it_down() {
+        let seed = Seed([7; 32]);
+        let phrase = seed.phrase();
+        let numbered = (1..).zip(phrase.split(' '));
+        let mut lines: Vec<_> = numbered
+            .map(|(at, word)| format!("{at}. {word}\r\n"))
+            .collect();
+        for written in [
+            format!("\u{feff}{}\n", phrase.to_uppercase()),
+            phrase.replace(' ', ",\u{a0}"),
+            lines.concat(),
+        ] {
+            assert_eq!(Seed::from_phrase(&written).unwrap().0, seed.0);
+        }
+        let refusal = |text: &str| Seed::from_phrase(text).err().unwrap().to_string();
+        assert!(refusal(&format!("{phrase}q")).contains("word 24 is misspelt"));
+        lines.swap(1, 12);
+        assert!(refusal(&lines.concat()).contains("out of order"));
+    }
 }

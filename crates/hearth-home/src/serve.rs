@@ -32,9 +32,12 @@ pub struct HomeArgs {
     /// The key that the host must present [default: the first one seen]
     #[arg(long, value_name = "KEY")]
     host_key: Option<PublicKey>,
-    /// Trust only these certificates (PEM), and not the system's
+    /// Trust only these certificates (PEM), and not the system's. They are remembered
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// Trust the system's certificates again
+    #[arg(long, conflicts_with = "ca")]
+    system_ca: bool,
     /// Where the web app and the local API listen; it must be a loopback address. Port 0 is the
     /// one of last time if that is free, or else any
     #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
@@ -78,7 +81,7 @@ impl HomeArgs {
         })?;
 
         let host = self.host(&db).await?;
-        let network = self.network(&host)?;
+        let network = host.network()?;
         let (peers, door) = Peers::open(self.peers).await?;
         let site = Site::new(address, self.web_origin);
         let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
@@ -113,6 +116,11 @@ impl HomeArgs {
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
         }
+        host.roots.take_if(|_| self.system_ca);
+        if let Some(path) = &self.ca {
+            let cannot = || format!("cannot read certificates from {}", path.display());
+            host.roots = Some(certificates_in(path).with_context(cannot)?);
+        }
         if host != remembered {
             host.learned.clear();
             let host = host.clone();
@@ -120,17 +128,17 @@ impl HomeArgs {
         }
         Ok(host)
     }
+}
 
-    fn network(&self, host: &Host) -> Result<Network> {
-        let servers = host.servers.iter().map(|address| address.parse());
-        let learned = host.learned.iter().filter_map(|it| it.parse().ok());
-        let network = Network::new(servers.collect::<Result<_, _>>()?).with_learned(learned);
-        let Some(path) = &self.ca else {
-            return Ok(network);
-        };
-        let trusting = std::fs::read(path).and_then(|pem| network.with_roots(&pem));
-        trusting.with_context(|| format!("cannot read certificates from {}", path.display()))
-    }
+fn certificates_in(path: &Path) -> Result<String> {
+    let pem = std::fs::read_to_string(path)?;
+    // It is stored, and given to the servers that pair with this one.
+    ensure!(
+        !pem.contains("PRIVATE KEY"),
+        "it holds a private key; give the certificates alone"
+    );
+    Network::new(Vec::new()).with_roots(pem.as_bytes())?;
+    Ok(pem)
 }
 
 /// An open page finds its server again after a restart only if the port stays.

@@ -1,7 +1,7 @@
 //! `hearth audit` and `hearth export`: a group's whole log, checked or written to a file.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -149,12 +149,9 @@ impl Origin {
 
 /// The file appears only when it is whole, and only its owner can read it.
 fn export(download: &mut Download, path: &Path) -> Result<Checkpoint, Failure> {
-    let folder = path.parent().unwrap_or(Path::new(""));
-    let partial = tempfile::NamedTempFile::with_prefix_in("hearth-export-partial-", folder)?;
-    let checkpoint = replay::export(download, BufWriter::new(&partial), &mut progress_bar())?;
-    partial.as_file().sync_all()?;
-    partial.persist_noclobber(path).map_err(|it| it.error)?;
-    Ok(checkpoint)
+    output::new_file(path, |file| {
+        replay::export(download, file, &mut progress_bar())
+    })
 }
 
 /// Draws on standard error, if that is a terminal.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use hearth_core::{Blob, EditId};
+use hearth_core::{Blob, EditId, Record};
 
 /// What a body costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 160;
@@ -62,8 +62,8 @@ impl Bodies {
         self.bytes += Self::cost(bytes.len());
         self.by_arrival.push_back((self.arrivals, post));
         let held = Held {
+            uncached: uncached || Record::forbids_caching(&bytes),
             bytes,
-            uncached,
             arrival: self.arrivals,
         };
         if let Some(old) = self.by_post.insert(post, held) {

@@ -145,8 +145,13 @@ pub enum Action {
     Retract { post: EditId },
     /// Gives up on the author's own edit, which waits for one that is lost.
     Abandon { edit: EditId },
-    /// Revokes one of the author's device keys, for good. Only the root key may sign this.
-    RevokeKey { key: PublicKey },
+    /// Revokes one of the author's device keys, for good. Only the root key may sign this, unless
+    /// `sig` is its [revocation](crate::Device::revocation), which any device can take to any group.
+    RevokeKey {
+        key: PublicKey,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sig: Option<Box<Signature>>,
+    },
 }
 
 /// How a group presents itself, and whom it lets in.

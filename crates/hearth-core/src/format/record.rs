@@ -23,6 +23,9 @@ pub struct Record {
     /// The files that go with it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attachments: Vec<Attachment>,
+    /// Whether its owner forbids others to keep it. A frame has no other way to say so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncacheable: bool,
 }
 
 impl Record {
@@ -33,6 +36,7 @@ impl Record {
             salt,
             text,
             attachments: Vec::new(),
+            uncacheable: false,
         }
     }
 
@@ -44,6 +48,12 @@ impl Record {
             record.attachments.clear();
         }
         Some(record)
+    }
+
+    /// Whether a body is [`uncacheable`](Self::uncacheable). That key sorts last, so a reader of a
+    /// busy group need not decode every body.
+    pub fn forbids_caching(body: &[u8]) -> bool {
+        body.ends_with(b"\x6buncacheable\xf5")
     }
 
     /// What pins each part of each of a body's attachments, in order.

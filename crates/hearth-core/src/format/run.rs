@@ -82,17 +82,25 @@ impl Run {
 }
 
 impl OpenRun {
-    /// The signatures on the edits themselves: the run's, and those of any invitations. The run is
-    /// genuine if these hold and so does [`OpenRun::grant`].
+    /// The signatures on the edits themselves: the run's, and those of any invitations and
+    /// revocations. The run is genuine if these hold and so does [`OpenRun::grant`].
     pub fn claims(&self) -> impl Iterator<Item = Claim> + '_ {
         let message = run_message(self.edits.iter().map(|(id, _)| id));
-        let invitations = self
+        let enclosed = self
             .edits
             .iter()
             .filter_map(|(_, edit)| match &edit.action {
                 Action::Join {
                     invitation: Some(given),
                 } => Some(given.claim(self.group, &self.run.author)),
+                Action::RevokeKey {
+                    key,
+                    sig: Some(sig),
+                } => Some(Claim {
+                    key: self.run.author.root_key().ok()?,
+                    message: revocation_message(*key),
+                    sig: **sig,
+                }),
                 _ => None,
             });
         std::iter::once(Claim {
@@ -100,7 +108,7 @@ impl OpenRun {
             message,
             sig: self.run.sig,
         })
-        .chain(invitations)
+        .chain(enclosed)
     }
 
     /// What ties the key to the author. It is the same in all of a device's runs, so a server need
@@ -158,6 +166,11 @@ impl Device {
     /// The signature by which `root` lets `key` sign for its member.
     pub fn grant(root: &SecretKey, key: PublicKey) -> Signature {
         root.sign(&grant_message(key))
+    }
+
+    /// The signature by which `root` ends that, in whichever group it is shown.
+    pub fn revocation(root: &SecretKey, key: PublicKey) -> Signature {
+        root.sign(&revocation_message(key))
     }
 
     /// Encodes an edit for `group`, which is `None` only for a founding edit. It refuses what a
@@ -266,6 +279,10 @@ fn grant_message(key: PublicKey) -> Hash {
     Hash::of(&[b"hearth.grant.1\0", &key.0])
 }
 
+fn revocation_message(key: PublicKey) -> Hash {
+    Hash::of(&[b"hearth.revoke.1\0", &key.0])
+}
+
 fn check(
     edit: &Edit,
     group: Option<GroupId>,
@@ -279,8 +296,9 @@ fn check(
             "a founding edit names no group and no other edit; every other edit names its group",
         ));
     }
-    if let Action::RevokeKey { key: revoked } = &edit.action
-        && (author.root_key()? != *key || revoked == key)
+    if let Action::RevokeKey { key: revoked, sig } = &edit.action
+        && let root = author.root_key()?
+        && (root != *key && sig.is_none() || *revoked == root)
     {
         return Err(Invalid::Shape(
             "only the root key may revoke, and only a device key",

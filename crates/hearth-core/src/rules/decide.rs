@@ -90,7 +90,7 @@ impl<L: Ledger> Case<'_, L> {
         match edit.action {
             Action::Retract { post } => return self.retract(post),
             Action::Abandon { edit } => return self.abandon(edit),
-            Action::RevokeKey { key } => return self.revoke_key(key),
+            Action::RevokeKey { key, .. } => return self.revoke_key(key),
             _ => self.not_barred(Barred::Edit(self.id), Reason::Abandoned)?,
         }
 

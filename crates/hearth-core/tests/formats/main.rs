@@ -80,21 +80,30 @@ fn a_key_cannot_speak_for_a_member_who_did_not_grant_it() {
 }
 
 #[test]
-fn a_device_cannot_revoke_another() {
-    let edit = Edit {
-        created_us: 5,
-        nonce: Nonce([1; 8]),
-        after: None,
-        action: Action::RevokeKey {
-            key: key(3).public(),
-        },
+fn a_device_revokes_another_only_on_the_root_keys_word() {
+    let (root, device) = (Device::root(key(1)), Device::granted(&key(1), key(2)));
+    let holds = |signer: &Device, revoked: u8, sig: Option<hearth_core::Signature>| {
+        let edit = Edit {
+            created_us: 5,
+            nonce: Nonce([1; 8]),
+            after: None,
+            action: Action::RevokeKey {
+                key: key(revoked).public(),
+                sig: sig.map(Box::new),
+            },
+        };
+        signer.draft(Some(GROUP), &edit).is_ok_and(|draft| {
+            let run = signer.seal(Some(GROUP), [&draft].into_iter());
+            Run::open(&run).unwrap().verify().is_ok()
+        })
     };
-    assert!(
-        Device::granted(&key(1), key(2))
-            .draft(Some(GROUP), &edit)
-            .is_err()
-    );
-    assert!(Device::root(key(1)).draft(Some(GROUP), &edit).is_ok());
+    let word = |by, revoked| Some(Device::revocation(&key(by), key(revoked).public()));
+    assert!(holds(&root, 3, None) && holds(&device, 3, word(1, 3)));
+    let grant = Some(Device::grant(&key(1), key(3).public()));
+    for sig in [None, word(2, 3), word(1, 4), grant] {
+        assert!(!holds(&device, 3, sig));
+    }
+    assert!(!holds(&root, 1, None) && !holds(&device, 1, word(1, 1)));
 }
 
 #[test]

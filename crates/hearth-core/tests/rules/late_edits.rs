@@ -271,6 +271,7 @@ fn a_revoked_device_cannot_retract_but_another_can() {
         "ann/root",
         Action::RevokeKey {
             key: device("ann").key.public(),
+            sig: None,
         },
     );
     s.reject(

@@ -88,6 +88,7 @@ fn a_key_revoked_before_joining_stays_revoked() {
         "eve/root",
         Action::RevokeKey {
             key: device("eve").key.public(),
+            sig: None,
         },
         Reason::NotMember,
         None,

@@ -261,15 +261,20 @@ pub struct OwnRecord {
     pub text: String,
 }
 
-/// Asks for all that is the member's, but for secret keys.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Export {}
+/// Asks for all that is the member's, but for secret keys, a few megabytes at a time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Export {
+    /// The `next` of the last reply.
+    pub from: Option<u64>,
+}
 
-/// An export, in the order that it is to be imported.
+/// Part of an export, in the order that it is to be imported.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Archive {
     /// The items. A file holds one on each line.
     pub items: Vec<Item>,
+    /// Where it goes on, unless this is its end.
+    pub next: Option<u64>,
 }
 
 /// One line of an export.
@@ -277,8 +282,8 @@ pub struct Archive {
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Item {
-    /// The first line: the format's version, and whose export this is.
-    Member { v: u8, did: Did },
+    /// The first line: the format's version, whose export this is, and the host's epoch for its verdicts.
+    Member { v: u8, did: Did, epoch: Option<u32> },
     /// One of their devices.
     Device(KnownDevice),
     /// A post that they retracted.
@@ -296,6 +301,8 @@ pub enum Item {
         uncached: bool,
         text: Option<String>,
     },
+    /// The last line, by which a file that was cut short is known.
+    End {},
 }
 
 /// Adds part of an export to what this server holds. Doing so twice changes nothing.

@@ -8,6 +8,14 @@
 use super::{Link, Note};
 
 impl Link {
+    /// Verdicts of this epoch are about to be believed. A server that has never met its host must
+    /// know which that was, to see that a later one has begun.
+    pub(crate) fn assume_epoch(&mut self, epoch: Option<u32>) {
+        if self.host.epoch.is_none() {
+            self.learn_epoch(epoch);
+        }
+    }
+
     /// The host is in this epoch, as a server's greeting or a view shows.
     pub(super) fn learn_epoch(&mut self, epoch: Option<u32>) {
         if epoch <= self.host.epoch {

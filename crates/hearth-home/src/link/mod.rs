@@ -97,17 +97,12 @@ impl Link {
         if self.host.key.is_some() || !self.groups.is_empty() {
             return Ok(());
         }
-        if !self.host.servers.is_empty() {
-            (host.servers, host.learned) = (self.host.servers.clone(), Vec::new());
+        let ours = self.host.clone();
+        if !ours.servers.is_empty() {
+            (host.servers, host.learned, host.roots) = (ours.servers, Vec::new(), None);
         }
-        host.skew_ms = 0;
-        let servers = host.servers.iter().map(|address| address.parse());
-        let network = self
-            .network()
-            .clone()
-            .with_servers(servers.collect::<Result<_, _>>()?)
-            .with_learned(host.learned.iter().filter_map(|it| it.parse().ok()));
-        let mut new = Self::new(host.clone(), network, Quota::default());
+        (host.roots, host.skew_ms) = (ours.roots.or(host.roots), 0);
+        let mut new = Self::new(host.clone(), host.network()?, Quota::default());
         // This wakes the task that waits on the old connection.
         self.client();
         (self.host, self.offline) = (new.host, new.offline);

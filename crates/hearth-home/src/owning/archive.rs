@@ -6,21 +6,26 @@
 use futures_util::future::join_all;
 use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{Blob, Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
+use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
 use crate::Error;
 use crate::api::{
-    Archive, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS, Records,
+    Archive, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS,
+    Records,
 };
 use crate::home::Home;
 use crate::link::Link;
 use crate::members::Member;
+use crate::peers::whole_item;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{members, records};
+use crate::store::{members, records, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
+
+/// A page of an export ends with the edit that takes it past this size.
+const PAGE_BYTES: usize = 2 << 20;
 
 impl Home {
     pub(crate) async fn records(
@@ -49,27 +54,32 @@ impl Home {
         })
     }
 
-    pub(crate) async fn export(&self, member: &Member) -> Result<Archive, Error> {
+    pub(crate) async fn export(&self, member: &Member, request: Export) -> Result<Archive, Error> {
         let did = member.did;
         let memberships = self.link.lock().memberships(&did);
-        let items = self.db.read(move |db| {
-            let mut items = vec![Item::Member {
-                v: FORMAT_VERSION,
-                did,
-            }];
-            items.extend(members::devices(db, &did)?.into_iter().map(Item::Device));
-            let tombstones = records::tombstones(db, &did)?.into_iter();
-            items.extend(tombstones.map(|(group, post)| Item::Tombstone { group, post }));
-            items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
-            for (stored, record) in with_records(db, &did)? {
-                let parts = stored.parts(db, record.as_ref())?;
-                items.push(exported(stored, record, parts));
+        let page = self.db.read(move |db| {
+            let (mut items, mut place, mut bytes) = (Vec::new(), request.from.unwrap_or(0), 0);
+            if request.from.is_none() {
+                let (v, epoch) = (FORMAT_VERSION, settings::host(db)?.epoch);
+                items.push(Item::Member { v, did, epoch });
+                items.extend(members::devices(db, &did)?.into_iter().map(Item::Device));
+                let tombstones = records::tombstones(db, &did)?.into_iter();
+                items.extend(tombstones.map(|(group, post)| Item::Tombstone { group, post }));
+                items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
             }
-            Ok(items)
+            while let Some((at, stored)) = edits::next(db, &did, place)? {
+                if bytes >= PAGE_BYTES {
+                    let next = Some(place);
+                    return Ok(Archive { items, next });
+                }
+                let item = whole_item(db, stored, false)?;
+                (place, bytes) = (at, bytes + item.bytes());
+                items.push(exported(item));
+            }
+            items.push(Item::End {});
+            Ok(Archive { items, next: None })
         });
-        Ok(Archive {
-            items: items.await?,
-        })
+        page.await
     }
 
     pub(crate) async fn import(
@@ -82,6 +92,8 @@ impl Home {
         let checked = tokio::task::spawn_blocking(move || Checked::of(did, items)).await;
         let checked = checked.map_err(std::io::Error::other)??;
         let _turn = member.turn.lock().await;
+        self.link.lock().assume_epoch(checked.epoch);
+        self.save(false).await?;
         let (checked, added) = self.db.write(move |db| checked.store(db, &did)).await?;
 
         let imported = checked.take_up(&mut self.link.lock(), added)?;
@@ -102,22 +114,23 @@ fn with_records(db: &Connection, did: &Did) -> Result<Vec<(Stored, Option<Body>)
         .collect()
 }
 
-fn exported(stored: Stored, record: Option<Body>, parts: Vec<Blob>) -> Item {
-    let (verdict, refusal) = stored.fate.parts();
+fn exported(item: peer::Item) -> Item {
     Item::Edit {
-        run: stored.run,
-        verdict,
-        refusal,
-        uncached: record.as_ref().is_some_and(|record| record.uncached),
-        text: record.as_ref().and_then(|record| text_of(&record.bytes)),
-        body: record.map(|record| record.bytes),
-        parts,
+        text: item.body.as_ref().and_then(|body| text_of(body)),
+        run: item.run,
+        verdict: item.verdict,
+        refusal: item.refusal,
+        uncached: item.uncached,
+        body: item.body,
+        parts: item.parts,
     }
 }
 
 /// What came from an export or from another device, where every edit is the member's own, with the record that it pins.
 #[derive(Default)]
 pub(crate) struct Checked {
+    /// The host's epoch, as the sender of the verdicts knew it.
+    pub(crate) epoch: Option<u32>,
     pub(crate) devices: Vec<KnownDevice>,
     pub(crate) tombstones: Vec<(GroupId, PostUri)>,
     pub(crate) memberships: Vec<Membership>,
@@ -126,7 +139,7 @@ pub(crate) struct Checked {
 
 impl Checked {
     fn of(member: Did, items: Vec<Item>) -> Result<Self, Error> {
-        let Some(&Item::Member { v, did }) = items.first() else {
+        let Some(&Item::Member { v, did, epoch }) = items.first() else {
             return Err(Error::Invalid(
                 "an export begins with its member; this one is cut".into(),
             ));
@@ -139,8 +152,10 @@ impl Checked {
             )));
         }
         let (mut checked, mut edits) = (Self::default(), Vec::new());
+        checked.epoch = epoch;
         for item in items.into_iter().skip(1) {
             match item {
+                Item::End {} => {}
                 Item::Member { .. } => {
                     return Err(Invalid::Shape("an export has one member").into());
                 }
@@ -208,8 +223,12 @@ impl Checked {
         self.memberships
             .iter()
             .try_for_each(|membership| groups::put_membership(db, membership))?;
-        let mut added = Vec::new();
+        // What took effect before the host lost data may be gone.
+        let (is_outdated, mut added) = (self.epoch < settings::host(db)?.epoch, Vec::new());
         for mut edit in self.edits.drain(..) {
+            if is_outdated && edit.stored.took_effect() {
+                edit.stored.fate = Fate::Pending;
+            }
             if edit.store(db)? {
                 let sent = edit.stored.fate == Fate::Pending;
                 edit.record = sent.then(|| edit.stored.record(db)).transpose()?.flatten();

@@ -3,23 +3,17 @@
 //! Each personal server signs with a device key that it made itself, so no secret ever travels: a
 //! new server shows its public key, and gets back the root key's signature over it.
 
-use std::collections::HashSet;
-
 use hearth_core::format::run::grant_claim;
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, Device, Did, GroupId, Invalid, PublicKey, Signature, limits};
+use hearth_core::{Device, Did, Invalid, PublicKey, Signature, limits};
 
 use super::search::Traces;
 use crate::Error;
-use crate::api::{
-    DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Outbox, Phrase,
-    RevokeDevice,
-};
+use crate::api::{DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Phrase};
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
-use crate::store::{edits, members};
-use crate::writes::{Prepared, writing};
+use crate::store::members;
 
 impl Home {
     pub(crate) fn phrase(&self, member: &Member) -> Result<Phrase, Error> {
@@ -134,61 +128,6 @@ impl Home {
         });
         noted.await.and(searched)?;
         self.devices(member).await
-    }
-
-    pub(crate) async fn revoke_device(
-        &self,
-        member: &Member,
-        request: RevokeDevice,
-    ) -> Result<Outbox, Error> {
-        let (did, key) = (member.did, request.key);
-        let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
-        let _turn = member.turn.lock().await;
-        let memberships = self.link.lock().memberships(&did);
-        let mut done = self.revoked_in(member, key).await?;
-        let groups = memberships.iter().map(|membership| membership.group);
-        let prepared = groups
-            .filter(|group| done.insert(*group))
-            .map(|group| self.revocation(&root, group, key));
-        let prepared = prepared.collect::<Result<_, _>>()?;
-        let edits = self.accept(prepared).await?;
-        self.db
-            .write(move |db| members::note_device(db, &did, &KnownDevice::revoked(key)))
-            .await?;
-        Ok(Outbox { edits })
-    }
-
-    /// What keeps the member's revoked devices out of a group that they now join or found. It
-    /// takes the root key; without it the member revokes them again, with their phrase.
-    pub(crate) async fn revocations_for(
-        &self,
-        member: &Member,
-        group: GroupId,
-    ) -> Result<Vec<Prepared>, Error> {
-        let mut prepared = Vec::new();
-        for device in self.devices(member).await?.devices {
-            if device.revoked
-                && let Ok(root) = self.root(member, None)
-                && !self.revoked_in(member, device.key).await?.contains(&group)
-            {
-                prepared.push(self.revocation(&Device::root(root.key()), group, device.key)?);
-            }
-        }
-        Ok(prepared)
-    }
-
-    fn revocation(&self, root: &Device, group: GroupId, key: PublicKey) -> Result<Prepared, Error> {
-        self.prepare(root, Some(group), writing(Action::RevokeKey { key }))
-    }
-
-    /// The groups where a revocation of `key` is saved or on its way.
-    async fn revoked_in(&self, member: &Member, key: PublicKey) -> Result<HashSet<GroupId>, Error> {
-        let did = member.did;
-        let all = self.db.read(move |db| edits::revocations(db, &did)).await?;
-        let own = all
-            .iter()
-            .filter(|it| it.stands() && it.edit.action == Action::RevokeKey { key });
-        Ok(own.map(|stored| stored.group).collect())
     }
 
     /// The member's root key: from their phrase, or else from this server.

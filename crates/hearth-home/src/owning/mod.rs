@@ -4,6 +4,7 @@
 mod archive;
 mod devices;
 mod retract_all;
+mod revoking;
 mod search;
 
 pub(crate) use self::archive::Checked;

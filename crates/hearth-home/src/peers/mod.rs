@@ -26,6 +26,7 @@ use tokio::net::TcpListener;
 use self::pairing::Offer;
 pub(crate) use self::published::card_channel;
 use self::schedule::Schedule;
+pub(crate) use self::site::whole_item;
 use crate::Error;
 use crate::members::Member;
 

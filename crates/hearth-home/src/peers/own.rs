@@ -75,7 +75,9 @@ impl Resident {
                 }
             }
         }
-        session.sync_own(self).await
+        session.sync_own(self).await?;
+        let spread = self.home.spread_revocations(&self.member).await;
+        Ok(spread.map_err(io::Error::from)?)
     }
 
     /// A revocation goes to all of a member's groups, so any one of them knows of one that this

@@ -64,7 +64,7 @@ impl Site for Resident {
                 }
                 batch.answered += 1;
                 if let Some(stored) = edits::get(db, id)?.filter(|stored| stored.author == did) {
-                    let item = item(db, stored, bare)?;
+                    let item = whole_item(db, stored, bare)?;
                     bytes += item.bytes();
                     batch.items.push(item);
                 }
@@ -129,17 +129,17 @@ impl Archive for Resident {
 
     async fn keep(&self, edits: Vec<Genuine>, epoch: Option<u32>) -> io::Result<()> {
         let (did, _turn) = (self.member.did, self.member.turn.lock().await);
+        self.home.link.lock().assume_epoch(epoch);
         let stored = self.home.db.write(move |db| {
-            // A verdict from before the host lost data may no longer hold.
-            let (current, mut checked) = (epoch >= settings::host(db)?.epoch, Checked::default());
-            for mut edit in edits {
+            let mut checked = Checked {
+                epoch,
+                ..Checked::default()
+            };
+            for edit in edits {
                 let erased = edit.uri().filter(|_| edit.item.erased);
                 checked
                     .tombstones
                     .extend(erased.map(|uri| (edit.group, uri)));
-                edit.item
-                    .verdict
-                    .take_if(|it| !current && matches!(it, Verdict::Saved(_)));
                 checked.edits.push(Prepared::of(edit.item)?);
             }
             checked.store(db, &did)
@@ -178,8 +178,8 @@ impl Home {
     }
 }
 
-/// An edit as it goes to another of its author's servers.
-pub(super) fn item(db: &Connection, stored: Stored, bare: bool) -> Result<Item, Error> {
+/// An edit as it goes to another of its author's servers, or into an export.
+pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<Item, Error> {
     let pins = stored
         .uri()
         .filter(|_| stored.edit.action.content().is_some());

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::Error;
 
 const SCHEMA: &str = include_str!("schema.sql");
-const SCHEMA_VERSION: u32 = 5;
+const SCHEMA_VERSION: u32 = 6;
 const QUEUED_JOBS: usize = 1024;
 const SETTINGS: &str = "
     PRAGMA journal_mode = TRUNCATE;
@@ -42,19 +42,24 @@ impl Database {
     /// Opens the database at `path`, or makes it.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let db = Connection::open(path)?;
+        // Nothing is changed in a database of another version.
+        let version: u32 = db.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if ![0, SCHEMA_VERSION].contains(&version) {
+            let writer = match version > SCHEMA_VERSION {
+                true => "a newer",
+                false => "an older",
+            };
+            return Err(Error::Invalid(format!(
+                "{writer} version of Hearth wrote its database, in format {version}, and this one \
+                 reads only format {SCHEMA_VERSION}; use that version"
+            )));
+        }
         db.execute_batch(SETTINGS)?;
         db.set_prepared_statement_cache_capacity(128);
-        match db.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? {
-            SCHEMA_VERSION => {}
-            0 => db.execute_batch(&format!(
+        if version == 0 {
+            db.execute_batch(&format!(
                 "BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
-            ))?,
-            other => {
-                return Err(Error::Storage(format!(
-                    "the database is of version {other}, and this program reads version \
-                     {SCHEMA_VERSION}; run a newer hearth"
-                )));
-            }
+            ))?;
         }
         db.execute_batch(super::stamps::WATCH)?;
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);

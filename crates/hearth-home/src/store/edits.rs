@@ -16,6 +16,9 @@ use crate::api::Status;
 /// The refusal of an edit that a device told of after it was revoked.
 pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server does not send it.";
 
+/// A withdrawal that is rejected for want of membership holds all the same.
+const HOLDING: [Reason; 2] = [Reason::NotMember, Reason::NothingToRetract];
+
 /// What became of an edit. Only a verdict is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -103,6 +106,16 @@ impl Stored {
         self.fate == Fate::Pending || self.seq().is_some()
     }
 
+    /// Whether the host has it in its state, and so could lose it.
+    pub(crate) fn took_effect(&self) -> bool {
+        match self.fate {
+            Fate::Decided(Verdict::Rejected(why)) => {
+                self.edit.action.class() == Class::Withdrawal && HOLDING.contains(&why.reason)
+            }
+            _ => self.seq().is_some(),
+        }
+    }
+
     /// Whether it was given up on without a verdict.
     pub(crate) fn is_refused(&self) -> bool {
         matches!(self.fate, Fate::Refused(_))
@@ -180,14 +193,13 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
     execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0)).map(drop)
 }
 
-/// Makes every saved edit pending again, and returns them, oldest first.
+/// Makes every edit that [took effect](Stored::took_effect) pending again, and returns them, oldest first.
 pub(crate) fn reopen_saved(db: &Connection) -> Result<Vec<Stored>, Error> {
-    let mut saved = select(db, "WHERE seq IS NOT NULL ORDER BY place", [])?;
-    execute(
-        db,
-        "UPDATE edits SET seq = NULL, hearsay = 0 WHERE seq IS NOT NULL",
-        [],
-    )?;
+    let held = "WHERE seq IS NOT NULL OR withdraws AND reason IN (?, ?)";
+    let reasons = HOLDING.map(|it| it as u8);
+    let mut saved = select(db, &format!("{held} ORDER BY place"), reasons)?;
+    let reopen = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0";
+    execute(db, &format!("{reopen} {held}"), reasons)?;
     saved
         .iter_mut()
         .for_each(|stored| stored.fate = Fate::Pending);
@@ -252,6 +264,18 @@ pub(crate) fn newest(
     let mut edits = select(db, &sql, (author.as_str(), limit.map_or(-1, i64::from)))?;
     edits.reverse();
     Ok(edits)
+}
+
+/// A member's first edit after the one at `place`, with its own place.
+pub(crate) fn next(
+    db: &Connection,
+    author: &Did,
+    place: u64,
+) -> Result<Option<(u64, Stored)>, Error> {
+    let sql = "SELECT run, seq, reason, cause, refusal, place FROM edits
+               WHERE author = ? AND place > ? ORDER BY place LIMIT 1";
+    let placed = |row: &Row| Ok((row.get(5)?, stored(row)?));
+    Ok(rows(db, sql, (author.as_str(), place), placed)?.pop())
 }
 
 /// The owner's edits to one post, oldest first.
@@ -341,9 +365,11 @@ pub(super) fn select(
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
     let sql = format!("SELECT run, seq, reason, cause, refusal FROM edits {rest}");
-    rows(db, &sql, params, |row| {
-        Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)
-    })
+    rows(db, &sql, params, stored)
+}
+
+fn stored(row: &Row) -> Result<Stored, Error> {
+    Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)
 }
 
 fn fate(row: &Row) -> Result<Fate, Error> {

@@ -73,13 +73,38 @@ pub(crate) fn note_device(
     member: &Did,
     device: &KnownDevice,
 ) -> Result<(), Error> {
-    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, NULL) ON CONFLICT DO UPDATE
                SET name = iif(?3 = '', name, ?3), revoked = revoked OR ?4";
     if device.revoked {
         super::peers::revoke(db, member, device.key)?;
     }
     let params = (member.as_str(), device.key.0, &device.name, device.revoked);
     execute(db, sql, params).map(drop)
+}
+
+/// Remembers that a device is revoked, and the root key's signature for that.
+pub(crate) fn note_revocation(
+    db: &Connection,
+    member: &Did,
+    key: PublicKey,
+    sig: Option<Signature>,
+) -> Result<(), Error> {
+    note_device(db, member, &KnownDevice::revoked(key))?;
+    let sql =
+        "UPDATE devices SET revocation = coalesce(revocation, ?) WHERE member = ? AND key = ?";
+    execute(db, sql, (sig.map(|it| it.0), member.as_str(), key.0)).map(drop)
+}
+
+/// A member's revoked devices, each with the root key's signature if that is here.
+pub(crate) fn revoked(
+    db: &Connection,
+    member: &Did,
+) -> Result<Vec<(PublicKey, Option<Signature>)>, Error> {
+    let sql = "SELECT key, revocation FROM devices WHERE member = ? AND revoked ORDER BY rowid";
+    rows(db, sql, [member.as_str()], |row| {
+        let sig: Option<_> = row.get(1)?;
+        Ok((PublicKey(row.get(0)?), sig.map(Signature)))
+    })
 }
 
 /// The members who have more than one device that is not revoked.

@@ -15,6 +15,8 @@ CREATE TABLE devices (
     key BLOB NOT NULL,
     name TEXT NOT NULL,
     revoked INTEGER NOT NULL DEFAULT 0,
+    -- The root key's signature that says so, if it has reached this server.
+    revocation BLOB,
     UNIQUE (member, key)
 );
 

@@ -1,5 +1,6 @@
 //! What the server remembers of its host.
 
+use hearth_client::Network;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ pub(crate) struct Host {
     pub(crate) servers: Vec<String>,
     /// Further addresses, which they have named themselves.
     pub(crate) learned: Vec<String>,
+    /// The certificates to trust for them (PEM), if not the system's.
+    pub(crate) roots: Option<String>,
     /// The host's key, once it was given or first seen.
     pub(crate) key: Option<hearth_core::PublicKey>,
     /// The serial of their newest signing key so far.
@@ -21,6 +24,21 @@ pub(crate) struct Host {
     pub(crate) epoch: Option<u32>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
+}
+
+impl Host {
+    /// How to reach it.
+    pub(crate) fn network(&self) -> Result<Network, Error> {
+        let servers = self.servers.iter().map(|address| address.parse());
+        let learned = self.learned.iter().filter_map(|it| it.parse().ok());
+        let network = Network::new(servers.collect::<Result<_, _>>()?).with_learned(learned);
+        match &self.roots {
+            Some(pem) => network
+                .with_roots(pem.as_bytes())
+                .map_err(|error| Error::Invalid(error.to_string())),
+            None => Ok(network),
+        }
+    }
 }
 
 /// The host that was last stored.

@@ -44,8 +44,8 @@ impl Home {
             ))
         };
         let at = self.place_of(visit, uri.post).await.ok_or_else(unknown)?;
-        let (post, attachments) = self.attachments_at(visit, at, uri).await?;
-        let attachment = attachments.into_iter().nth(file.into());
+        let (post, record) = self.record_at(visit, at, uri).await?;
+        let attachment = record.and_then(|it| it.attachments.into_iter().nth(file.into()));
         let attachment = attachment.ok_or_else(|| {
             Error::NotFound("the post has no such attachment; `hearth read` lists them".into())
         })?;
@@ -65,13 +65,13 @@ impl Home {
         Ok(File { name, kind, bytes })
     }
 
-    /// A post's current version, and its attachments.
-    pub(crate) async fn attachments_at(
+    /// A post's current version, and its record if its body is one.
+    pub(crate) async fn record_at(
         &self,
         visit: Visit<'_>,
         at: PostAt,
         uri: PostUri,
-    ) -> Result<(BodyRef, Vec<Attachment>), Error> {
+    ) -> Result<(BodyRef, Option<Record>), Error> {
         let group = visit.group;
         let settled = |link: &mut Link| {
             let window = link
@@ -86,12 +86,7 @@ impl Home {
             .read(move |db| records::get(db, group, &post))
             .await?;
         let body = own.map(|own| own.bytes).or(body).ok_or_else(unavailable)?;
-        Ok((
-            post,
-            Record::read(&body)
-                .map(|record| record.attachments)
-                .unwrap_or_default(),
-        ))
+        Ok((post, Record::read(&body)))
     }
 
     async fn assemble(

@@ -20,7 +20,7 @@ use rusqlite::Connection;
 
 pub(crate) use self::outlook::channel_in;
 use crate::Error;
-use crate::api::{EditState, KnownDevice};
+use crate::api::EditState;
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
@@ -72,8 +72,8 @@ impl Prepared {
             (Action::Retract { .. }, Some(uri)) if !stored.is_disowned() => {
                 records::retract(db, group, &uri)?
             }
-            (&Action::RevokeKey { key }, _) => {
-                members::note_device(db, &stored.author, &KnownDevice::revoked(key))?
+            (Action::RevokeKey { key, sig }, _) => {
+                members::note_revocation(db, &stored.author, *key, sig.as_deref().copied())?
             }
             _ => {}
         }

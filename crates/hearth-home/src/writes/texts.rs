@@ -15,7 +15,7 @@ use crate::api::{File, Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::groups;
+use crate::store::{groups, records};
 use crate::views::CONFIRM_PATIENCE;
 
 impl Home {
@@ -67,15 +67,37 @@ impl Home {
         Ok(edits.into())
     }
 
-    async fn shown_attachments(
+    /// What a revision keeps of a post that another device wrote, and has the parts of.
+    async fn shown_matter(
         &self,
         member: &Member,
         group: GroupId,
         uri: PostUri,
-    ) -> Option<Vec<Attachment>> {
-        let visit = self.visit(member, group, REFRESH_PATIENCE).await.ok()?;
-        let at = self.place_of(visit, uri.post).await?;
-        Some(self.attachments_at(visit, at, uri).await.ok()?.1)
+    ) -> Result<Matter, Error> {
+        let shown = async {
+            let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+            match self.place_of(visit, uri.post).await {
+                Some(at) => self.record_at(visit, at, uri).await,
+                None => Err(Error::Unavailable(String::new())),
+            }
+        };
+        let record = match shown.await {
+            Ok((_, record)) => record,
+            // The host will say why it cannot be revised.
+            Err(Error::NotFound(_) | Error::Forbidden(_)) => return Ok(Matter::default()),
+            Err(_) => {
+                return Err(Error::Unavailable(
+                    "this server cannot read the post now, so a revision could lose its \
+                     attachments; try again when `hearth read` shows it, or retract it and post anew"
+                        .into(),
+                ));
+            }
+        };
+        Ok(record.map_or_else(Matter::default, |record| Matter {
+            attachments: record.attachments,
+            uncached: record.uncacheable,
+            ..Matter::default()
+        }))
     }
 
     /// A post does not wait for the host if its channel is known to be open.
@@ -130,8 +152,9 @@ impl Home {
             versions
                 .retain(|stored| stored.group == group && stored.edit.action.content().is_some());
             let first = versions.first().map(|first| Matter::of(db, first));
+            let is_retracted = records::is_retracted(db, group, &own)?;
             let first = first.transpose()?.flatten();
-            Ok((versions, first))
+            Ok((versions, first.or(is_retracted.then(Matter::default))))
         });
         let (versions, first) = known.await?;
         // Versions from other devices come in the order of their clocks, which may be wrong.
@@ -158,14 +181,8 @@ impl Home {
         };
         let kept = match first {
             Some(first) => first,
-            // Another device wrote it, and has the parts.
-            None => Matter {
-                attachments: self
-                    .shown_attachments(member, group, uri)
-                    .await
-                    .unwrap_or_default(),
-                ..Matter::default()
-            },
+            None if uri != own => Matter::default(),
+            None => self.shown_matter(member, group, uri).await?,
         };
         Matter { text, ..kept }.pinned(|content| Action::Revise {
             post,
@@ -221,6 +238,7 @@ impl Matter {
     pub(super) fn pinned(self, action: impl FnOnce(Content) -> Action) -> Result<Composed, Error> {
         let record = Record {
             attachments: self.attachments,
+            uncacheable: self.uncached,
             ..Record::post(self.text, Salt(rand::random()))
         };
         Ok((with_body(&record, self.uncached, action)?, self.parts))

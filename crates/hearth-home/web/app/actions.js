@@ -10,7 +10,7 @@ import { saveAs } from "./saving.js";
 
 /**
  * @typedef {{ id: string, group: string, status: "saved" | "pending" | "rejected", message: string | null }} Edit
- * @typedef {{ edits?: Edit[], items?: unknown[], unsearched?: string[], code?: string, link?: string }} Output
+ * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], code?: string, link?: string }} Output
  */
 
 /** How long to wait for a verdict, before saying that there is none yet. */
@@ -94,11 +94,24 @@ async function act(source) {
     else if (verdict && quiet === undefined) toast("Saved", "saved");
     if (then) go(then + (verdict?.group ?? ""));
     if (about) reveal(about, output.link ?? output.code ?? "");
-    if (save) saveAs(save, new Blob(output.items?.map((item) => `${JSON.stringify(item)}\n`)));
+    if (save) saveAs(save, await allPages(method, output));
   } catch (error) {
     report(error);
   } finally {
     busy.delete(source);
+  }
+}
+
+/**
+ * An export, a line for each item. A browser can keep blobs on its disk.
+ * @param {string} method
+ * @param {Output} first
+ */
+async function allPages(method, first) {
+  const blobs = [];
+  for (let page = first; ; page = /** @type {Output} */ (await call(method, { from: page.next }))) {
+    blobs.push(new Blob(page.items?.map((item) => `${JSON.stringify(item)}\n`)));
+    if (!page.next) return new Blob(blobs);
   }
 }
 

@@ -149,7 +149,7 @@ async fn revoking_a_key_ends_that_devices_reading_and_no_others() {
     let key = lost.device.key.public();
     let (_, seq) = paths
         .writer
-        .act(&root, group, Action::RevokeKey { key })
+        .act(&root, group, Action::RevokeKey { key, sig: None })
         .await;
     paths.assert_shut_out(readers, &lost, seq).await;
     for reader in &mut staying {

@@ -1,15 +1,15 @@
 //! A member's own records: listing, exporting, moving and retracting them all.
 
-use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, BufWriter, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use hearth_core::Invalid;
 use hearth_home::api::{
-    Export, Import, Imported, Item, ListRecords, PAGE_ITEMS, REQUEST_BYTES, RetractAll,
+    Archive, Export, Import, Imported, Item, ListRecords, PAGE_ITEMS, REQUEST_BYTES, RetractAll,
 };
 
 use super::{Session, outbox};
@@ -57,11 +57,10 @@ impl Command {
                 })
             }
             Self::ExportRecords { file } => {
-                let items = session.home.call(&Export {})?.items;
-                let cannot = || format!("cannot write {}; name a new file", file.display());
-                write_export(&file, &items).with_context(cannot)?;
-                session.show(&serde_json::json!({"items": items.len()}), |_| {
-                    output::line(format!("wrote {} items to {}", items.len(), file.display()))
+                let cannot = || format!("cannot write {}", file.display());
+                let items = export(session, &file).with_context(cannot)?;
+                session.show(&serde_json::json!({"items": items}), |_| {
+                    output::line(format!("wrote {items} items to {}", file.display()))
                 })
             }
             Self::ImportRecords { file } => {
@@ -85,30 +84,42 @@ impl Command {
     }
 }
 
-fn write_export(path: &Path, items: &[Item]) -> Result<()> {
-    let mut options = OpenOptions::new();
-    let mut file = BufWriter::new(
-        options
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(path)?,
-    );
-    for item in items {
-        serde_json::to_writer(&mut file, item)?;
-        file.write_all(b"\n")?;
-    }
-    Ok(file.into_inner()?.sync_all()?)
+/// Returns the number of lines. The file appears only once it is whole.
+fn export(session: &Session, path: &Path) -> Result<usize> {
+    let write = |file: &mut dyn Write| {
+        let (mut request, mut lines) = (Export::default(), 0);
+        loop {
+            let Archive { items, next } = session.home.call(&request)?;
+            for item in &items {
+                serde_json::to_writer(&mut *file, item)?;
+                file.write_all(b"\n")?;
+            }
+            (request.from, lines) = (next, lines + items.len());
+            if next.is_none() {
+                return anyhow::Ok(lines);
+            }
+        }
+    };
+    ensure!(!path.exists(), "it exists already; name a new file");
+    output::new_file(path, write)
+}
+
+/// What the first line of an export has in every version.
+#[derive(serde::Deserialize)]
+struct Versioned {
+    v: u8,
 }
 
 fn import(session: &Session, path: &Path) -> Result<Imported> {
     let mut file = BufReader::new(File::open(path)?);
-    let (mut total, mut line) = (Imported::default(), String::new());
-    let (mut batch, mut batch_bytes) = (Import { items: Vec::new() }, 0);
+    let (mut total, mut line) = (Imported::default(), Vec::new());
+    let (mut batch, mut batch_bytes, mut is_whole) = (Import { items: Vec::new() }, 0, false);
     for number in 1.. {
         line.clear();
-        let bytes = (&mut file).take(LINE_BYTES as u64).read_line(&mut line)?;
-        if bytes == 0 && number == 1 {
+        let bytes = (&mut file)
+            .take(LINE_BYTES as u64)
+            .read_until(b'\n', &mut line)?;
+        if bytes == 0 && batch.items.is_empty() {
             bail!("it is empty; make one with `hearth export-records`");
         }
         // The first line goes with every batch, and a line with attachments nearly fills one.
@@ -126,11 +137,29 @@ fn import(session: &Session, path: &Path) -> Result<Imported> {
             }
             output::note(format!("{} lines done", number - 1));
         }
-        let item = serde_json::from_str(&line);
-        let item =
-            item.with_context(|| format!("line {number} is not from `hearth export-records`"));
-        batch.items.push(item?);
+        let text = str::from_utf8(&line).ok();
+        let text =
+            text.with_context(|| format!("line {number} is not UTF-8; save the file as that"))?;
+        let text = text.trim_start_matches('\u{feff}').trim();
+        if text.is_empty() {
+            continue;
+        }
+        if batch.items.is_empty()
+            && let Ok(Versioned { v }) = serde_json::from_str(text)
+        {
+            Invalid::known_version(v)?;
+        }
+        let item = serde_json::from_str(text).with_context(|| {
+            format!("line {number} is cut short, or is not from `hearth export-records`")
+        })?;
+        is_whole = matches!(item, Item::End {});
+        batch.items.push(item);
         batch_bytes += bytes;
     }
+    ensure!(
+        is_whole,
+        "it is cut short, so only {} edits were added; copy or export it again, and import that",
+        total.edits
+    );
     Ok(total)
 }

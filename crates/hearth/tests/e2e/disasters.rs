@@ -11,6 +11,7 @@ use hearth_server::Config;
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, HEARTH, NODES, eventually};
+use crate::keys::add_device;
 
 /// A running `hearth follow`.
 struct Follower(Child, Receiver<Value>);
@@ -65,6 +66,11 @@ pub(crate) fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
+/// One that was replaced must not come back with new credentials.
+fn token(dev: &Dev, node: &str) -> String {
+    fs::read_to_string(dev.dir().join(node).join("credentials/admin.token")).unwrap()
+}
+
 #[test]
 fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     let mut dev = Dev::start();
@@ -80,6 +86,10 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     dev.kill("node-3");
     dev.order("node-2", &["backup", backup.to_str().unwrap()]);
     assert!(dev.files_holding("backups", "kept").is_empty());
+    let key = dev.dir().join("authority/host.key");
+    let slip = dev.operate("node-2", &["backup", key.to_str().unwrap()]);
+    assert!(slip.err.contains("not a backup of this"), "{slip:?}");
+    dev.order("node-2", &["backup", backup.to_str().unwrap()]);
 
     let follower = Follower::start(&a, group);
     b.ok(&["retract", &regretted]);
@@ -90,7 +100,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
         dev.kill(name);
     }
 
-    let (key, other) = (dev.dir().join("authority/host.key"), folder.join("other"));
+    let other = folder.join("other");
     let mut bytes = fs::read(&backup).unwrap();
     fs::write(&other, "1".repeat(64)).unwrap();
     assert!(restore(&dev, &backup, &other).contains("another cluster's key"));
@@ -103,6 +113,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     fs::write(&other, bytes).unwrap();
     assert!(restore(&dev, &other, &key).contains("damaged"));
     assert_eq!(restore(&dev, &backup, &key), "");
+    let old_token = token(&dev, "node-1");
     let start = |dev: &mut Dev, node: &str| {
         let config = format!(
             "--config={}/restored/{node}/config.toml",
@@ -115,6 +126,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
         start(&mut dev, node);
     }
     NODES.iter().for_each(|node| dev.until_ready(node));
+    assert_ne!(token(&dev, "restored/node-1"), old_token);
 
     // The others have been given everything, and nobody had to ask for an epoch.
     assert!(follower.until("event", "rewound")["seq"].as_u64() < ahead);
@@ -190,6 +202,7 @@ fn one_node_of_three_is_enough_to_recover_from() {
         let status = dev.look("node-1", "/status").unwrap();
         status.contains(r#""linked":[2,3]"#)
     });
+    assert_ne!(token(&dev, "node-3"), token(&dev, "node-1"));
     dev.order("node-1", &["recover", "--accept-loss"]);
     assert!(follower.until("event", "rewound")["seq"].as_u64() < ahead);
     a.post(group, "in the new epoch");
@@ -206,4 +219,46 @@ fn one_node_of_three_is_enough_to_recover_from() {
     });
     assert_eq!(a.verdict(&kept).text("status"), "saved");
     dev.until_erased("", "regretted");
+}
+
+#[test]
+fn what_a_host_has_lost_comes_back_from_an_export() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    let (new, stolen) = (dev.add_home("new"), dev.add_home("stolen"));
+    add_device(&b, &new);
+    b.ok(&["device", "revoke", &add_device(&b, &stolen)]);
+    let regretted = a.post(group, "regretted");
+    let laptop = dev.add_home("laptop");
+    add_device(&a, &laptop);
+    dev.kill("node-1");
+    a.ok(&["retract", &regretted]);
+    b.ok(&["join", group]);
+    b.post(group, "on the lost disks");
+    b.run(&["flush", "--wait", "90"]);
+    let exports = ["a", "b"].map(|name| format!("{}/{name}.jsonl", dev.dir().display()));
+    a.ok(&["export-records", &exports[0]]);
+    b.ok(&["export-records", &exports[1]]);
+    for name in ["home-a", "home-b", "node-2", "node-3"] {
+        dev.kill(name);
+        fs::remove_dir_all(dev.process(name).dir.join("data")).ok();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    eventually("a new epoch begins", || {
+        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
+    });
+
+    for (server, export) in [&laptop, &new].into_iter().zip(&exports) {
+        server.texts(group);
+        server.ok(&["import-records", export]);
+    }
+    eventually("both are sent again", || {
+        laptop.texts(group) == ["(retracted)", "on the lost disks"]
+    });
+    new.run(&["flush", "--wait", "90"]);
+    assert_eq!(
+        stolen.rejected(&["post", group, "general", "stolen"]),
+        "key_revoked"
+    );
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use hearth_home::api::LocateLog;
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, eventually};
@@ -131,6 +132,62 @@ fn a_revoked_devices_queued_edits_are_rejected_in_every_group() {
 }
 
 #[test]
+fn a_revoked_device_is_kept_out_of_later_groups_by_servers_without_the_root_key() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let phrase = a.ok(&["key", "phrase"]).text("phrase");
+    let (stolen, desk) = (dev.add_home("stolen"), dev.add_home("desk"));
+    let key = &add_device(&a, &stolen);
+    add_device(&a, &desk);
+    desk.texts(&a.ok(&["group", "list"])["groups"][0].text("group"));
+    let laptop = dev.add_paired(&a, "laptop");
+    let found = |owner: &Cli| {
+        owner
+            .ok(&["group", "create", "Back room", "--open"])
+            .text("group")
+    };
+    let is_shut = |group: &str| {
+        let read = stolen.run(&["read", group]);
+        read.code == 1 && read.err.contains("revoked")
+    };
+
+    // The laptop founds one that the revoking server has not heard of.
+    dev.kill("home-a");
+    let unknown = &found(&laptop);
+    dev.kill("laptop");
+    dev.restart("home-a");
+    a.typing(&phrase).ok(&["key", "remove"]);
+    a.typing(&phrase).ok(&["device", "revoke", key]);
+    assert!(!is_shut(unknown));
+    dev.restart("laptop");
+    laptop.ok(&["peer", "sync"]);
+    eventually("the revocation follows", || is_shut(unknown));
+
+    for server in [&a, &laptop] {
+        let (joined, founded) = (&found(&b), &found(server));
+        server.ok(&["join", joined]);
+        server.run(&["flush", "--wait", "90"]);
+        assert!(is_shut(joined) && is_shut(founded));
+    }
+
+    // The desk has only seen the entry, which proves nothing in another group.
+    eventually("it sees the entry", || {
+        desk.ok(&["device", "list"])
+            .column("devices", "revoked")
+            .contains(&true.into())
+    });
+    let later = &found(&b);
+    assert!(
+        desk.fails(&["join", later])
+            .contains(&format!("device revoke {key}"))
+    );
+    desk.typing(&phrase).run(&["device", "revoke", key]);
+    desk.ok(&["join", later]);
+    desk.run(&["flush", "--wait", "90"]);
+    assert!(is_shut(later));
+}
+
+#[test]
 fn a_member_who_lost_every_device_retracts_old_posts_and_revokes_the_device() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
@@ -167,6 +224,12 @@ fn a_member_who_lost_every_device_retracts_old_posts_and_revokes_the_device() {
 fn keys_and_records_are_private_to_their_owner() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
+    // As after a copy that does not keep modes.
+    dev.kill("home-a");
+    for name in ["home.db", "home.db-journal", "api.json"] {
+        fs::set_permissions(a.home.join(name), fs::Permissions::from_mode(0o644)).unwrap();
+    }
+    dev.restart("home-a");
     let folders = [a.home.clone(), a.home.join("keys")];
     let files = folders
         .iter()
@@ -213,4 +276,40 @@ fn the_local_api_needs_its_credential_and_survives_bad_requests() {
     assert_eq!(status("write", token, &"[".repeat(100_000)), 400);
     assert_eq!(status("nothing", token, "{}"), 404);
     assert_eq!(status("whoami", token, "{}"), 200);
+}
+
+#[test]
+fn the_certificates_to_trust_outlast_a_restart_and_pass_to_a_paired_server() {
+    let mut dev = Dev::start();
+    let (ca, key) = (
+        dev.dir().join("authority/ca.pem"),
+        dev.dir().join("authority/ca.key"),
+    );
+    let server = format!("--server={}", dev.process("node-1").address);
+    let first = dev.add_home_with("first", &[server, format!("--ca={}", ca.display())]);
+    let group = first.found_with(&[]);
+    let roots = |member: &Cli| {
+        let group = group.clone();
+        member.api().call(&LocateLog { group }).unwrap().roots
+    };
+    let given = Some(fs::read(ca).unwrap().into());
+    let restart = |dev: &mut Dev, options: &[&str]| {
+        let mut command = dev.process("first").command.clone();
+        command.retain(|word| !word.starts_with("--ca="));
+        command.extend(options.iter().map(|it| it.to_string()));
+        dev.kill("first");
+        dev.run("first", command);
+    };
+    restart(&mut dev, &[]);
+    let paired = dev.add_home_with("paired", &[]);
+    paired.ok(&["pair", &first.ok(&["pair"]).text("code")]);
+    assert!(roots(&first) == given && roots(&paired) == given);
+    restart(&mut dev, &["--system-ca"]);
+    assert_eq!(roots(&first), None);
+    dev.kill("first");
+    assert!(
+        first
+            .fails(&["home", "--ca", key.to_str().unwrap()])
+            .contains("private key")
+    );
 }

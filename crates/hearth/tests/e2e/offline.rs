@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::harness::{Dev, Fields, eventually, slow_link};
+use crate::keys::add_device;
 
 #[test]
 fn offline_edits_build_on_each_other() {
@@ -126,6 +127,48 @@ fn a_body_that_may_not_be_cached_comes_from_its_owner() {
             dev.files_holding(folder, text),
             [""; 0].map(std::path::PathBuf::from)
         );
+    }
+}
+
+#[test]
+fn a_live_reader_does_not_keep_such_a_body_even_once_another_device_has_revised_it() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, laptop) = (&a.found_with(&[&b]), dev.add_home("laptop"));
+    add_device(&a, &laptop);
+    assert!(b.texts(group).is_empty());
+    let file = dev.dir().join("note.txt");
+    std::fs::write(&file, "attached").unwrap();
+    let post = [
+        "post",
+        group,
+        "general",
+        "fleeting",
+        "--no-cache",
+        "--attach",
+    ];
+    let uri = &a
+        .ok(&[&post[..], &[file.to_str().unwrap()]].concat())
+        .text("uri");
+    eventually("it is shown", || b.texts(group) == ["fleeting"]);
+    assert!(dev.files_holding("home-b", "fleeting").is_empty());
+
+    // A server that cannot read the post does not know what a revision must keep.
+    dev.go_offline("laptop");
+    let revise = ["revise", uri, "still fleeting", "--group", group];
+    assert!(laptop.fails(&revise).contains("lose its attachments"));
+    dev.go_online("laptop");
+    eventually("it is shown", || laptop.texts(group) == ["fleeting"]);
+    laptop.ok(&revise);
+    eventually("it is shown", || b.texts(group) == ["still fleeting"]);
+    let shown = b.fresh(&["read", group])["posts"][0].take();
+    assert_eq!(shown.column("attachments", "name"), ["note.txt"]);
+    a.post(group, "lasting");
+    for folder in ["node-1", "node-2", "node-3", "home-b"] {
+        eventually("it has written its disk", || {
+            !dev.files_holding(folder, "lasting").is_empty()
+        });
+        assert!(dev.files_holding(folder, "fleeting").is_empty(), "{folder}");
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use hearth_home::api::Export;
+
 use crate::harness::{Dev, Fields, eventually};
 use crate::keys::add_device;
 
@@ -84,6 +86,37 @@ fn an_import_revives_nothing_and_takes_nothing_forged() {
     );
     fs::write(&file, "hello\n").unwrap();
     assert!(b.fails(&["import-records", path]).contains("line 1"));
+}
+
+#[test]
+fn a_long_export_is_imported_however_it_was_saved_and_a_cut_one_is_named() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let (group, file) = (&a.found_with(&[]), dev.dir().join("file"));
+    let path = file.to_str().unwrap();
+    for text in ["one", "two", "three"] {
+        fs::write(&file, text.repeat(400_000)).unwrap();
+        a.ok(&["post", group, "general", text, "--attach", path]);
+    }
+    assert!(a.api().call(&Export::default()).unwrap().next.is_some());
+    fs::remove_file(&file).unwrap();
+    a.ok(&["export-records", path]);
+    let export = fs::read_to_string(&file).unwrap();
+    let new = dev.add_home("new");
+    add_device(&a, &new);
+    let import = |bytes: &[u8]| {
+        fs::write(&file, bytes).unwrap();
+        new.run(&["import-records", path])
+    };
+
+    let cut = import(Vec::from_iter(export.lines().take(6)).join("\n").as_bytes());
+    assert!(cut.code == 1 && cut.err.contains("cut short"), "{cut:?}");
+    assert!(import(b"\xff\xfe{\0").err.contains("UTF-8"));
+    assert!(import(br#"{"v": 2, "of": "me"}"#).err.contains("version 2"));
+    let edited = format!("\u{feff}{}", export.replace('\n', "\r\n\r\n"));
+    assert_eq!(import(edited.as_bytes()).code, 0);
+    assert_eq!(new.fates(), a.fates());
+    assert_eq!(new.records(group), ["one", "three", "two"]);
 }
 
 #[test]

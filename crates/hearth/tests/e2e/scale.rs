@@ -77,6 +77,7 @@ impl History {
             let first = Item::Member {
                 v: FORMAT_VERSION,
                 did: self.device.author,
+                epoch: Some(1),
             };
             let items = [first]
                 .into_iter()

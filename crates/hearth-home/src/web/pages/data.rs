@@ -24,7 +24,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         p.muted { "What you write is kept on this server. An export has all of it, signed, and no secret key." }
         div.row {
             a.button href=(Place::page(None, Page::Records).href()) { "Browse my records" }
-            (Call::of(&Export {}).save("hearth-export.jsonl").button("button", "Export"))
+            (Call::of(&Export::default()).save("hearth-export.jsonl").button("button", "Export"))
         }
     };
     let content = html! {

@@ -44,7 +44,8 @@ export class Cli {
    * @returns {Promise<Json>}
    */
   async run(...args) {
-    const options = ["--home", this.home, "--json", "--wait", "60", ...this.options];
+    const wait = args.includes("--wait") ? [] : ["--wait", "60"];
+    const options = ["--home", this.home, "--json", ...wait, ...this.options];
     return JSON.parse((await promisify(execFile)(HEARTH, [...options, ...args])).stdout);
   }
 

@@ -93,7 +93,7 @@ impl Own {
         match action {
             Action::Retract { post } => Some(Self::Post(Print::of(post))),
             Action::Abandon { edit } => Some(Self::Edit(Print::of(edit))),
-            Action::RevokeKey { key } => Some(Self::Key(Print::of(key))),
+            Action::RevokeKey { key, .. } => Some(Self::Key(Print::of(key))),
             _ => None,
         }
     }
@@ -250,7 +250,7 @@ impl Model {
         }
         match request.edit.action {
             Action::Abandon { edit } => Some(Effect::Abandon { edit }),
-            Action::RevokeKey { key } => Some(Effect::RevokeKey { key }),
+            Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),
             _ => (self.apply_to_guards(request, entry))
                 .or_else(|| self.apply_to_posts(request, entry))
                 .or_else(|| self.apply_to_people(request, entry))

@@ -206,7 +206,7 @@ impl Crowd {
             92..97 => other(Action::Retract { post: own }),
             97 if device.is_multiple_of(3) => {
                 let key = self.devices[device + 2].key.public();
-                other(Action::RevokeKey { key })
+                other(Action::RevokeKey { key, sig: None })
             }
             100..102 => other(Action::SetDoor {
                 approval: Some(on),

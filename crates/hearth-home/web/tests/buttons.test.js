@@ -1,0 +1,112 @@
+// What a member needs only now and then.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
+import { dev, signIn, together } from "./harness/scene.js";
+
+/** @param {string} name A new personal server, which becomes a device of Ash's. */
+async function addDevice(name) {
+  const device = await dev.addHome(name);
+  const { key } = await device.run("device", "request");
+  await device.run("device", "accept", (await dev.a.run("device", "grant", key)).grant);
+  return device;
+}
+
+/**
+ * Makes a write that must stay pending.
+ * @param {import("./harness/dev.js").Cli} member
+ * @param {string[]} args
+ */
+async function queue(member, ...args) {
+  const left = await member.run(...args, "--wait", "0").catch((error) => JSON.parse(error.stdout));
+  assert.equal(left.status, "pending");
+  return left;
+}
+
+test("files are pasted and dropped, and an export of several pages has them", async () => {
+  const { ash, birch } = await together();
+  for (const how of ["paste", "drop"]) {
+    await ash.box.evaluate((box, how) => {
+      const data = new DataTransfer();
+      data.items.add(new File([how.repeat(300_000)], `${how}.txt`));
+      const init = { bubbles: true, cancelable: true, clipboardData: data, dataTransfer: data };
+      box.dispatchEvent(how === "paste" ? new ClipboardEvent(how, init) : new DragEvent(how, init));
+    }, how);
+    await ash.sees(`${how}.txt`);
+  }
+  await ash.say("two files");
+  const saving = birch.page.waitForEvent("download");
+  await birch.page.locator(".file", { hasText: "paste.txt" }).click();
+  assert.equal(readFileSync(await (await saving).path(), "utf8"), "paste".repeat(300_000));
+  await birch.sees("drop.txt");
+
+  await ash.say("on the second page");
+  await ash.until("on the second page", "saved");
+  await ash.press("My data");
+  const [download] = await Promise.all([ash.page.waitForEvent("download"), ash.press("Export")]);
+  assert.match(readFileSync(await download.path(), "utf8"), /two files.*on the second page/s);
+  assert.equal((await dev.a.run("import-records", await download.path())).edits, 0);
+});
+
+test("a reply to a lost post is abandoned, and its text stays", async () => {
+  const { group, ash } = await together();
+  const laptop = await addDevice("laptop");
+  await laptop.run("read", group);
+  await dev.goOffline("laptop");
+  const lost = await queue(laptop, "post", group, "general", "lost with the laptop");
+  await dev.kill("laptop");
+  await queue(dev.a, "post", group, "general", "a reply", "--reply-to", lost.uri);
+  await ash.press("Abandon");
+  await ash.until("a reply", "rejected");
+});
+
+test("a lost device is found, and a revoked one's retraction is signed again", async () => {
+  const { group, ash, birch } = await together();
+  const { uri } = await dev.a.run("post", group, "general", "regretted");
+  const [phone, tablet] = [await addDevice("phone"), await dev.addHome("tablet")];
+  await tablet.run("pair", (await dev.a.run("pair")).code);
+  await tablet.run("read", group);
+  await Promise.all([phone.run("read", group), birch.sees("regretted")]);
+  const onPhone = await signIn(phone);
+  await onPhone.press("My data");
+  await onPhone.press("Look for lost devices");
+  await onPhone.sees((await dev.a.run("whoami")).device);
+
+  await dev.goOffline("tablet");
+  await dev.a.run("device", "revoke", (await tablet.run("whoami")).device);
+  await queue(tablet, "retract", uri);
+  const onTablet = await signIn(tablet);
+  await onTablet.press("My data");
+  await onTablet.press("Sync now");
+  await ash.press("My data");
+  await ash.press("Sign again");
+  await birch.loses("regretted");
+  await ash.loses("Sign again");
+});
+
+test("Sync now meets a peer at once", async () => {
+  await dev.b.run("peer", "add", (await dev.a.run("peer", "address")).address);
+  const birch = await signIn(dev.b);
+  await birch.press("My data");
+  const asked = Date.now();
+  const [reply] = await Promise.all([
+    birch.page.waitForResponse("**/api/sync-peers"),
+    birch.press("Sync now"),
+  ]);
+  const [{ last }] = (await reply.json()).peers;
+  assert.ok(last.time >= asked && last.error === null);
+});
+
+test("a group that was only read is forgotten", async () => {
+  const { group } = await dev.a.run("group", "create", "Passing by", "--public");
+  await dev.b.run("read", group);
+  const birch = await signIn(dev.b);
+  await birch.go(`group=${group}&page=settings`);
+  await birch.press("Forget this group");
+  await eventually("it is not followed", async () => {
+    return !JSON.stringify(await dev.b.run("group", "list")).includes(group);
+  });
+  await birch.sees("Found a group");
+});
