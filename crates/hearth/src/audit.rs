@@ -14,6 +14,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
 use crate::member::Options;
+use crate::new_file::new_file;
 use crate::output;
 
 /// The exit code for a log that is wrong, as for an edit that is rejected.
@@ -149,7 +150,7 @@ impl Origin {
 
 /// The file appears only when it is whole, and only its owner can read it.
 fn export(download: &mut Download, path: &Path) -> Result<Checkpoint, Failure> {
-    output::new_file(path, |file| {
+    new_file(path, |file| {
         replay::export(download, file, &mut progress_bar())
     })
 }

@@ -4,6 +4,7 @@
 mod audit;
 mod dev;
 mod member;
+mod new_file;
 mod output;
 
 use std::io::{ErrorKind, IsTerminal, Write};

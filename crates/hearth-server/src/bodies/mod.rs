@@ -171,7 +171,7 @@ impl Bodies {
         let core = self.core(shard, group);
         let core = core.as_deref().and_then(Page::core);
         let (mut doubtful, mut posts) = (Vec::new(), Vec::new());
-        let body_of = |(place, (entry, in_transit)): (usize, (&Entry, Option<(Blob, bool)>))| {
+        let body_of = |(place, (entry, in_transit)): (usize, (&Entry, Option<(Blob, _)>))| {
             let (post, content) = entry
                 .content()
                 .filter(|_| core.is_some_and(|core| core.hides(&entry.author).is_none()))

@@ -13,6 +13,7 @@ use hearth_home::api::{
 };
 
 use super::{Session, outbox};
+use crate::new_file::new_file;
 use crate::output;
 
 /// More than the longest line of an export, whose text may be escaped six bytes for one.
@@ -101,7 +102,7 @@ fn export(session: &Session, path: &Path) -> Result<usize> {
         }
     };
     ensure!(!path.exists(), "it exists already; name a new file");
-    output::new_file(path, write)
+    new_file(path, write)
 }
 
 /// What the first line of an export has in every version.
