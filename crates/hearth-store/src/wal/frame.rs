@@ -58,9 +58,13 @@ impl<'a> Frame<'a> {
         (crc32fast::hash(body) == body_crc).then_some(Self { number, body })
     }
 
-    /// The number in the frame header at the start of `bytes`, whatever state its body is in.
-    pub(super) fn number_at(bytes: &[u8], salt: u32) -> Option<u64> {
-        header(bytes, salt).map(|(number, ..)| number)
+    /// Whether `bytes` start with the header of a frame that follows `number` in its segment,
+    /// whatever state its body is in.
+    pub(super) fn starts_after(bytes: &[u8], salt: u32, number: u64) -> bool {
+        // This is asked at every byte of a tail, and the range spares nearly all the checksums.
+        let later = number + 1..number + u64::from(u32::MAX);
+        let claimed = bytes.first_chunk().map(|it| u64::from_le_bytes(*it));
+        claimed.is_some_and(|it| later.contains(&it)) && header(bytes, salt).is_some()
     }
 
     pub(super) fn size_bytes(&self) -> usize {

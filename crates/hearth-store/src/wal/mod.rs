@@ -6,7 +6,9 @@
 //!
 //! Frames fill numbered segments. Each segment opens with a copy of all values, so an old one is
 //! needed only for its items. Once most of those are compacted, the few shards that still have
-//! some there are written again at the end, and it is removed: no idle shard pins a segment.
+//! some there are written again at the end, and it is given up: no idle shard pins a segment.
+//! Its file becomes a later segment's, since removing one would hold up every edit for tens of
+//! milliseconds.
 //!
 //! Only the places of items are in memory. Their content is read, and checked, on request.
 
@@ -30,6 +32,8 @@ use crate::disk::{Disk, File};
 
 /// The size of a segment on a real disk.
 pub const SEGMENT_BYTES: u64 = 32 << 20;
+/// How many files wait to be used again. Checkpoints free several segments at once.
+const SPARES: usize = 4;
 
 /// The open write-ahead log. Its calls block on the disk.
 pub struct Wal {
@@ -38,6 +42,8 @@ pub struct Wal {
     segment_bytes: u64,
     /// The fingerprint that the mark's file has now.
     fingerprint: u128,
+    /// The segments that were given up and whose files remain. Recovery removes those.
+    spares: Vec<u64>,
     /// Holds the frame being written.
     buffer: Vec<u8>,
 }
@@ -97,6 +103,7 @@ impl Wal {
             files,
             segment_bytes,
             fingerprint,
+            spares: Vec::new(),
             buffer: Vec::new(),
         };
         Ok((wal, recovered))
@@ -192,7 +199,19 @@ impl Wal {
     fn start_segment(&mut self) -> Result<bool, Error> {
         let number = self.files.mark.first_segment + self.files.segments.len() as u64;
         let name = Segment::name(number);
-        let Some(file) = fitted(self.disk.create(&name))? else {
+        // Only the last segment may end in anything but its own frames.
+        if let Some(last) = self.files.segments.back()
+            && last.file.size_bytes()? > last.size_bytes
+        {
+            last.file.truncate(last.size_bytes)?;
+            last.file.sync()?;
+        }
+        let file = match self.spares.pop() {
+            Some(spare) => (self.disk.rename(&Segment::name(spare), &name))
+                .and_then(|()| self.disk.open(&name)),
+            None => self.disk.create(&name),
+        };
+        let Some(file) = fitted(file)? else {
             return Ok(false);
         };
         self.disk.sync()?;
@@ -245,7 +264,7 @@ impl Wal {
             .sum()
     }
 
-    /// Removes the oldest segment, unless that takes rewriting much. A shard that cannot be
+    /// Gives up the oldest segment, unless that takes rewriting much. A shard that cannot be
     /// compacted is rewritten at last, once it is a small part of the whole.
     fn reclaim(&mut self) -> Result<(), Error> {
         if self.files.segments.len() < 2 {
@@ -277,7 +296,10 @@ impl Wal {
         mark.first_segment += 1;
         mark.write_durably(mark_file)?;
         self.files.segments.pop_front();
-        self.disk.remove(&Segment::name(oldest))?;
+        match self.spares.len() < SPARES {
+            true => self.spares.push(oldest),
+            false => self.disk.remove(&Segment::name(oldest))?,
+        }
         recovery::remove_set_aside(&*self.disk)
     }
 }

@@ -4,6 +4,9 @@
 //! the last, and nothing was promised on the strength of it. A bad or missing frame is taken for
 //! that one only if nothing shows that it was synced: not the mark, not a later frame header, and
 //! not a later segment. Everything else is damage.
+//!
+//! The last segment's file may have been an older segment's. What is left of that has lower frame
+//! numbers, and counts as a torn tail.
 
 use std::collections::VecDeque;
 use std::io;
@@ -122,7 +125,9 @@ fn replay(
     let damaged_at = |offset| Error::Damaged(format!("the file {name} is wrong at byte {offset}"));
 
     let (mut last_start, mut end) = (0, 0);
-    while let Some(frame) = Frame::decode(&bytes[end..], mark.salt) {
+    while let Some(frame) = Frame::decode(&bytes[end..], mark.salt)
+        && Some(frame.number) > *last_frame
+    {
         let follows = last_frame.is_none_or(|last| frame.number - 1 == last);
         if !follows || files.contents.apply(frame, number, end as u64).is_none() {
             return Err(damaged_at(end));
@@ -132,7 +137,7 @@ fn replay(
     }
     if end < bytes.len() || end == 0 {
         let bad_frame = last_frame.unwrap_or(0) + 1;
-        let is_later = |at| Frame::number_at(&bytes[at..], mark.salt) > Some(bad_frame);
+        let is_later = |at| Frame::starts_after(&bytes[at..], mark.salt, bad_frame);
         if !is_last || bad_frame <= mark.frame || (end..bytes.len()).any(is_later) {
             return Err(damaged_at(end));
         }

@@ -219,6 +219,29 @@ fn an_idle_shard_pins_no_segment() {
 }
 
 #[test]
+fn a_reused_file_shows_no_old_frame_and_hides_no_harm() {
+    let disk = MemoryDisk::default();
+    let (mut wal, _) = open(&disk);
+    let mut reused = 0;
+    for index in 1..=60 {
+        let changes = job([append(BUSY, index), Change::Compact(BUSY, index - 1)]);
+        let reclaim = true;
+        wal.run(Job { reclaim, ..changes }).unwrap();
+        let (_, recovered) = open(&disk.image());
+        assert_eq!(recovered.logs[&BUSY], (index, vec![item(index).stub()]));
+
+        let last = wal.files.segments.back().unwrap();
+        reused += u32::from(last.file.size_bytes().unwrap() > last.size_bytes);
+        for offset in (0..last.size_bytes).step_by(7) {
+            let harmed = disk.image();
+            flip(&harmed, &Segment::name(last.number), offset);
+            assert!(matches!(open(&harmed).1.condition, Condition::Damaged(_)));
+        }
+    }
+    assert!(reused > 20);
+}
+
+#[test]
 fn a_full_disk_hands_the_job_back_and_takes_it_when_there_is_room() {
     let disk = written_disk();
     let used_bytes = (1 << 40) - disk.free_bytes().unwrap();
