@@ -18,6 +18,9 @@ const MESSAGE_BYTES: usize = 64 << 10;
 const RESEND_MS: u64 = 60_000;
 /// The longest pause for an edit that waits for another, whose verdict may come by another way.
 const WAIT_MAX_MS: u64 = 2_000;
+/// A live chain of up to so many edits stays live for so long, which covers a slow failover. Its
+/// member is still waiting, and in a storm the backlog can take a minute.
+const AWAITED: (usize, u64) = (16, 15_000);
 /// The pauses that a server may ask for.
 const DELAY_MS: Range<u64> = 5..60_000;
 
@@ -44,7 +47,12 @@ impl Outbox {
                 queue.release(State::Sent);
                 queue.release(State::Parked);
             }
-            if lane.queue(Kind::Live).moved_ms + LIVE_MS <= now_ms {
+            let live = lane.queue(Kind::Live);
+            let patience_ms = match live.edits.len() <= AWAITED.0 {
+                true => AWAITED.1,
+                false => LIVE_MS,
+            };
+            if live.moved_ms + patience_ms <= now_ms {
                 lane.demote();
             }
             for kind in Kind::ALL {

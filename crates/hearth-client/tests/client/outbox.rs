@@ -140,6 +140,21 @@ fn a_live_edit_that_needs_a_queued_one_takes_a_short_backlog_along() {
 }
 
 #[test]
+fn a_few_edits_stay_live_through_a_short_outage() {
+    for (count, outage_ms, live) in [(3, 8_000, true), (17, 8_000, false), (3, 20_000, false)] {
+        let mut world = World::offline();
+        for _ in 0..count {
+            world.post("ann", "waiting");
+        }
+        world.run(outage_ms);
+        world.client.connect();
+        world.drain();
+        let runs = world.submissions();
+        assert!(!runs.is_empty() && runs.iter().all(|run| run.backlog != live));
+    }
+}
+
+#[test]
 fn live_writes_moderation_and_retractions_overtake_the_backlog() {
     let mut world = World::offline();
     let old = world.host.post("owner", 0, "old");
