@@ -4,7 +4,8 @@
 //! two messages for each piece. So in a storm a sender has credit for only a few edits, and those
 //! keep its place here. When its turn comes it is given credit for thousands, and they go straight
 //! to the queue. A sender comes back here when it has used up its turn, or has sent an edit that
-//! waits for another.
+//! waits for another. It then mostly gives way, since that other edit may be with a sender who has
+//! had no turn yet, and asking again costs as much as asking first.
 //!
 //! Groups take turns at naming the next sender, so one group's storm does not hold up another's.
 
@@ -20,6 +21,8 @@ use super::ticket::{Class, Sender, Ticket};
 
 /// The edits that a sender may send in one turn.
 const TURN_EDITS: usize = 2048;
+/// Senders who give way still get one turn in this many.
+const GIVING_WAY_TURNS: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Lobby {
@@ -31,6 +34,9 @@ pub(super) struct Lobby {
     groups: VecDeque<GroupId>,
     /// Senders who go before those.
     attended: VecDeque<u64>,
+    /// Senders whose edits waited for others in their last turn.
+    giving_way: VecDeque<u64>,
+    turns: u32,
 }
 
 impl Lobby {
@@ -49,6 +55,10 @@ impl Lobby {
             Entry::Vacant(_) if ticket.sender.turn_edits.load(Relaxed) > 0 => {
                 spend_turn(&ticket);
                 return Some(ticket);
+            }
+            Entry::Vacant(place) if ticket.sender.has_waited.swap(false, Relaxed) => {
+                self.giving_way.push_back(sender);
+                place.insert(vec![ticket]);
             }
             Entry::Vacant(place) => {
                 let senders = self.senders.entry(ticket.group).or_insert_with(|| {
@@ -83,6 +93,10 @@ impl Lobby {
     }
 
     fn next_sender(&mut self) -> Option<u64> {
+        self.turns = (self.turns + 1) % GIVING_WAY_TURNS;
+        if (self.turns == 0 || self.groups.is_empty()) && !self.giving_way.is_empty() {
+            return self.giving_way.pop_front();
+        }
         let group = self.groups.pop_front()?;
         let senders = self.senders.get_mut(&group)?;
         let sender = senders.pop_front();
@@ -162,6 +176,17 @@ mod tests {
             assert!(lobby.enter(live).is_some());
             assert_eq!(order(&mut lobby), expected);
         }
+    }
+
+    #[test]
+    fn a_sender_whose_edits_waited_for_others_gives_way_but_is_not_shut_out() {
+        let (mut lobby, senders) = (Lobby::default(), senders::<20>());
+        for sender in &senders {
+            sender.has_waited.store(sender.id < 2, Relaxed);
+            assert!(!passes(&mut lobby, sender, 1, 32));
+        }
+        let expected = (2..17).chain([0, 17, 18, 19, 1]);
+        assert!(order(&mut lobby).into_iter().eq(expected));
     }
 
     #[test]

@@ -88,6 +88,8 @@ pub(super) struct Sender {
     pub(super) turn_edits: AtomicUsize,
     /// Whether it has been put ahead in the lobby for writing live.
     pub(super) attended: AtomicBool,
+    /// Whether some of its backlog was told to wait for another edit since it was last in the lobby.
+    pub(super) has_waited: AtomicBool,
 }
 
 #[derive(Default)]
@@ -110,6 +112,7 @@ impl Sender {
             suspect: false.into(),
             turn_edits: 0.into(),
             attended: false.into(),
+            has_waited: false.into(),
         })
     }
 
@@ -202,6 +205,7 @@ impl Courier {
             for retry in answers.iter_mut().filter_map(waiting) {
                 // What it waits for may be in the lobby, so it must not come back past that.
                 ticket.sender.turn_edits.store(0, Ordering::Relaxed);
+                ticket.sender.has_waited.store(true, Ordering::Relaxed);
                 retry.delay_ms = storm_wait.map_or(retry.delay_ms, put_off_ms);
             }
         }
