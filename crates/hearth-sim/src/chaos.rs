@@ -13,10 +13,11 @@ use hearth_store::disk::MemoryDisk;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use strum::VariantArray;
 
 use crate::{Cluster, Damage, Machine, Weather};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, VariantArray)]
 enum Fault {
     Kill,
     CutPower,
@@ -41,33 +42,6 @@ enum Fault {
     AddGroup,
 }
 
-const FAULTS: [Fault; 21] = {
-    use Fault::*;
-    [
-        Kill,
-        CutPower,
-        CutAllPower,
-        FailDisk,
-        HandOver,
-        Pause,
-        JumpClock,
-        StallDisk,
-        SlowDisk,
-        FillDisk,
-        Cut,
-        Isolate,
-        Reconnect,
-        Weather,
-        Move,
-        MoveAll,
-        Wipe,
-        RollBack,
-        Damage,
-        PlaceShard,
-        AddGroup,
-    ]
-};
-
 pub(crate) struct Chaos {
     rng: StdRng,
     /// This run's faults. With only some kinds in a run, those meet each other more often.
@@ -83,9 +57,12 @@ pub(crate) struct Chaos {
 
 impl Chaos {
     pub(crate) fn new(mut rng: StdRng) -> Self {
-        let count = rng.random_range(3..=FAULTS.len());
+        let count = rng.random_range(3..=Fault::VARIANTS.len());
         Self {
-            faults: FAULTS.choose_multiple(&mut rng, count).copied().collect(),
+            faults: Fault::VARIANTS
+                .choose_multiple(&mut rng, count)
+                .copied()
+                .collect(),
             rate: [0.001, 0.003, 0.01][rng.random_range(0..3)],
             rng,
             harmed: BTreeSet::new(),
