@@ -1,8 +1,7 @@
-//! Groups, membership, invites and channels.
+//! Groups, and joining and leaving them.
 
 use std::io;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -12,7 +11,7 @@ use hearth_home::api::{
     Change, FindGroups, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup,
 };
 
-use super::{Session, duration, show_currency};
+use super::{Session, show_currency};
 use crate::output;
 
 #[derive(Subcommand)]
@@ -37,12 +36,6 @@ pub(crate) enum Command {
         /// The group's id or name
         group: String,
     },
-    /// Make, list and revoke invite codes
-    #[command(subcommand)]
-    Invite(Invite),
-    /// Make, list, rename, limit and close channels
-    #[command(subcommand)]
-    Channel(Channel),
 }
 
 #[derive(Subcommand)]
@@ -111,56 +104,6 @@ pub(crate) enum Group {
     Forget { group: String },
 }
 
-#[derive(Subcommand)]
-pub(crate) enum Invite {
-    /// Make an invite code. It is shown only once
-    Create {
-        group: String,
-        /// How many people may join with it
-        #[arg(long, default_value_t = 1)]
-        uses: u32,
-        /// How long it lasts
-        #[arg(long, default_value = "7d", value_parser = duration)]
-        lasts: Duration,
-    },
-    /// List the invites that are in force
-    List { group: String },
-    /// End an invite
-    Revoke {
-        group: String,
-        /// The invite's id or its code
-        invite: String,
-    },
-}
-
-#[derive(Subcommand)]
-pub(crate) enum Channel {
-    /// Open a channel
-    Create { group: String, name: String },
-    /// List the channels
-    List { group: String },
-    /// Rename a channel
-    Rename {
-        group: String,
-        channel: String,
-        name: String,
-    },
-    /// Make a channel read-only or slow, for all but those who may announce
-    #[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
-    Limit {
-        group: String,
-        channel: String,
-        /// Whether others may not post
-        #[arg(long, group = "changes")]
-        read_only: Option<bool>,
-        /// How long a member's post waits after their last, up to 6h; 0 ends slow mode
-        #[arg(long, group = "changes", value_name = "LENGTH", value_parser = duration)]
-        slow: Option<Duration>,
-    },
-    /// Close a channel to new posts, for good
-    Close { group: String, channel: String },
-}
-
 impl Command {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
         match self {
@@ -168,8 +111,6 @@ impl Command {
             Self::Join { group } => session.join(group),
             Self::Name { group, name } => session.write(group, Change::SetName { name }),
             Self::Leave { group } => session.write(group, Change::Leave {}),
-            Self::Invite(command) => command.run(session),
-            Self::Channel(command) => command.run(session),
         }
     }
 }
@@ -241,69 +182,6 @@ impl Group {
             Self::Forget { group } => {
                 let left = session.home.call(&ForgetGroup { group })?;
                 session.show(&left, |_| output::line("forgotten"))
-            }
-        }
-    }
-}
-
-impl Invite {
-    fn run(self, session: &Session) -> Result<ExitCode> {
-        match self {
-            Self::Create { group, uses, lasts } => {
-                let lasts_ms = lasts.as_millis() as u64;
-                session.write(group, Change::CreateInvite { uses, lasts_ms })
-            }
-            Self::List { group } => {
-                let info = session.home.call(&ShowGroup { group })?;
-                session.show_rows(info.as_of, "invites", &info.invites, |invite| {
-                    let until = output::time(invite.expires);
-                    format!("{}  uses left: {}, until {until}", invite.id, invite.uses)
-                })
-            }
-            Self::Revoke { group, invite } => session.write(group, Change::RevokeInvite { invite }),
-        }
-    }
-}
-
-impl Channel {
-    fn run(self, session: &Session) -> Result<ExitCode> {
-        match self {
-            Self::Create { group, name } => session.write(group, Change::CreateChannel { name }),
-            Self::List { group } => {
-                let info = session.home.call(&ShowGroup { group })?;
-                session.show_rows(info.as_of, "channels", &info.channels, |channel| {
-                    let state = match (channel.closed, channel.read_only, channel.slow_seconds) {
-                        (true, ..) => "closed".into(),
-                        (_, true, _) => "read-only".into(),
-                        (.., 0) => "open".into(),
-                        (.., seconds) => format!("slow {seconds}s"),
-                    };
-                    format!("{}  {state:<11}  {}", channel.id, channel.name)
-                })
-            }
-            Self::Rename {
-                group,
-                channel,
-                name,
-            } => session.write(group, Change::RenameChannel { channel, name }),
-            Self::Limit {
-                group,
-                channel,
-                read_only,
-                slow,
-            } => {
-                let seconds = |slow: Duration| slow.as_secs_f64().ceil() as u16;
-                session.write(
-                    group,
-                    Change::LimitChannel {
-                        channel,
-                        read_only,
-                        slow_seconds: slow.map(seconds),
-                    },
-                )
-            }
-            Self::Close { group, channel } => {
-                session.write(group, Change::CloseChannel { channel })
             }
         }
     }

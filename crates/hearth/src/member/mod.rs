@@ -1,8 +1,10 @@
 //! The commands that a member gives their personal server.
 
 mod attachments;
+mod channels;
 mod groups;
 mod identity;
+mod invites;
 mod moderation;
 mod outbox;
 mod ownership;
@@ -70,6 +72,12 @@ fn duration(text: &str) -> Result<Duration, &'static str> {
 pub(crate) enum Command {
     #[command(flatten)]
     Groups(groups::Command),
+    /// Make, list and revoke invite codes
+    #[command(subcommand)]
+    Invite(invites::Command),
+    /// Make, list, rename, limit and close channels
+    #[command(subcommand)]
+    Channel(channels::Command),
     #[command(flatten)]
     Posts(posts::Command),
     #[command(flatten)]
@@ -100,6 +108,8 @@ impl Command {
         };
         match self {
             Self::Groups(command) => command.run(session),
+            Self::Invite(command) => command.run(session),
+            Self::Channel(command) => command.run(session),
             Self::Posts(command) => command.run(session),
             Self::Reading(command) => command.run(session),
             Self::Moderation(command) => command.run(session),
