@@ -8,7 +8,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Failure, Heading, Part, Source};
 
-const FIRST_LINE: &[u8; 16] = b"hearth-export-1\n";
+/// The first line is this and the format's number.
+const TITLE: &str = "hearth-export-";
+const FORMAT: u32 = 1;
 
 /// A log that [`export`](super::export) wrote.
 pub struct ExportFile<R> {
@@ -20,9 +22,16 @@ impl<R: BufRead> ExportFile<R> {
     /// Reads as far as the heading.
     pub fn open(mut input: R) -> io::Result<Self> {
         let mut line = Vec::new();
-        (input.by_ref().take(FIRST_LINE.len() as u64)).read_to_end(&mut line)?;
-        if line != FIRST_LINE {
-            return Err(damaged("this is not a file that `hearth export` wrote"));
+        input.by_ref().take(32).read_until(b'\n', &mut line)?;
+        let line = str::from_utf8(&line).unwrap_or_default();
+        match line.strip_prefix(TITLE).map(|rest| rest.trim_end().parse()) {
+            Some(Ok(FORMAT)) => {}
+            Some(Ok(format)) if format > FORMAT => {
+                return Err(damaged(format!(
+                    "a newer version of Hearth wrote it, in format {format}; use that version"
+                )));
+            }
+            _ => return Err(damaged("this is not a file that `hearth export` wrote")),
         }
         let heading = read_object(&mut input)?;
         Ok(Self { heading, input })
@@ -48,7 +57,7 @@ pub(super) struct Copying<'a, W> {
 
 impl<'a, W: Write> Copying<'a, W> {
     pub(super) fn new(source: &'a mut dyn Source, mut out: W) -> io::Result<Self> {
-        out.write_all(FIRST_LINE)?;
+        writeln!(out, "{TITLE}{FORMAT}")?;
         write_object(&mut out, source.heading())?;
         Ok(Self { source, out })
     }

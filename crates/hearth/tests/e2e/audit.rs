@@ -44,6 +44,8 @@ fn a_member_audits_a_private_group_live_and_from_its_export() {
     assert_eq!(nobody.expect(REJECTED, &["audit", file])["sound"], false);
     fs::write(file, &bytes[..name]).unwrap();
     assert!(nobody.fails(&["audit", file]).contains("cut short"));
+    fs::write(file, "hearth-export-12\n").unwrap();
+    assert!(nobody.fails(&["audit", file]).contains("a newer version"));
 }
 
 #[test]
