@@ -63,3 +63,17 @@ removed a reclaimed segment on the word of a mark that was written and not yet s
 brought back the older mark, and a sound log was called damaged. Recovery now syncs the mark first.
 
 Not tried: preallocated or recycled segments, and direct I/O.
+
+## Read against the system's calls
+
+Neither this log nor the layers use a storage library, so what they assume is POSIX, Rust's `std::fs`, `crc32fast`, `xxhash-rust` and
+`postcard`. Before 0.1.0 we read each write, sync, rename and removal in `wal/`, `state/` and `bodies/` against those.
+
+| Assumed | Found |
+|---|---|
+| `sync_data` covers a file's bytes and length, and no name | Each segment, log and layer has its folder synced before anything relies on it. A snapshot's layers are synced under their names before its log is renamed. |
+| After a failed sync, Linux may call unwritten pages clean | The node stops. Recovery writes the last frame again, and a flush starts again from the last layer. A snapshot's part is only read again, so there the loss shows later, as a bad checksum. |
+| A folder that exists is durable | **Not so** after a kill between `mkdir` and the sync. The data folder is now synced at every start. |
+| Writing part of a sector cannot harm the rest of it | True of most disks. If it does, and the mark has the frame, that is reported as damage. |
+| The node can always open a file | Clients may take all but a fixed number of descriptors, while the body caches hold one for each file. |
+| XXH3 and `postcard` give the same bytes in later versions | `postcard` 1 documents a stable encoding, and `xxhash-rust` 0.8 follows the reference 0.8. The stored releases test both. |

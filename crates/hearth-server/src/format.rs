@@ -46,9 +46,9 @@ pub(crate) fn claim(folder: &Path) -> Result<()> {
     }
     if !is_marked {
         File::create(folder.join(format!("{MARK}{FORMAT}")))?;
-        File::open(folder)?.sync_all()?;
     }
-    Ok(())
+    // An earlier run may have made this name, or a folder's, and been killed before its sync.
+    Ok(File::open(folder)?.sync_all()?)
 }
 
 /// Tells the operator if a caller's greeting is a node's, of another version than `ours`.
