@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
 # Builds target/debian/hearth_VERSION_ARCH.deb for this machine's Debian. It needs dpkg-dev.
+# Give it a `hearth` program to pack that one and build none.
 set -euo pipefail
+program=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
 umask 022
 target=${CARGO_TARGET_DIR:-$PWD/target}
-cargo build --release --locked --package hearth
+[[ $program ]] || cargo build --release --locked --package hearth
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 root=$work/root
 hearth=$root/usr/bin/hearth
-install -Ds "$target/release/hearth" "$hearth"
+install -Ds "${program:-$target/release/hearth}" "$hearth"
 (
   cd packaging/debian
   install -Dm644 -t "$root/usr/lib/systemd/system" hearth-server.service hearth-relay.service
@@ -20,8 +22,10 @@ install -Ds "$target/release/hearth" "$hearth"
   install -D -t "$root/DEBIAN" postinst prerm postrm
   echo /etc/hearth/relay.env >"$root/DEBIAN/conffiles"
 )
-install -Dm644 LICENSE "$root/usr/share/doc/hearth/copyright"
-cp -r README.md docs "$root/usr/share/doc/hearth"
+doc=$root/usr/share/doc/hearth
+install -Dm644 -t "$doc" packaging/debian/copyright README.md CHANGELOG.md
+gzip -9n <CHANGELOG.md >"$doc/changelog.gz"
+cp -r --no-preserve=mode docs "$doc"
 for pair in bash:bash-completion/completions/hearth zsh:zsh/vendor-completions/_hearth \
   fish:fish/vendor_completions.d/hearth.fish; do
   "$hearth" completions "${pair%:*}" | install -Dm644 /dev/stdin "$root/usr/share/${pair#*:}"

@@ -5,8 +5,8 @@ cd "$(dirname "$0")"
 npm ci --no-audit --no-fund
 npm run check
 
-cargo build --package hearth
-hearth=${CARGO_TARGET_DIR:-../../target}/debug/hearth
+[[ ${HEARTH:-} ]] || cargo build --package hearth
+hearth=${HEARTH:-${CARGO_TARGET_DIR:-../../target}/debug/hearth}
 dir=$(mktemp -d)
 "$hearth" dev --dir "$dir/dev" >"$dir/out" &
 dev=$!
