@@ -80,7 +80,7 @@ missing bodies. The run had new machines and empty disks, and the same workload,
 | Nodes that exited or logged an error | 0 | 0 |
 | From a replaced node's start until it voted on every shard | 4–12 s | 4–14 s |
 
-Again each fault shows in the nodes' records. The two runs and the rehearsals took 19 core-hours.
+Again each fault shows in the nodes' records.
 
 ## What this does not show
 
