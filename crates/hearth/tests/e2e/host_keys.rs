@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::disasters::restore;
 use crate::false_peers::Lies;
-use crate::harness::{Cli, Dev, Fields, HEARTH, MockPeer, NODES, Question, eventually};
+use crate::harness::{Cli, Dev, Fields, HEARTH, MockPeer, NODES, Question, agent, eventually};
 
 /// The key in a node's credentials.
 fn key_of(dev: &Dev, node: &str) -> SigningKey {
@@ -174,8 +174,12 @@ fn a_revoked_relay_is_cut_off_by_nodes_and_by_other_relays() {
         let key = fs::read_to_string(dev.dir().join(format!("logs/{relay}.log"))).unwrap();
         eventually("its upstream has heard", || {
             let url = format!("http://{told}/xrpc/example.hearth.describeServer");
-            let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-            let hello = agent.get(url).call().unwrap().into_body().read_to_string();
+            let hello = agent()
+                .get(url)
+                .call()
+                .unwrap()
+                .into_body()
+                .read_to_string();
             let hello: Value = serde_json::from_str(&hello.unwrap()).unwrap();
             let mut revoked = hello["revoked"].as_array().into_iter().flatten();
             revoked.any(|it| key.contains(it.as_str().unwrap()))

@@ -41,6 +41,11 @@ pub(crate) fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// An HTTP client that goes through no proxy.
+pub(crate) fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).build().into()
+}
+
 /// A row of `dev.json`.
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Process {
@@ -74,18 +79,23 @@ pub(crate) struct Dev {
 
 impl Dev {
     pub(crate) fn start() -> Self {
+        let mut dev = Self::empty();
+        dev.start_again();
+        dev
+    }
+
+    /// The folder alone, with no process yet.
+    pub(crate) fn empty() -> Self {
         let dead_end = TcpSocket::new_v4().unwrap();
         dead_end.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let mut dev = Self {
+        Self {
             folder: tempfile::tempdir().unwrap(),
             supervisor: None,
             processes: Vec::new(),
             running: BTreeMap::new(),
             dead_end,
             marks: Vec::new(),
-        };
-        dev.start_again();
-        dev
+        }
     }
 
     /// Runs `hearth dev` in the same folder, and waits for its "ready".
@@ -130,7 +140,8 @@ impl Dev {
 
     /// Starts one more personal server, with no member yet.
     pub(crate) fn add_home(&mut self, name: &str) -> Cli {
-        let servers = NODES.map(|node| format!("--server={}", self.process(node).address));
+        let nodes = self.processes.iter().filter(|it| it.role == "server");
+        let servers: Vec<_> = nodes.map(|it| format!("--server={}", it.address)).collect();
         self.add_home_with(name, &servers)
     }
 
@@ -154,6 +165,33 @@ impl Dev {
         });
         self.restart(name);
         Cli::new(&dir)
+    }
+
+    /// Lists a cluster's only node, whose folder is `name`, with free ports. It is not started.
+    pub(crate) fn add_lone_node(&mut self, name: &str) {
+        let dir = self.dir().join(name);
+        let [client, peer, admin] = [(); 3].map(|()| self.reserve_port().to_string());
+        let path = dir.join("config.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config.remove("peers");
+        for (key, address) in [
+            ("listen", &client),
+            ("peer_listen", &peer),
+            ("admin_listen", &admin),
+        ] {
+            config.insert(key.into(), address.as_str().into());
+        }
+        fs::write(&path, config.to_string()).unwrap();
+        let command = [HEARTH, "server", "--config", path.to_str().unwrap()];
+        self.processes.push(Process {
+            name: name.into(),
+            role: "server".into(),
+            pid: 0,
+            address: client,
+            admin: Some(admin),
+            dir,
+            command: command.map(String::from).into(),
+        });
     }
 
     fn reserve_port(&mut self) -> SocketAddr {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use rustix::process::{Signal, test_kill_process};
 
 use super::cli::Ran;
-use super::{Cli, Dev, eventually};
+use super::{Cli, Dev, agent, eventually};
 
 impl Dev {
     pub(crate) fn config(&self, node: &str) -> PathBuf {
@@ -27,9 +27,8 @@ impl Dev {
 
     /// What a node's admin port answers, if that is a success.
     pub(crate) fn look(&self, node: &str, path: &str) -> Option<String> {
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         let url = format!("http://{}{path}", self.process(node).admin.as_ref()?);
-        let reply = agent.get(url).call().ok()?;
+        let reply = agent().get(url).call().ok()?;
         reply.into_body().read_to_string().ok()
     }
 

@@ -36,6 +36,11 @@ impl Dev {
     pub(crate) fn add_relay(&self, name: &str, upstream: &str) -> Relay {
         let mut issue = self.relay(&["credentials", "--authority", "authority", "--out", name]);
         assert!(issue.output().unwrap().status.success());
+        self.start_relay(name, upstream)
+    }
+
+    /// Starts a relay with the credentials in the file `name`.
+    pub(crate) fn start_relay(&self, name: &str, upstream: &str) -> Relay {
         let mut start = self.relay_command(name, upstream, "127.0.0.1:0");
         let start = start.stdout(Stdio::piped()).stderr(self.log(name));
         let (mut process, mut ready) = (start.spawn().unwrap(), String::new());

@@ -6,7 +6,7 @@ use std::process::Command;
 use hearth_core::{Device, Did, Hash, SecretKey};
 use serde_json::Value;
 
-use super::{Cli, Dev, Fields, NODES, eventually};
+use super::{Cli, Dev, Fields, NODES, agent, eventually};
 
 impl Dev {
     /// Starts a personal server, and pairs it with the member on `old`.
@@ -60,11 +60,10 @@ impl Dev {
 
     /// The node that leads a group.
     pub(crate) fn leader(&self, group: &str) -> &'static str {
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         let admin = self.process("node-1").admin.as_ref().unwrap();
         let mut leader = None;
         eventually("the group has a leader", || {
-            let reply = agent.get(format!("http://{admin}/groups/{group}")).call();
+            let reply = agent().get(format!("http://{admin}/groups/{group}")).call();
             let placement: Value =
                 serde_json::from_reader(reply.unwrap().into_body().into_reader()).unwrap();
             leader = placement["leader"].as_u64();
@@ -75,9 +74,8 @@ impl Dev {
 
     /// What a node answers to an anonymous XRPC query.
     pub(crate) fn xrpc(&self, query: &str) -> Value {
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         let node = &self.process("node-2").address;
-        let reply = agent
+        let reply = agent()
             .get(format!("http://{node}/xrpc/example.hearth.{query}"))
             .call();
         serde_json::from_reader(reply.unwrap().into_body().into_reader()).unwrap()

@@ -1,0 +1,249 @@
+//! What each release stored is still read whole.
+//!
+//! `tests/stored/VERSION` holds what [`writing`] made with that release, and is never changed. Its
+//! cluster has one node, and authors stay away while that is read, so nothing can be made good from
+//! elsewhere.
+
+mod writing;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::harness::{Cli, Dev, Fields, agent, eventually};
+
+const NODE: &str = "node-1";
+const HOME: &str = "home";
+/// Enough posts for several pages and blocks. They are in a channel of their own.
+const FLOOD_POSTS: usize = 300;
+
+/// `expected.json`: what the release itself answered.
+#[derive(Serialize, Deserialize)]
+struct Expected {
+    /// The recovery phrase of the personal server's first member.
+    phrase: String,
+    public: String,
+    /// The post that has `attachment.bin`.
+    attached: String,
+    /// Both groups' roots.
+    audits: Vec<Answer>,
+    /// Those of the public group's edits.
+    verdicts: Vec<Value>,
+    /// What that member reads from the host.
+    reads: Vec<Answer>,
+    /// What they read from the personal server alone.
+    offline: Vec<Answer>,
+    records: Answer,
+}
+
+/// A command, and its JSON.
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    args: Vec<String>,
+    output: Value,
+}
+
+impl Answer {
+    fn args(&self) -> Vec<&str> {
+        self.args.iter().map(String::as_str).collect()
+    }
+
+    #[track_caller]
+    fn check(&self, output: &Value) {
+        check_holds(output, &self.output, &self.args.join(" "));
+    }
+}
+
+/// Checks that `value` is `model`, but for any new fields, since a later release may print more.
+#[track_caller]
+fn check_holds(value: &Value, model: &Value, path: &str) {
+    match (value, model) {
+        (Value::Object(_), Value::Object(fields)) => {
+            for (key, model) in fields {
+                check_holds(&value[key], model, &format!("{path} .{key}"));
+            }
+        }
+        (Value::Array(rows), Value::Array(models)) if rows.len() == models.len() => {
+            for (place, model) in models.iter().enumerate() {
+                check_holds(&rows[place], model, &format!("{path} [{place}]"));
+            }
+        }
+        _ => assert_eq!(value, model, "{path}"),
+    }
+}
+
+fn stored() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored")
+}
+
+/// Copies a file or a folder, for its owner's eyes only. Git keeps no such permissions.
+fn copy(from: &Path, to: &Path) {
+    if from.is_file() {
+        fs::copy(from, to).unwrap();
+        return fs::set_permissions(to, PermissionsExt::from_mode(0o600)).unwrap();
+    }
+    fs::create_dir_all(to).unwrap();
+    for item in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        copy(&item.path(), &to.join(item.file_name()));
+    }
+}
+
+/// A copy of each release's files, with nothing running.
+fn releases() -> impl Iterator<Item = (Dev, Expected)> {
+    let mut folders = fs::read_dir(stored()).unwrap().peekable();
+    assert!(folders.peek().is_some());
+    folders.map(|folder| {
+        let dev = Dev::empty();
+        copy(&folder.unwrap().path(), dev.dir());
+        let expected = fs::read(dev.dir().join("expected.json")).unwrap();
+        (dev, serde_json::from_slice(&expected).unwrap())
+    })
+}
+
+impl Dev {
+    fn file(&self, name: &str) -> String {
+        self.dir().join(name).to_str().unwrap().into()
+    }
+
+    /// Runs `hearth cluster init` or `restore`, for one node.
+    fn lay_out(&self, args: &[&str]) {
+        let node = "--node=127.0.0.1:7700,127.0.0.1:7701,127.0.0.1:7702";
+        let args = [&["cluster"], args, &[node, "--anyone-may-found"]].concat();
+        let ran = Cli::new(self.dir()).run(&args);
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+
+    fn start_node(&mut self) {
+        self.restart(NODE);
+        self.until_ready(NODE);
+    }
+
+    /// A new device of the member's, which holds nothing yet.
+    fn add_reader(&mut self, phrase: &str) -> Cli {
+        let reader = self.add_home("reader");
+        reader.typing(phrase).ok(&["account", "recover"]);
+        reader
+    }
+
+    /// The verdicts that the node has on these edits.
+    fn verdicts(&self, group: &str, ids: &[Value]) -> Vec<Value> {
+        let node = &self.process(NODE).address;
+        let call = agent().post(format!("http://{node}/xrpc/example.hearth.getVerdicts"));
+        let input = json!({"group": group, "ids": ids}).to_string();
+        let reply = call.content_type("application/json").send(input).unwrap();
+        let reply: Value = serde_json::from_reader(reply.into_body().into_reader()).unwrap();
+        reply["verdicts"].as_array().unwrap().clone()
+    }
+
+    /// Checks a node's roots and verdicts, through a new personal server, which it returns.
+    fn check_log(&mut self, expected: &Expected) -> Cli {
+        let reader = self.add_reader(&expected.phrase);
+        for audit in &expected.audits {
+            audit.check(&reader.fresh(&audit.args()));
+        }
+        let ids: Vec<_> = (expected.verdicts.iter().map(|it| it["id"].clone())).collect();
+        let verdicts = self.verdicts(&expected.public, &ids);
+        check_holds(&verdicts.into(), &expected.verdicts[..].into(), "verdicts");
+        reader
+    }
+
+    #[track_caller]
+    fn check_attachment(&self, member: &Cli, expected: &Expected) {
+        let saved = self.file("saved.bin");
+        member.ok(&[
+            "save",
+            &expected.attached,
+            &saved,
+            "--group",
+            &expected.public,
+        ]);
+        assert!(fs::read(saved).unwrap() == fs::read(self.file("attachment.bin")).unwrap());
+    }
+
+    #[track_caller]
+    fn check_no_errors(&self, name: &str) {
+        let log = fs::read_to_string(self.file(&format!("logs/{name}.log"))).unwrap();
+        assert!(!log.contains("ERROR"), "{log}");
+    }
+}
+
+#[test]
+fn a_nodes_folder_and_a_members_export_give_the_same_roots_verdicts_and_bodies() {
+    for (mut dev, expected) in releases() {
+        dev.add_lone_node(NODE);
+        dev.start_node();
+        let reader = dev.check_log(&expected);
+        for read in &expected.reads {
+            read.check(&reader.fresh(&read.args()));
+        }
+        let flood = reader.fresh(&["read", &expected.public, "flood", "--limit", "1000"]);
+        let texts: Vec<_> = (0..FLOOD_POSTS).map(|it| format!("post {it}")).collect();
+        assert_eq!(flood.column("posts", "text"), texts);
+        dev.check_attachment(&reader, &expected);
+
+        let relay = dev.start_relay("relay.toml", &dev.process(NODE).address);
+        let audit = &expected.audits[0];
+        audit.check(&reader.fresh(&[&audit.args()[..], &["--server", &relay.address]].concat()));
+        dev.check_no_errors(NODE);
+
+        // With no host, the edits that are pending stay so.
+        dev.kill(NODE);
+        reader.ok(&["import-records", &dev.file("records.jsonl")]);
+        expected.records.check(&reader.ok(&["records"]));
+    }
+}
+
+#[test]
+fn a_personal_servers_folder_is_whole_and_its_outbox_drains() {
+    for (mut dev, expected) in releases() {
+        dev.add_lone_node(NODE);
+        let member = dev.add_home(HOME);
+        for read in expected.offline.iter().chain([&expected.records]) {
+            read.check(&member.ok(&read.args()));
+        }
+        assert_eq!(
+            member.ok(&["key", "phrase"]).text("phrase"),
+            expected.phrase
+        );
+        dev.check_attachment(&member, &expected);
+        let pending = member.ok(&["outbox", "--status", "pending"]);
+
+        dev.start_node();
+        for edit in pending["edits"].as_array().unwrap() {
+            assert_eq!(member.verdict(edit)["status"], "saved");
+        }
+        eventually("all that was queued or carried is shown", || {
+            let texts = member.texts(&expected.public);
+            let shows = |text| texts.iter().any(|it| it == text);
+            shows("queued, and revised") && shows("carried") && !shows("to be retracted offline")
+        });
+        dev.check_no_errors(HOME);
+    }
+}
+
+#[test]
+fn a_backup_and_a_groups_export_give_the_same_roots() {
+    for (mut dev, expected) in releases() {
+        let nobody = Cli::new(&dev.dir().join("nobody"));
+        expected.audits[0].check(&nobody.ok(&["audit", &dev.file("public.export")]));
+
+        let (backup, key) = (dev.file("cluster.backup"), dev.file("authority/host.key"));
+        dev.lay_out(&[
+            "restore",
+            &backup,
+            "--host-key",
+            &key,
+            "--dir",
+            &dev.file("restored"),
+        ]);
+        fs::remove_dir_all(dev.file(NODE)).unwrap();
+        fs::rename(dev.dir().join("restored").join(NODE), dev.file(NODE)).unwrap();
+        dev.add_lone_node(NODE);
+        dev.start_node();
+        dev.check_log(&expected);
+        dev.check_no_errors(NODE);
+    }
+}
