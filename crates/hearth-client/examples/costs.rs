@@ -55,6 +55,7 @@ fn connected(config: Config) -> (Client, Socket) {
         epoch: None,
         warrant: None,
         revoked: Vec::new(),
+        node: None,
     };
     client.receive(socket, &ServerMessage::Hello(hello).encode());
     (client, socket)

@@ -56,6 +56,7 @@ impl Service for Host {
     fn hello(&self) -> Hello {
         Hello {
             epoch: Some(self.node.epoch()).filter(|&epoch| epoch > 0),
+            node: Some(self.node.id().0),
             ..self.reads.hello(self.admission.credit())
         }
     }

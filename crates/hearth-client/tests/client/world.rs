@@ -287,6 +287,7 @@ impl World {
                 epoch: None,
                 warrant: None,
                 revoked: Vec::new(),
+                node: None,
             }));
         }
         let retry = |why| {

@@ -82,6 +82,10 @@ messages! {
         Vouch(Box<Pass>) = "#vouch",
         /// From a relay or a node: says how many read a group through it.
         Audience(Audience) = "#audience",
+        /// From a relay or a node: asks for a frame for a reader who is behind its own buffer.
+        CatchUp(CatchUp) = "#catchUp",
+        /// From a relay: asks which nodes hold a group.
+        Locate(Locate) = "#locate",
         /// The header of the newest frame that a reader holds of a group, sent on reconnecting. If
         /// the host has lost those entries, it stops the group's writes.
         Seen(Signed<crate::FrameHeader>) = "#seen",
@@ -111,6 +115,10 @@ messages! {
         Pong(Beat) = "#pong",
         /// Says where the host's nodes are.
         Servers(Servers) = "#servers",
+        /// Answers a `#catchUp`.
+        Range(Range) = "#range",
+        /// Answers a `#locate`.
+        Replicas(Located) = "#replicas",
     }
 }
 
@@ -134,6 +142,9 @@ pub struct Hello {
     /// The keys of the relays whose credentials are revoked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<PublicKey>,
+    /// The server's number in its cluster, if it is a node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<u16>,
 }
 
 impl Hello {
@@ -192,6 +203,55 @@ pub struct Audience {
     pub readers: u32,
     /// The part of the usual backlog that those readers can take now, in percent.
     pub room: u8,
+}
+
+/// Asks for the entries after a number, as a follower would be sent them. It waits for no majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct CatchUp {
+    /// Repeated in the answer.
+    pub token: u64,
+    /// The group.
+    pub group: GroupId,
+    /// The last entry that is not wanted.
+    pub after: Seq,
+    /// How many at most; the server may send fewer.
+    pub limit: u32,
+    /// If present, the frame brings the bodies that are at hand, from a replica that has reached this
+    /// entry. So it has none whose retraction the sender has passed on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bodies_as_of: Option<Seq>,
+}
+
+/// Part of a log, which says nothing of where that ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    /// The token of the `#catchUp`.
+    pub token: u64,
+    /// The entries; absent if the server has none after the number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frame: Option<Frame>,
+    /// Why the log could not be read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<Problem>,
+}
+
+/// The group whose nodes are asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locate {
+    /// Repeated in the answer.
+    pub token: u64,
+    /// The group.
+    pub group: GroupId,
+}
+
+/// The nodes that hold a group. It is a hint: any node serves any group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    /// The token of the `#locate`.
+    pub token: u64,
+    /// Their numbers, best first. A server that does not know gives none.
+    pub nodes: Vec<u16>,
 }
 
 /// A question about a followed group's head.

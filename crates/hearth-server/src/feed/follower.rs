@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hearth_core::Seq;
-use hearth_core::wire::{Follow, Pass, Problem, ProblemCode};
+use hearth_core::wire::{CatchUp, Follow, Pass, Problem, ProblemCode};
 
 use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
@@ -23,6 +23,9 @@ use crate::read::Caller;
 
 /// A feed's readers past this many are its crowd.
 const FEW_READERS: usize = 8;
+/// A reader who is further back than this when it is let in is reading history, and would not ask
+/// for those bodies. It is more than a view replays before it jumps.
+const BODIES_BEHIND: Seq = 128 << 10;
 
 /// A reader's place in a feed.
 pub(crate) struct Follower {
@@ -37,6 +40,9 @@ pub(crate) struct Follower {
     cursor: Seq,
     /// The reader could read the group as of this entry.
     checked: Seq,
+    /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
+    /// cost far more, and keep the reader behind.
+    bodies_after: Seq,
     /// The lowest number at which a checkpoint is news to the reader.
     next_checkpoint: Seq,
     /// Why the reader gets nothing more.
@@ -70,6 +76,7 @@ impl Follower {
             filter: Filter::new(order.channels, order.bodies),
             cursor: order.after,
             checked: 0,
+            bodies_after: 0,
             next_checkpoint: order.after,
             shut_out: None,
         }
@@ -100,6 +107,7 @@ impl Follower {
             Some(head) => head,
             None => self.access().await?,
         };
+        self.bodies_after = self.checked.saturating_sub(BODIES_BEHIND);
         Ok(())
     }
 
@@ -117,7 +125,10 @@ impl Follower {
                     self.next_checkpoint = seq + 1;
                     return Ok(message.into());
                 }
-                Step::CatchUp(last) => return self.read_log(last, self.filter.bodies).await,
+                Step::CatchUp(last) => {
+                    let bodies = self.filter.bodies && self.cursor >= self.bodies_after;
+                    return self.read_log(last, bodies).await;
+                }
                 Step::Check(exclusion) => {
                     if let Err(problem) = self.check_again(exclusion).await {
                         self.shut_out = Some(problem.clone());
@@ -180,10 +191,16 @@ impl Follower {
 
     /// One frame of the entries after the cursor, which ends at `last` or before.
     async fn read_log(&mut self, last: Seq, bodies: bool) -> Result<Outgoing, Problem> {
-        let (reads, group, after) = (self.caller.reads.clone(), self.feed().group, self.cursor);
-        let limit = (last - after).min(FRAME_ENTRIES.into()) as u32;
-        let read =
-            async move { retry::briefly(|| reads.source.frame(group, after, limit, bodies)).await };
+        let ask = CatchUp {
+            token: 0,
+            group: self.feed().group,
+            after: self.cursor,
+            limit: (last - self.cursor).min(FRAME_ENTRIES.into()) as u32,
+            // Access was last checked as of the buffer's head, or later.
+            bodies_as_of: bodies.then_some(self.checked),
+        };
+        let reads = self.caller.reads.clone();
+        let read = async move { retry::briefly(|| reads.source.catch_up(ask)).await };
         let frame = self.caller.reads.finish(read).await?.ok_or_else(lagging)?;
         self.cursor = frame.header.unverified()?.last;
         Ok(self.filter.encode(&frame).into())

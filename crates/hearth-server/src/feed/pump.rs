@@ -186,7 +186,7 @@ impl Pump<'_> {
                     let count = behind.min(FRAME_ENTRIES.into());
                     self.newest_frame(&replica, count as u32).await?
                 }
-                _ => replica.frame(before, FRAME_ENTRIES, true).await?,
+                _ => replica.frame(before, FRAME_ENTRIES, true, Line::Feeds).await?,
             };
             self.publish(Vec::from_iter(frame), checkpoint)?;
             if self.head < head {
@@ -217,7 +217,7 @@ impl Pump<'_> {
         }
     }
 
-    /// Takes frames from `upstream` until it fails, or this node can answer for the group itself.
+    /// Takes frames from `upstream` until it fails, or there is a nearer supplier.
     async fn take_from(&mut self, upstream: &Upstream) -> Result<(), Halt> {
         let (feed, group) = (self.feed, self.feed.group);
         let link = upstream.link(Lane::Frames).await?;
@@ -248,7 +248,7 @@ impl Pump<'_> {
                 },
                 _ = reports.tick(), if is_crowded => link.report_audience(feed.audience())?,
                 _ = ticks.tick() => {
-                    if self.reads.source.is_here(&group) {
+                    if self.reads.source.has_nearer(group, upstream) {
                         return Ok(());
                     }
                     // The readers who hold these entries stay connected here, and so do not show

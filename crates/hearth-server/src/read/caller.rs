@@ -6,8 +6,8 @@ use std::time::SystemTime;
 
 use foldhash::HashSet;
 use hearth_core::wire::call::{GetMembers, Method};
-use hearth_core::wire::{Call, Pass, Problem, ProblemCode, Reply};
-use hearth_core::{GroupId, Hash, PublicKey, Seq, cbor};
+use hearth_core::wire::{Call, CatchUp, Pass, Problem, ProblemCode, Reply};
+use hearth_core::{Frame, GroupId, Hash, PublicKey, Seq, cbor};
 use parking_lot::Mutex;
 
 use super::fresh::Asked;
@@ -149,6 +149,17 @@ impl Caller {
             self.admit(group, pass.key, reply.is_stale()).await?;
         }
         Ok(reply)
+    }
+
+    /// Reads the log for a reader whom a relay or another node has let in.
+    pub(super) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Frame>, Problem> {
+        if !self.is_vouched() {
+            return Err(ProblemCode::Forbidden
+                .because("only a relay may send #catchUp; follow the group, or call getLog"));
+        }
+        self.check_route(&ask.group)?;
+        let limit = ask.limit.min(limits::LOG_ENTRIES);
+        self.reads.source.catch_up(CatchUp { limit, ..ask }).await
     }
 
     /// The number as of which the holder of `pass` may read `group`.

@@ -71,6 +71,7 @@ impl Reads {
             epoch: None,
             warrant: self.passes.warrant(),
             revoked: self.passes.revoked(),
+            node: None,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
@@ -24,9 +25,9 @@ use crate::bodies::Bodies;
 use crate::node::{Dialer, Node};
 use crate::upstream::Upstream;
 
-/// A frame from the log brings bodies only if it is this near the head. That covers readers who
-/// come from a server that died, who would otherwise all ask for the same bodies.
-const BODIES_BEHIND: Seq = 50_000;
+/// How long a replica is given to reach an entry that another has sent on, and how often it is looked at.
+const REACH_WAIT: Duration = Duration::from_secs(1);
+const REACH_PERIOD: Duration = Duration::from_millis(5);
 
 /// This node's replicas, and the other nodes for the rest.
 pub(crate) struct Replicas {
@@ -92,13 +93,7 @@ impl Replicas {
                 group,
             }));
         }
-        // The leader comes last: it has the most to do, and may not be in the placement yet.
-        let mut holders = self.node.replicas(shard);
-        holders.retain(|holder| Some(*holder) != route.leader);
-        // Nodes differ in which follower they prefer, so that one does not serve them all.
-        let turn = usize::from(self.node.id().0).checked_rem(holders.len());
-        holders.rotate_left(turn.unwrap_or(0));
-        holders.extend(route.leader);
+        let mut holders = self.holders(shard);
         holders.retain(|holder| *holder != self.node.id());
         if holders.is_empty() {
             return Err(ProblemCode::Unavailable
@@ -106,6 +101,23 @@ impl Replicas {
         }
         let upstreams = holders.into_iter().map(|holder| self.peer(holder));
         Ok(Place::Elsewhere(upstreams.collect()))
+    }
+
+    /// The nodes that hold `group`, best first, if this one has heard of it.
+    pub(super) fn holders_of(&self, group: &GroupId) -> Vec<NodeId> {
+        let shard = self.node.shard_of(group);
+        shard.map_or(Vec::new(), |shard| self.holders(shard))
+    }
+
+    fn holders(&self, shard: ShardId) -> Vec<NodeId> {
+        // The leader comes last: it has the most to do, and may not be in the placement yet.
+        let (mut holders, leader) = (self.node.replicas(shard), self.node.route(shard).leader);
+        holders.retain(|holder| Some(*holder) != leader);
+        // Nodes differ in which follower they prefer, so that one does not serve them all.
+        let turn = usize::from(self.node.id().0).checked_rem(holders.len());
+        holders.rotate_left(turn.unwrap_or(0));
+        holders.extend(leader);
+        holders
     }
 
     fn peer(&self, peer: NodeId) -> Arc<Upstream> {
@@ -249,6 +261,18 @@ impl Replica {
         self.read_now(|_, group| group.head().map_err(unreadable))
     }
 
+    /// Waits a little for entry `seq` to be applied.
+    pub(super) async fn reach(&self, seq: Seq) -> Result<(), Problem> {
+        let began = Instant::now();
+        while self.head()? < seq {
+            if began.elapsed() > REACH_WAIT {
+                return Err(unreadable("it is behind the others"));
+            }
+            tokio::time::sleep(REACH_PERIOD).await;
+        }
+        Ok(())
+    }
+
     /// Up to `limit` entries after `after`, with bodies. They are the newest and so in memory, and
     /// are read on this thread, where they never wait behind a read of the disk.
     pub(crate) fn newest(&self, after: Seq, limit: u32) -> Result<Unsealed, Problem> {
@@ -261,11 +285,12 @@ impl Replica {
         after: Seq,
         limit: u32,
         bodies: bool,
+        line: Line<'_>,
     ) -> Result<Option<Frame>, Problem> {
         let seal = move |replica: &Self, group: &_| {
             Ok(replica.seal(&replica.gather(group, after, limit, bodies)?))
         };
-        self.read(Line::Feeds, seal).await
+        self.read(line, seal).await
     }
 
     pub(crate) fn seal(&self, unsealed: &Unsealed) -> Option<Frame> {
@@ -281,7 +306,7 @@ impl Replica {
         bodies: bool,
     ) -> Result<Unsealed, Problem> {
         let (head, entries) = group.log(after, limit as usize).map_err(unreadable)?;
-        let bodies = match bodies && head.saturating_sub(after) <= BODIES_BEHIND {
+        let bodies = match bodies {
             true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries(), head),
             false => Vec::new(),
         };

@@ -10,8 +10,8 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use hearth_core::wire::{
-    Audience, ClientMessage, Ended, Follow, Head, Probe, Problem, ProblemCode, Reply, Request,
-    Response, ServerMessage,
+    Audience, CatchUp, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem,
+    ProblemCode, Range, Reply, Request, Response, ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
@@ -138,18 +138,49 @@ impl Session {
     }
 
     fn call(&mut self, Request { token, call, pass }: Request) {
-        let (caller, room) = (self.caller.clone(), self.room.clone());
-        let encode =
-            move |reply| Bytes::from(ServerMessage::Reply(Response { token, reply }).encode());
+        let caller = self.caller.clone();
+        self.answer(async move { caller.call(call, pass).await }, move |reply| {
+            let reply = reply.unwrap_or_else(Reply::Problem);
+            ServerMessage::Reply(Response { token, reply })
+        });
+    }
+
+    fn catch_up(&mut self, ask: CatchUp) {
+        let caller = self.caller.clone();
+        self.answer(async move { caller.catch_up(ask).await }, move |read| {
+            ServerMessage::Range(Range {
+                token: ask.token,
+                problem: read.as_ref().err().cloned(),
+                frame: read.unwrap_or_default(),
+            })
+        });
+    }
+
+    /// Sends the message that `wrap` makes of what `work` gives, or of why there is no room for that.
+    fn answer<T>(
+        &mut self,
+        work: impl Future<Output = Result<T, Problem>> + Send + 'static,
+        wrap: impl Fn(Result<T, Problem>) -> ServerMessage + Send + 'static,
+    ) {
+        let room = self.room.clone();
         let answer = async move {
-            let reply = caller.call(call, pass).await;
-            let message = encode(reply.unwrap_or_else(Reply::Problem));
+            let result = work.await;
+            let message = Bytes::from(wrap(result).encode());
             match make_room(room, message.len()) {
                 Ok(permit) => (message, Some(permit)),
-                Err(problem) => (encode(Reply::Problem(problem)), None),
+                Err(problem) => (wrap(Err(problem)).encode().into(), None),
             }
         };
         self.calls.spawn_on(answer, &self.caller.reads.send_threads);
+    }
+
+    /// Only a relay is told, since the answer shows whether a private group exists.
+    fn locate(&mut self, Locate { token, group }: Locate) {
+        let nodes = match self.caller.is_vouched() {
+            true => self.caller.reads.source.holders_of(&group),
+            false => Vec::new(),
+        };
+        self.say(ServerMessage::Replicas(Located { token, nodes }));
     }
 
     fn serve_relay(&mut self) {
@@ -197,6 +228,8 @@ impl Part for Session {
             ClientMessage::Unfollow(order) => self.unfollow(&order.group),
             ClientMessage::Probe(probe) => self.probe(probe),
             ClientMessage::Call(request) => self.call(*request),
+            ClientMessage::CatchUp(ask) => self.catch_up(ask),
+            ClientMessage::Locate(ask) => self.locate(ask),
             ClientMessage::Audience(audience) => self.report_audience(audience),
             ClientMessage::Vouch(pass) => match self.caller.vouch(*pass) {
                 Ok(true) => self.serve_relay(),

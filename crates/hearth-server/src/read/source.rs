@@ -2,20 +2,19 @@
 
 use std::sync::Arc;
 
-use hearth_core::wire::call::{GetLog, Method};
-use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
-use hearth_core::{Frame, GroupId, Seq};
+use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
+use hearth_core::{Frame, GroupId};
 
 use super::replica::{Replica, Replicas};
 use super::{Asker, Line};
-use crate::upstream::Upstream;
+use crate::upstream::{Lane, Routes, Upstream};
 
 /// Where this process gets what it serves.
 pub(crate) enum Source {
     /// From its own replicas, and from other nodes for the shards that it cannot answer for.
     Node(Arc<Replicas>),
-    /// From these servers, of which there is at least one.
-    Relay(Vec<Arc<Upstream>>),
+    /// From the servers that a relay was pointed at.
+    Relay(Arc<Routes>),
 }
 
 /// Who can answer for one group.
@@ -36,8 +35,16 @@ impl Place {
         match self {
             Self::Here(replica) => replica.answer(call, asker, line).await,
             Self::Elsewhere(upstreams) => {
-                let _under_way = line.upstream().await?;
-                ask_in_turn(&upstreams, call, asker).await
+                let (_under_way, call) = (line.upstream().await?, &call);
+                let ask = |upstream: Arc<Upstream>| async move {
+                    let reply = upstream.call(call.clone(), asker).await?;
+                    // It is passed on rather than wait for a better, but the next goes elsewhere.
+                    if reply.is_stale() {
+                        upstream.fault();
+                    }
+                    Ok(reply)
+                };
+                ask_in_turn(&upstreams, ask).await
             }
         }
     }
@@ -47,7 +54,7 @@ impl Source {
     pub(crate) async fn locate(&self, group: GroupId) -> Result<Place, Problem> {
         let mut place = match self {
             Self::Node(replicas) => replicas.locate(group).await?,
-            Self::Relay(upstreams) => Place::Elsewhere(upstreams.clone()),
+            Self::Relay(routes) => return Ok(Place::Elsewhere(routes.to(group))),
         };
         if let Place::Elsewhere(upstreams) = &mut place {
             Upstream::rank(upstreams);
@@ -58,6 +65,22 @@ impl Source {
     /// Whether this process is known to answer for `group` itself.
     pub(crate) fn is_here(&self, group: &GroupId) -> bool {
         matches!(self, Self::Node(replicas) if replicas.answers_for(group))
+    }
+
+    /// Whether a feed of `group` that takes frames from `upstream` could have them with a hop less.
+    pub(crate) fn has_nearer(&self, group: GroupId, upstream: &Upstream) -> bool {
+        match self {
+            Self::Node(replicas) => replicas.answers_for(&group),
+            Self::Relay(routes) => routes.has_nearer(group, upstream),
+        }
+    }
+
+    /// The numbers of the nodes that hold `group`, best first, if this is a node and knows.
+    pub(super) fn holders_of(&self, group: &GroupId) -> Vec<u16> {
+        match self {
+            Self::Node(replicas) => replicas.holders_of(group).iter().map(|it| it.0).collect(),
+            Self::Relay(_) => Vec::new(),
+        }
     }
 
     /// Answers a call that is within the limits. Access is judged where the state is.
@@ -72,7 +95,7 @@ impl Source {
                 let groups = Box::pin(super::listing::public_groups(replicas, list, line)).await;
                 return Ok(Reply::ListGroups(groups.into()));
             }
-            (Self::Relay(upstreams), Call::ListGroups(_)) => Place::Elsewhere(upstreams.clone()),
+            (Self::Relay(routes), Call::ListGroups(_)) => Place::Elsewhere(routes.to_any()),
             _ => {
                 self.locate(call.group().expect("any other call names one"))
                     .await?
@@ -81,55 +104,37 @@ impl Source {
         place.ask(call, asker, line).await
     }
 
-    /// The frame of up to `limit` entries after `after`, for a reader who is let in already. With
-    /// `bodies`, it has those that this process has at hand.
-    pub(crate) async fn frame(
-        &self,
-        group: GroupId,
-        after: Seq,
-        limit: u32,
-        bodies: bool,
-    ) -> Result<Option<Frame>, Problem> {
-        match self.locate(group).await? {
-            Place::Here(replica) => replica.frame(after, limit, bodies).await,
+    /// A frame for a reader who is let in already. It brings the same bodies however many servers
+    /// lie between that reader and the replica.
+    pub(crate) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Frame>, Problem> {
+        match self.locate(ask.group).await? {
+            Place::Here(replica) => {
+                replica.reach(ask.bodies_as_of.unwrap_or(0)).await?;
+                let (after, bodies) = (ask.after, ask.bodies_as_of.is_some());
+                replica.frame(after, ask.limit, bodies, Line::Behind).await
+            }
             Place::Elsewhere(upstreams) => {
-                let call = Call::GetLog(GetLog {
-                    group,
-                    after,
-                    limit: Some(limit),
-                    evidence: false,
-                });
-                let reply = ask_in_turn(&upstreams, call, &Asker::Operator).await?;
-                Ok(GetLog::output(reply)?.frame)
+                let ask = |upstream: Arc<Upstream>| async move {
+                    upstream.link(Lane::Behind).await?.catch_up(ask).await
+                };
+                ask_in_turn(&upstreams, ask).await
             }
         }
     }
 }
 
-/// The answer of the first upstream that has one. A stale answer is passed on rather than wait for
-/// a better, but the next call goes elsewhere.
-async fn ask_in_turn(
+/// The answer of the first upstream that has one.
+async fn ask_in_turn<T, F: Future<Output = Result<T, Problem>>>(
     upstreams: &[Arc<Upstream>],
-    call: Call,
-    asker: &Asker,
-) -> Result<Reply, Problem> {
-    let (last, others) = upstreams.split_last().expect("a place has an upstream");
-    let ask = async |upstream: &Upstream, call| {
-        let answer = upstream.call(call, asker).await;
-        if is_unavailable(&answer) || answer.as_ref().is_ok_and(Reply::is_stale) {
-            upstream.fault();
+    ask: impl Fn(Arc<Upstream>) -> F,
+) -> Result<T, Problem> {
+    let mut failure = None;
+    for upstream in upstreams {
+        match ask(upstream.clone()).await {
+            Err(problem) if problem.error == ProblemCode::Unavailable => failure = Some(problem),
+            answer => return answer,
         }
-        answer
-    };
-    for upstream in others {
-        let answer = ask(upstream, call.clone()).await;
-        if !is_unavailable(&answer) {
-            return answer;
-        }
+        upstream.fault();
     }
-    ask(last, call).await
-}
-
-fn is_unavailable(answer: &Result<Reply, Problem>) -> bool {
-    matches!(answer, Err(problem) if problem.error == ProblemCode::Unavailable)
+    Err(failure.expect("a place has an upstream"))
 }

@@ -1,9 +1,10 @@
 //! Whose read is done next.
 //!
 //! A read may wait for the disk, so it gets a thread, and that thread gives way to those that
-//! edits wait for. Only a few run at once. Feeds, relays and other clients each have a line of their
-//! own, and a client stands in its line once, however much it has asked for. So thousands who load
-//! their views at once take turns, and hold up neither writes nor live readers.
+//! edits wait for. Only a few run at once. Feeds, readers who are behind, relays and other clients
+//! each have a line of their own, and a client stands in its line once, however much it has asked
+//! for. So thousands who load their views at once take turns, and hold up neither writes nor live
+//! readers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +26,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// Who a read is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Line<'a> {
-    /// A feed or its readers, or the body cache.
+    /// A feed, or the body cache.
     Feeds,
+    /// A reader who has fallen out of a feed, here or downstream. It must not hold up that feed, or
+    /// wait for the calls that its own lateness causes.
+    Behind,
     /// A relay or another node, which has made its own clients take turns.
     Relays,
     /// A first view that one of those asks for. A storm brings so many that they must wait with
@@ -62,7 +66,7 @@ impl<'a> Line<'a> {
 /// A node's lines. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Turns {
-    lines: [Arc<Semaphore>; 3],
+    lines: [Arc<Semaphore>; 4],
     threads: Handle,
 }
 
@@ -83,6 +87,7 @@ impl Turns {
             Line::Feeds => &self.lines[0],
             Line::Relays => &self.lines[1],
             Line::Views | Line::Client(_) => &self.lines[2],
+            Line::Behind => &self.lines[3],
         };
         let wait = async {
             let share = line.share(CALLS_UPSTREAM).await?;
@@ -150,7 +155,7 @@ mod tests {
     async fn feeds_and_relays_do_not_wait_for_clients() {
         let turns = Turns::new(Handle::current());
         let _release = jam(&turns).await;
-        for line in [Line::Feeds, Line::Relays] {
+        for line in [Line::Feeds, Line::Behind, Line::Relays] {
             assert_eq!(turns.run(line, || 7).await, Ok(7));
         }
     }

@@ -53,7 +53,7 @@ struct RunArgs {
     /// Where clients connect.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7710")]
     listen: SocketAddr,
-    /// A node or another relay. Repeat it for each, in the order to try them.
+    /// A node or another relay. Repeat it for each, in the order to try them. Those that hold a group go first.
     #[arg(long = "upstream", value_name = "URL", required = true)]
     upstreams: Vec<Address>,
     /// Trusts only this PEM file's certificates for wss:// upstreams, and not the system's.

@@ -27,7 +27,7 @@ use tokio_websockets::Message;
 use crate::api::xrpc::{Failure, input};
 use crate::api::{Outgoing, Part};
 use crate::read::Caller;
-use crate::upstream::Upstream;
+use crate::upstream::{Routes, Upstream};
 
 /// The client is not read while this many bytes wait to go upstream.
 const UNSENT_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
@@ -38,7 +38,7 @@ const QUICK_PASSES: usize = 16;
 /// How long a plain XRPC submission waits for its answers.
 const SUBMIT_WAIT: Duration = Duration::from_secs(30);
 
-type Upstreams = Arc<[Arc<Upstream>]>;
+type Upstreams = Arc<Routes>;
 
 /// The writing half of one client's connection.
 pub(super) struct Forwarder {
@@ -142,9 +142,8 @@ struct Pipe {
 
 impl Pipe {
     async fn open(upstreams: Upstreams) -> Result<Self, Problem> {
-        let (mut upstreams, mut failure) = (upstreams.to_vec(), None);
-        Upstream::rank(&mut upstreams);
-        for upstream in upstreams {
+        let mut failure = None;
+        for upstream in upstreams.to_any() {
             match upstream.connect().await {
                 Err(problem) => failure = Some(problem),
                 Ok((socket, operator)) => {

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::api::{Outgoing, Part};
-use crate::upstream::{Lane, Upstream};
+use crate::upstream::{Lane, Routes, Upstream};
 
 /// How often the epoch is asked for.
 const GREETING_PERIOD: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ type Reach = (u32, u32, Seq);
 /// What a relay knows of the host's epoch, and has been shown by its readers.
 pub(super) struct Lookout {
     host: PublicKey,
-    upstreams: Arc<[Arc<Upstream>]>,
+    upstreams: Arc<Routes>,
     /// Zero until it is known.
     epoch: AtomicU32,
     /// Genuine headers that wait to go upstream.
@@ -39,7 +39,7 @@ pub(super) struct Lookout {
 
 impl Lookout {
     /// It must be called inside the runtime that is to serve.
-    pub(super) fn start(host: PublicKey, upstreams: Arc<[Arc<Upstream>]>) -> Arc<Self> {
+    pub(super) fn start(host: PublicKey, upstreams: Arc<Routes>) -> Arc<Self> {
         let lookout = Arc::new(Self {
             host,
             upstreams,
@@ -49,6 +49,9 @@ impl Lookout {
         });
         tokio::spawn(lookout.clone().keep_greeting());
         tokio::spawn(lookout.clone().keep_passing_on());
+        for upstream in lookout.upstreams.to_any() {
+            tokio::spawn(keep_in_touch(upstream));
+        }
         lookout
     }
 
@@ -57,9 +60,7 @@ impl Lookout {
     }
 
     fn best_upstream(&self) -> Arc<Upstream> {
-        let mut upstreams = self.upstreams.to_vec();
-        Upstream::rank(&mut upstreams);
-        upstreams.swap_remove(0)
+        self.upstreams.to_any().swap_remove(0)
     }
 
     async fn keep_greeting(self: Arc<Self>) {
@@ -103,6 +104,16 @@ impl Lookout {
             self.shown.notify_one();
         }
         Some(())
+    }
+}
+
+/// Greets `upstream` whenever it is not known to be there, which also tells which node it is.
+async fn keep_in_touch(upstream: Arc<Upstream>) {
+    loop {
+        if !upstream.has_greeted() {
+            upstream.greet().await.ok();
+        }
+        sleep(GREETING_PERIOD).await;
     }
 }
 

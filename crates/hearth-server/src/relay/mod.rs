@@ -26,7 +26,7 @@ use crate::Tls;
 use crate::api::{Limits, Listener, Part, Service};
 use crate::feed::SendThreads;
 use crate::read::{self, Caller, Origin, Reads, Session, Source};
-use crate::upstream::Upstream;
+use crate::upstream::{Routes, Upstream};
 
 /// The backlog edits that a client may send before the node behind the relay has said how many.
 const FIRST_CREDIT: u32 = 64;
@@ -67,7 +67,7 @@ impl Relay {
         let (network, passes) = (&config.upstreams, config.credentials.passes());
         ensure!(!network.servers().is_empty(), "a relay needs an upstream");
         let upstream = |address| Upstream::new(address, network.clone(), passes.clone());
-        let upstreams: Vec<_> = network.servers().iter().cloned().map(upstream).collect();
+        let routes = Routes::new(network.servers().iter().cloned().map(upstream).collect());
 
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let mut relay = Self {
@@ -78,13 +78,12 @@ impl Relay {
         let runtime = builder.thread_name("relay").enable_all().build()?;
         let runtime = relay.runtime.insert(runtime).handle().clone();
         let _entered = runtime.enter();
-        let lookout = Lookout::start(passes.host(), upstreams.clone().into());
+        let lookout = Lookout::start(passes.host(), routes.clone());
         let reads = Reads::new(
             passes,
-            Source::Relay(upstreams.clone()),
+            Source::Relay(routes.clone()),
             &relay.send_threads,
         );
-        let upstreams = upstreams.into();
         // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
         let clients = relay.send_threads.handle().clone();
         let _entered = clients.enter();
@@ -97,7 +96,7 @@ impl Relay {
         relay.address = listener.address()?;
         clients.spawn(listener.serve(Arc::new(Front {
             reads,
-            upstreams,
+            routes,
             lookout,
         })));
         Ok(relay)
@@ -120,7 +119,7 @@ impl Drop for Relay {
 /// What a relay's clients are served by.
 struct Front {
     reads: Arc<Reads>,
-    upstreams: Arc<[Arc<Upstream>]>,
+    routes: Arc<Routes>,
     lookout: Arc<Lookout>,
 }
 
@@ -134,7 +133,7 @@ impl Service for Front {
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
-        let forwarder = Forwarder::new(caller.clone(), self.upstreams.clone());
+        let forwarder = Forwarder::new(caller.clone(), self.routes.clone());
         vec![
             Box::new(forwarder),
             Box::new(Session::new(caller)),
@@ -143,6 +142,6 @@ impl Service for Front {
     }
 
     fn routes(&self) -> Router {
-        read::xrpc::routes(self.reads.clone()).merge(forward::routes(self.upstreams.clone()))
+        read::xrpc::routes(self.reads.clone()).merge(forward::routes(self.routes.clone()))
     }
 }

@@ -8,10 +8,10 @@ use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::WebSocket;
 use hearth_core::wire::{
-    Audience, Beat, Call, ClientMessage, Follow, Pass, Probe, Problem, ProblemCode, Reply, Request,
-    ServerMessage, Unfollow,
+    Audience, Beat, Call, CatchUp, ClientMessage, Follow, Locate, Pass, Probe, Problem,
+    ProblemCode, Reply, Request, ServerMessage, Unfollow,
 };
-use hearth_core::{FrameHeader, GroupId, Seq, Signed};
+use hearth_core::{Frame, FrameHeader, GroupId, Seq, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -77,6 +77,24 @@ impl Link {
                 reply => Ok(reply),
             },
             _ => Err(lost()),
+        }
+    }
+
+    /// A frame for a reader who is let in already.
+    pub(crate) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Frame>, Problem> {
+        let question = |token| ClientMessage::CatchUp(CatchUp { token, ..ask });
+        match self.ask(question, CALL_WAIT).await {
+            Some(ServerMessage::Range(range)) => range.problem.map_or(Ok(range.frame), Err),
+            _ => Err(lost()),
+        }
+    }
+
+    /// The numbers of the nodes that hold `group`, best first.
+    pub(super) async fn locate(&self, group: GroupId) -> Option<Vec<u16>> {
+        let question = |token| ClientMessage::Locate(Locate { token, group });
+        match self.ask(question, SILENCE).await? {
+            ServerMessage::Replicas(located) => Some(located.nodes),
+            _ => None,
         }
     }
 
@@ -240,6 +258,8 @@ async fn deliver(message: ServerMessage, waiting: &Mutex<Waiting>) -> anyhow::Re
     let group = match &message {
         ServerMessage::Reply(response) => return answer(response.token, message),
         ServerMessage::Head(head) => return answer(head.token, message),
+        ServerMessage::Range(range) => return answer(range.token, message),
+        ServerMessage::Replicas(located) => return answer(located.token, message),
         ServerMessage::Frame(frame) => frame.header.unverified()?.group,
         ServerMessage::Checkpoint(signed) => signed.unverified()?.group,
         ServerMessage::Ended(ended) => ended.group,

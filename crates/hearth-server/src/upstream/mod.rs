@@ -5,6 +5,7 @@
 //! pass. So a relay cannot tell a node from another relay, and relays chain.
 
 mod link;
+mod routes;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 pub(crate) use self::link::Link;
+pub(crate) use self::routes::Routes;
 use crate::read::{Asker, Passes, patiently};
 
 /// How long connecting and the greeting may take.
@@ -31,12 +33,14 @@ const QUIET_LOG: Duration = Duration::from_secs(10);
 const VIEWS_AT_ONCE: usize = 16;
 
 /// Frames and calls have a connection each, so that a long reply never delays a live frame. First
-/// views have a third, since they are long and come by the thousand.
+/// views have a third, since they are long and come by the thousand. Readers who are behind have a
+/// fourth, so that nothing else can keep them there.
 #[derive(Clone, Copy)]
 pub(crate) enum Lane {
     Frames,
     Calls,
     Views,
+    Behind,
 }
 
 /// One server to read from. It is connected to when first needed.
@@ -44,10 +48,12 @@ pub(crate) struct Upstream {
     address: Address,
     network: Network,
     passes: Passes,
-    lanes: [tokio::sync::Mutex<Slot>; 3],
+    lanes: [tokio::sync::Mutex<Slot>; 4],
     views: Semaphore,
     /// When it last failed, or answered that it could not confirm its state.
     faulted: Mutex<Option<Instant>>,
+    /// If its last greeting came, the node that this named, or none if it is a relay.
+    greeted: Mutex<Option<Option<u16>>>,
 }
 
 #[derive(Default)]
@@ -67,6 +73,7 @@ impl Upstream {
             lanes: Default::default(),
             views: Semaphore::new(VIEWS_AT_ONCE),
             faulted: Mutex::new(None),
+            greeted: Mutex::new(None),
         })
     }
 
@@ -81,6 +88,11 @@ impl Upstream {
         *self.faulted.lock() = Some(Instant::now());
     }
 
+    /// Whether the last attempt to connect worked.
+    pub(crate) fn has_greeted(&self) -> bool {
+        self.greeted.lock().is_some()
+    }
+
     /// A connection of the caller's own, and the operator's pass for it.
     pub(crate) async fn connect(&self) -> Result<(WebSocket, Pass), Problem> {
         let (socket, hello) = self.greet().await?;
@@ -89,7 +101,12 @@ impl Upstream {
 
     /// A new connection, and the greeting that came on it.
     pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
-        let cause = match timeout(DIAL_WAIT, self.dial()).await {
+        let dialled = timeout(DIAL_WAIT, self.dial()).await;
+        *self.greeted.lock() = match &dialled {
+            Ok(Ok((_, hello))) => Some(hello.node),
+            _ => None,
+        };
+        let cause = match dialled {
             Ok(Ok(connection)) => return Ok(connection),
             Ok(Err(error)) => error.to_string(),
             Err(_) => "it did not answer in time".into(),

@@ -6,9 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use hearth_client::{Config, Connection, Event, Following, Network};
 use hearth_core::wire::call::Body;
-use hearth_core::wire::{ClientMessage, Hold, ProblemCode, ServerMessage, Submit, Supply};
-use hearth_core::{Action, PostUri};
+use hearth_core::wire::{
+    CatchUp, ClientMessage, Hold, Locate, ProblemCode, ServerMessage, Submit, Supply,
+};
+use hearth_core::{Action, Device, Did, Hash, PostUri, SecretKey};
 use hearth_server::relay::{Relay, RelayConfig, RelayCredentials};
+use serde_json::from_value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -17,7 +20,7 @@ use tokio::time::timeout;
 use crate::calls::newest;
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
-use crate::support::{Cluster, DEADLINE, eventually, http};
+use crate::support::{Client, Cluster, DEADLINE, eventually, http};
 
 fn network(addresses: &[SocketAddr]) -> Network {
     let addresses = addresses.iter().map(|it| it.to_string().parse().unwrap());
@@ -35,6 +38,17 @@ impl Cluster {
             limits: Default::default(),
         };
         Relay::start(config).unwrap()
+    }
+
+    /// The key in a relay's credentials.
+    fn operator(&self) -> Device {
+        let file = RelayCredentials::issue(&self.folder.path().join("authority")).unwrap();
+        let file = serde_json::to_value(file).unwrap();
+        Device {
+            author: Did::of(&from_value(file["host"].clone()).unwrap()),
+            key: SecretKey::from_seed(&from_value::<Hash>(file["seed"].clone()).unwrap().0),
+            grant: from_value(file["grant"].clone()).unwrap(),
+        }
     }
 }
 
@@ -105,6 +119,85 @@ async fn a_chain_carries_frames_bodies_checkpoints_probes_and_calls() {
     assert_eq!(reader.bodies[&seq], b"low tide at six");
     let page = reader.client.call(newest(group), None).await.unwrap();
     assert_eq!((page.seq, page.stale), (seq, false));
+}
+
+#[tokio::test]
+async fn a_reader_who_is_behind_gets_bodies_in_its_frames_however_far_the_replica_is() {
+    let (cluster, mut writer, owner, group) = founded(4).await;
+    let (holders, others) = cluster.holders(group).await;
+    let (_, kept) = writer.post(&owner, group, b"kept").await;
+    let (post, _) = writer.post(&owner, group, b"regretted").await;
+    let (_, last) = writer.act(&owner, group, Action::Retract { post }).await;
+    for holder in holders {
+        let mut client = cluster.connect(holder).await;
+        let page = async || client.call(newest(group), None).await.ok()?.posts[0].body.clone();
+        eventually("each replica has the body", page).await;
+    }
+    // Nobody has followed the group, so no feed holds those entries.
+    let near = cluster.relay(&[cluster.address(others[0])]);
+    let far = cluster.relay(&[near.address()]);
+    for address in [cluster.address(others[0]), near.address(), far.address()] {
+        let mut reader = Reader::start(address, after(group, 0)).await;
+        reader.reach(last).await;
+        assert_eq!(reader.bodies, [(kept, b"kept".to_vec())].into());
+    }
+}
+
+#[tokio::test]
+async fn only_a_relay_may_catch_up_or_locate_and_never_on_a_replica_that_is_behind_it() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let (_, seq) = writer.post(&owner, group, b"hello").await;
+    let (token, group) = (1, group.id);
+    let catch_up = async |client: &mut Client, as_of| {
+        let ask = CatchUp {
+            token,
+            group,
+            after: 0,
+            limit: 10,
+            bodies_as_of: Some(as_of),
+        };
+        client.send(ClientMessage::CatchUp(ask)).await;
+        let Some(ServerMessage::Range(range)) = client.receive().await else {
+            panic!("no range came");
+        };
+        (range.frame.is_some(), range.problem.map(|it| it.error))
+    };
+    let refused = catch_up(&mut writer, seq).await;
+    assert_eq!(refused, (false, Some(ProblemCode::Forbidden)));
+    writer.send(ClientMessage::Locate(Locate { token, group })).await;
+    let located = writer.receive().await;
+    assert!(matches!(located, Some(ServerMessage::Replicas(it)) if it.nodes.is_empty()));
+
+    let pass = writer.pass(&cluster.operator());
+    writer.send(ClientMessage::Vouch(pass.into())).await;
+    assert_eq!(catch_up(&mut writer, seq).await, (true, None));
+    let ahead = catch_up(&mut writer, seq + 1).await;
+    assert_eq!(ahead, (false, Some(ProblemCode::Unavailable)));
+}
+
+#[tokio::test]
+async fn a_relay_reads_a_group_from_a_node_that_holds_it() {
+    let (mut cluster, _, owner, group) = founded(4).await;
+    let (holders, others) = cluster.holders(group).await;
+    let wire = Wire::to(cluster.address(others[0])).await;
+    let rest = holders.iter().map(|node| cluster.address(*node));
+    let relay = cluster.relay(&Vec::from_iter([wire.address].into_iter().chain(rest)));
+    let mut writer = cluster.connect(others[0]).await;
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    let mut bypasses_the_wire = async || {
+        let before_bytes = wire.down_bytes.load(Relaxed);
+        let (_, seq) = writer.post(&owner, group, &[7; 60_000]).await;
+        reader.reach(seq).await;
+        let has_body = reader.bodies.contains_key(&seq);
+        (has_body && wire.down_bytes.load(Relaxed) - before_bytes < 60_000).then_some(())
+    };
+    eventually("frames come from a replica", &mut bypasses_the_wire).await;
+    for holder in holders {
+        cluster.kill(holder);
+        eventually("they come from another", &mut bypasses_the_wire).await;
+        cluster.start_node(holder);
+        cluster.ready().await;
+    }
 }
 
 #[tokio::test]

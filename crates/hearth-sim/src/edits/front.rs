@@ -57,6 +57,7 @@ impl Front {
             epoch: None,
             warrant: None,
             revoked: Vec::new(),
+            node: None,
         };
         Self {
             node,

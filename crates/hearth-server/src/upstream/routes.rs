@@ -1,0 +1,107 @@
+//! Which of a relay's upstreams to use for a group.
+//!
+//! Any node serves any group, but one that does not hold it has to fetch every frame itself. And one
+//! connection cannot carry all that a large cluster saves in a storm. So a relay asks which nodes
+//! hold each group that it reads, and goes to one of those if it was pointed at it. Nothing waits
+//! for the answer, and a wrong one costs only that hop.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hearth_core::GroupId;
+use parking_lot::Mutex;
+
+use super::{Lane, Upstream};
+
+/// How long an answer is used before the question is asked again.
+const ANSWER_LASTS: Duration = Duration::from_secs(10);
+/// How long a node that failed is no better than one that lacks the group.
+const FAULT_LASTS: Duration = Duration::from_secs(10);
+/// The most groups that are remembered. Past that all are forgotten, and asked about again.
+const GROUPS: usize = 1 << 17;
+
+/// A relay's upstreams, of which there is at least one, and what it knows of their groups.
+pub(crate) struct Routes {
+    upstreams: Vec<Arc<Upstream>>,
+    groups: Mutex<HashMap<GroupId, Holders>>,
+}
+
+#[derive(Default)]
+struct Holders {
+    /// The nodes' numbers, best first.
+    nodes: Vec<u16>,
+    asked: Option<Instant>,
+}
+
+impl Routes {
+    pub(crate) fn new(upstreams: Vec<Arc<Upstream>>) -> Arc<Self> {
+        Arc::new(Self {
+            upstreams,
+            groups: Mutex::default(),
+        })
+    }
+
+    /// Every upstream, best first.
+    pub(crate) fn to_any(&self) -> Vec<Arc<Upstream>> {
+        let mut upstreams = self.upstreams.clone();
+        Upstream::rank(&mut upstreams);
+        upstreams
+    }
+
+    /// The same for reading `group`. The best of all keeps its place if it holds the group.
+    pub(crate) fn to(self: &Arc<Self>, group: GroupId) -> Vec<Arc<Upstream>> {
+        let (mut upstreams, nodes) = (self.to_any(), self.holders(group));
+        let best = upstreams[0].clone();
+        upstreams.sort_by_cached_key(|upstream| match upstream.place_among(&nodes) {
+            Some(place) if !upstream.has_lately_failed() => {
+                let is_other = !Arc::ptr_eq(upstream, &best);
+                (false, Some((is_other, *upstream.faulted.lock(), place)))
+            }
+            _ => (true, None),
+        });
+        upstreams
+    }
+
+    /// Whether `upstream` lacks `group`, and the one to use for it has it.
+    pub(crate) fn has_nearer(self: &Arc<Self>, group: GroupId, upstream: &Upstream) -> bool {
+        let nodes = self.holders(group);
+        let holds = |upstream: &Upstream| upstream.place_among(&nodes).is_some();
+        !holds(upstream) && holds(&self.to(group)[0])
+    }
+
+    /// The last answer about `group`. The question is asked again if that is due.
+    fn holders(self: &Arc<Self>, group: GroupId) -> Vec<u16> {
+        if self.upstreams.len() == 1 {
+            return Vec::new();
+        }
+        let mut groups = self.groups.lock();
+        if groups.len() >= GROUPS {
+            groups.clear();
+        }
+        let known = groups.entry(group).or_default();
+        if known.asked.is_none_or(|at| at.elapsed() > ANSWER_LASTS) {
+            known.asked = Some(Instant::now());
+            tokio::spawn(self.clone().ask(group));
+        }
+        known.nodes.clone()
+    }
+
+    async fn ask(self: Arc<Self>, group: GroupId) -> Option<()> {
+        let link = self.to_any()[0].link(Lane::Calls).await.ok()?;
+        let nodes = link.locate(group).await?;
+        self.groups.lock().get_mut(&group)?.nodes = nodes;
+        Some(())
+    }
+}
+
+impl Upstream {
+    fn place_among(&self, nodes: &[u16]) -> Option<usize> {
+        let own = self.greeted.lock().flatten()?;
+        nodes.iter().position(|node| *node == own)
+    }
+
+    fn has_lately_failed(&self) -> bool {
+        (self.faulted.lock()).is_some_and(|at| at.elapsed() < FAULT_LASTS)
+    }
+}
