@@ -80,6 +80,27 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<(ShardId, Placement)
     board.moves.into_iter().map(next).collect()
 }
 
+/// Whether no shard or lead is moving, or is due to. A surge only puts moves off.
+pub fn is_at_rest(
+    catalog: &Catalog,
+    outlook: &Outlook,
+    leader_of: impl Fn(ShardId) -> Option<NodeId>,
+) -> bool {
+    let is_in_place = |(shard, placement): (&ShardId, &Placement)| {
+        let preferred = placement.nodes[0];
+        let could_lead = outlook.nodes.get(&preferred) == Some(&Health::Up);
+        outlook.shards.get(shard).is_some_and(|it| it.settled)
+            && (!could_lead || leader_of(*shard) == Some(preferred))
+    };
+    let later = Outlook {
+        surge: false,
+        ..outlook.clone()
+    };
+    !catalog.placements.is_empty()
+        && catalog.placements.iter().all(is_in_place)
+        && balance(catalog, &later).is_empty()
+}
+
 /// What one node has, with the moves so far.
 #[derive(Clone, Copy, Default)]
 struct Share {

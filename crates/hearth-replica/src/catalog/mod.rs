@@ -14,7 +14,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use balance::{Health, Outlook, Progress, balance};
+pub use balance::{Health, Outlook, Progress, balance, is_at_rest};
 use hearth_core::GroupId;
 use hearth_store::ShardId;
 pub use heritage::Heritage;

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 use hearth_core::wire::ProblemCode;
-use hearth_replica::catalog::{Amendment, Catalog, Duty, Health, NodeInfo, Policy, balance};
+use hearth_replica::catalog::{Amendment, Catalog, Duty, Health, NodeInfo, Policy, is_at_rest};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ pub(crate) struct Overview {
     pub(super) moving: usize,
     /// The shards that have fewer voters up than the policy asks for.
     pub(super) short: usize,
-    /// Whether nothing moves, or is about to.
+    /// Whether no shard or lead moves, or is due to.
     pub(super) at_rest: bool,
 }
 
@@ -96,7 +96,7 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         leaderless: shards - census.leaders.len(),
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),
-        at_rest: shards > 0 && census.settled() == shards && balance(catalog, outlook).is_empty(),
+        at_rest: is_at_rest(catalog, outlook, |shard| Some(census.leaders.get(&shard)?.1)),
     })
 }
 

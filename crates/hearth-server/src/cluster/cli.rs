@@ -227,7 +227,7 @@ fn troubles(overview: &Overview) -> String {
         .collect();
     match counts.is_empty() {
         true if overview.at_rest => "All shards are in place.".into(),
-        true => "Shards are about to move.".into(),
+        true => "Shards or their leads are due to move.".into(),
         false => format!("Shards: {}.", counts.join(", ")),
     }
 }

@@ -162,6 +162,25 @@ fn evening_out_waits_for_a_failover_or_a_surge_to_end() {
 }
 
 #[test]
+fn a_cluster_is_not_at_rest_while_a_surge_puts_moves_off_or_a_lead_has_yet_to_return() {
+    let rests = |world: &World, usurper: Option<NodeId>| {
+        let preferred = |shard| world.catalog.placements()[&shard].nodes[0];
+        let leader_of = |shard| Some(preferred(shard)).filter(|it| it.0 != 2).or(usurper);
+        is_at_rest(&world.catalog, &world.outlook, leader_of)
+    };
+    let (mut world, back) = (World::new(&[""; 3], 3), Some(NodeId(2)));
+    world.outlook.surge = true;
+    assert!(rests(&world, back));
+    world.join("");
+    assert!(world.is_still() && !rests(&world, back));
+    world.outlook.surge = false;
+    world.settle();
+    assert!(rests(&world, back) && !rests(&world, Some(NodeId(1))));
+    world.outlook.nodes.insert(NodeId(2), Health::Away(3));
+    assert!(rests(&world, Some(NodeId(1))));
+}
+
+#[test]
 fn one_node_grows_to_three_replicas_only_when_there_are_three_nodes() {
     let mut world = World::new(&[""], 1);
     world.join("");
