@@ -96,7 +96,9 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         leaderless: shards - census.leaders.len(),
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),
-        at_rest: is_at_rest(catalog, outlook, |shard| Some(census.leaders.get(&shard)?.1)),
+        at_rest: is_at_rest(catalog, outlook, |shard| {
+            Some(census.leaders.get(&shard)?.1)
+        }),
     })
 }
 

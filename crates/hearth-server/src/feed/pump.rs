@@ -186,7 +186,11 @@ impl Pump<'_> {
                     let count = behind.min(FRAME_ENTRIES.into());
                     self.newest_frame(&replica, count as u32).await?
                 }
-                _ => replica.frame(before, FRAME_ENTRIES, true, Line::Feeds).await?,
+                _ => {
+                    replica
+                        .frame(before, FRAME_ENTRIES, true, Line::Feeds)
+                        .await?
+                }
             };
             self.publish(Vec::from_iter(frame), checkpoint)?;
             if self.head < head {

@@ -79,11 +79,7 @@ impl Relay {
         let runtime = relay.runtime.insert(runtime).handle().clone();
         let _entered = runtime.enter();
         let lookout = Lookout::start(passes.host(), routes.clone());
-        let reads = Reads::new(
-            passes,
-            Source::Relay(routes.clone()),
-            &relay.send_threads,
-        );
+        let reads = Reads::new(passes, Source::Relay(routes.clone()), &relay.send_threads);
         // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
         let clients = relay.send_threads.handle().clone();
         let _entered = clients.enter();

@@ -130,7 +130,11 @@ async fn a_reader_who_is_behind_gets_bodies_in_its_frames_however_far_the_replic
     let (_, last) = writer.act(&owner, group, Action::Retract { post }).await;
     for holder in holders {
         let mut client = cluster.connect(holder).await;
-        let page = async || client.call(newest(group), None).await.ok()?.posts[0].body.clone();
+        let page = async || {
+            client.call(newest(group), None).await.ok()?.posts[0]
+                .body
+                .clone()
+        };
         eventually("each replica has the body", page).await;
     }
     // Nobody has followed the group, so no feed holds those entries.
@@ -164,7 +168,9 @@ async fn only_a_relay_may_catch_up_or_locate_and_never_on_a_replica_that_is_behi
     };
     let refused = catch_up(&mut writer, seq).await;
     assert_eq!(refused, (false, Some(ProblemCode::Forbidden)));
-    writer.send(ClientMessage::Locate(Locate { token, group })).await;
+    writer
+        .send(ClientMessage::Locate(Locate { token, group }))
+        .await;
     let located = writer.receive().await;
     assert!(matches!(located, Some(ServerMessage::Replicas(it)) if it.nodes.is_empty()));
 
