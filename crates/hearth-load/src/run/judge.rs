@@ -182,7 +182,7 @@ impl Run<'_> {
             cluster.wait_until_ready(RECOVERY_LIMIT)?;
         }
         let age = clock::seconds(self.report.loading_s) + self.clock.now() - played.zero;
-        let drift = if self.options.listen.is_some() {
+        let drift = if self.options.outside.listen.is_some() {
             age / DRIFT_PARTS
         } else {
             0

@@ -53,19 +53,19 @@ const WORLD_FILE: &str = "world";
 pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let mut workload = Workload::read(&options.file)?;
     workload.seed = options.seed.unwrap_or(workload.seed);
-    let copies = if options.scale {
+    let copies = if options.outside.scale {
         workload.scale.copies as usize
     } else {
         1
     };
-    let workload = if options.scale {
+    let workload = if options.outside.scale {
         workload.scaled()
     } else {
         workload
     };
     let began = Instant::now();
     let mut run = Run::open(workload, options, abandoned)?;
-    let own = match options.copy.zip(options.meet.as_ref()) {
+    let own = match options.outside.copy.zip(options.outside.meet.as_ref()) {
         Some((number, address)) => {
             let copy = number.get() - 1;
             ensure!(copy < copies, "the workload has only {copies} copies");
@@ -90,7 +90,7 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     run.judge(&copies, &played)?;
     run.keep(copies)?;
     run.report.conclude();
-    if options.copy.is_some() {
+    if options.outside.copy.is_some() {
         let outcomes = run.meeting.pool(run.report.outcome());
         run.report.include(outcomes);
     }
@@ -129,7 +129,7 @@ struct Played {
 impl<'a> Run<'a> {
     fn open(workload: Workload, options: &'a Options, abandoned: &'a AtomicBool) -> Result<Self> {
         let programs = Programs::find(options)?;
-        let own_cluster = options.nodes.is_empty();
+        let own_cluster = options.outside.nodes.is_empty();
         let available = if own_cluster {
             cores::available()
         } else {
@@ -157,13 +157,14 @@ impl<'a> Run<'a> {
             ),
             None => {
                 let roots = options
+                    .outside
                     .roots
                     .as_ref()
                     .map(std::fs::read_to_string)
                     .transpose();
                 (
-                    options.nodes.clone(),
-                    options.relays.clone(),
+                    options.outside.nodes.clone(),
+                    options.outside.relays.clone(),
                     roots.context("cannot read --roots")?,
                 )
             }
@@ -192,7 +193,7 @@ impl<'a> Run<'a> {
             clock_error: 0,
             tool_cores: cores.tool_count(),
             report,
-            office: Office::open(options.listen)?,
+            office: Office::open(options.outside.listen)?,
             meeting: Meeting::Chair(Vec::new()),
             locator: Locator::new(options, roots.as_deref())?,
             cluster,
@@ -207,7 +208,7 @@ impl<'a> Run<'a> {
     /// Finds and briefs the workers of each copy.
     fn staff(&mut self, own: Range<usize>) -> Result<Vec<Copy<'a>>> {
         let copies = own.len();
-        let mut staffing = match self.options.workers {
+        let mut staffing = match self.options.outside.workers {
             Some(workers) if workers < copies || workers % copies != 0 => {
                 bail!("--workers must be a multiple of the {copies} copies")
             }
@@ -219,7 +220,7 @@ impl<'a> Run<'a> {
             .kept
             .as_ref()
             .map_or(staffing.homes, |kept| kept.home_workers);
-        match self.options.listen {
+        match self.options.outside.listen {
             Some(address) => eprintln!(
                 "waiting for {} workers at {address}",
                 staffing.total() * copies
@@ -298,7 +299,7 @@ impl<'a> Run<'a> {
         }
         // Checking reads every log, which would weigh on copies that are still being timed.
         self.meeting.pool(());
-        if let Some(file) = &self.options.outages {
+        if let Some(file) = &self.options.outside.outages {
             match outside::outages(file, self.clock) {
                 Ok(outages) => faults.outages = outages,
                 Err(error) => {

@@ -26,79 +26,51 @@ pub struct Options {
     /// The `hearth` program [default: the one beside this program]
     #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
     pub hearth: Option<PathBuf>,
+    /// A cluster or workers that the tool does not start.
+    #[command(flatten)]
+    pub outside: Outside,
+}
 
+/// The options for a run on several machines.
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "On other machines")]
+pub struct Outside {
     /// Uses a cluster that is running already. Give each node's ws:// or wss:// address.
-    #[arg(
-        long = "node",
-        value_name = "URL",
-        value_delimiter = ',',
-        help_heading = "On other machines"
-    )]
+    #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     pub nodes: Vec<String>,
     /// That cluster's relays, which readers then use.
     #[arg(
         long = "relay",
         value_name = "URL",
         value_delimiter = ',',
-        requires = "nodes",
-        help_heading = "On other machines"
+        requires = "nodes"
     )]
     pub relays: Vec<String>,
     /// The PEM certificates to trust for that cluster [default: the system's]
-    #[arg(
-        long,
-        value_name = "FILE",
-        requires = "nodes",
-        help_heading = "On other machines"
-    )]
+    #[arg(long, value_name = "FILE", requires = "nodes")]
     pub roots: Option<PathBuf>,
     /// Applies the workload's `scale`.
-    #[arg(long, requires = "nodes", help_heading = "On other machines")]
+    #[arg(long, requires = "nodes")]
     pub scale: bool,
     /// Runs only this copy of the scaled workload, from 1. Other machines run the others.
-    #[arg(long, value_name = "N", requires_all = ["scale", "meet"], help_heading = "On other machines")]
+    #[arg(long, value_name = "N", requires_all = ["scale", "meet"])]
     pub copy: Option<std::num::NonZeroUsize>,
     /// Where copy 1 listens for the other copies.
-    #[arg(
-        long,
-        value_name = "HOST:PORT",
-        requires = "copy",
-        help_heading = "On other machines"
-    )]
+    #[arg(long, value_name = "HOST:PORT", requires = "copy")]
     pub meet: Option<String>,
     /// Any node's admin port. Logs are then read from each group's replicas, not through every node.
-    #[arg(
-        long,
-        value_name = "URL",
-        requires = "nodes",
-        help_heading = "On other machines"
-    )]
+    #[arg(long, value_name = "URL", requires = "nodes")]
     pub admin: Option<String>,
     /// A copy of that node's credentials/admin.token.
-    #[arg(long, value_name = "FILE", requires_all = ["admin", "roots"], help_heading = "On other machines")]
+    #[arg(long, value_name = "FILE", requires_all = ["admin", "roots"])]
     pub token_file: Option<PathBuf>,
     /// When you left no group a majority: lines of two Unix times. It is read after the timed part.
-    #[arg(
-        long,
-        value_name = "FILE",
-        requires = "nodes",
-        help_heading = "On other machines"
-    )]
+    #[arg(long, value_name = "FILE", requires = "nodes")]
     pub outages: Option<PathBuf>,
     /// Waits here for `hearth-load worker` processes, instead of starting its own.
-    #[arg(
-        long,
-        value_name = "IP:PORT",
-        requires = "workers",
-        help_heading = "On other machines"
-    )]
+    #[arg(long, value_name = "IP:PORT", requires = "workers")]
     pub listen: Option<SocketAddr>,
     /// How many workers to wait for.
-    #[arg(
-        long,
-        value_name = "N",
-        requires = "listen",
-        help_heading = "On other machines"
-    )]
+    #[arg(long, value_name = "N", requires = "listen")]
     pub workers: Option<usize>,
 }

@@ -56,10 +56,10 @@ pub(super) struct Locator {
 
 impl Locator {
     pub(super) fn new(options: &Options, roots: Option<&str>) -> Result<Option<Self>> {
-        let Some(url) = &options.admin else {
+        let Some(url) = &options.outside.admin else {
             return Ok(None);
         };
-        let token = match &options.token_file {
+        let token = match &options.outside.token_file {
             Some(path) => {
                 ensure!(
                     url.starts_with("https://"),
@@ -87,7 +87,7 @@ impl Locator {
             agent: config.build().into(),
             url: url.trim_end_matches('/').into(),
             token: token.trim().into(),
-            nodes: options.nodes.len(),
+            nodes: options.outside.nodes.len(),
         };
         // A wrong address or token should not cost a whole run.
         locator.get("/status")?;

@@ -41,7 +41,7 @@ impl Programs {
             .clone()
             .unwrap_or_else(|| tool.with_file_name("hearth"));
         ensure!(
-            hearth.is_file() || !options.nodes.is_empty(),
+            hearth.is_file() || !options.outside.nodes.is_empty(),
             "{} is missing; build it too, with `cargo build --release`",
             hearth.display()
         );
@@ -74,7 +74,7 @@ pub(super) fn spec(
 
 /// What a workload asks for that is known beforehand to be impossible.
 pub(super) fn beyond_reach(workload: &Workload, options: &Options) -> Vec<String> {
-    let (people, nodes) = (&workload.population, options.nodes.len());
+    let (people, nodes) = (&workload.population, options.outside.nodes.len());
     let mut unmet = Vec::new();
     if workload
         .operations()
