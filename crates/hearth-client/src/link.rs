@@ -410,3 +410,25 @@ impl Current {
         self.pinged_ms.is_none().then_some(self.quiet_ms + quiet_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_silent_zone_of_a_long_list_is_not_tried_from_end_to_end() {
+        let (servers, zone) = (30, 0..10);
+        let dials_in_zone = |seed| {
+            let (mut link, mut rng) = (Link::new(servers, 0), SmallRng::seed_from_u64(seed));
+            link.start();
+            let dialled = (0..).map(|round| {
+                link.watch(round * HEDGE_MS, Owed::Nothing, &mut rng);
+                link.attempts.last().unwrap().server
+            });
+            dialled.take_while(|server| zone.contains(server)).count()
+        };
+        assert!((0..100).map(dials_in_zone).sum::<usize>() < 200);
+    }
+}

@@ -48,6 +48,24 @@ struct Batch {
     was_busy: bool,
 }
 
+impl Batch {
+    /// Takes its edits from its shard's room for backlog, however late it is.
+    fn take_up(&self, rooms: &mut HashMap<ShardId, usize>) {
+        if let (Tempo::Backlog, Some(room)) = (self.tempo, rooms.get_mut(&self.shard)) {
+            *room = room.saturating_sub(self.edits);
+        }
+    }
+
+    /// What its senders are told if it is given up. `no_majority` sends a client to another node,
+    /// which cannot hurry a slow leader.
+    fn excuse(&self, is_leaderless: bool) -> Wait {
+        match (self.was_busy || self.tempo == Tempo::Backlog) && !is_leaderless {
+            true => Wait::Busy,
+            false => Wait::NoMajority,
+        }
+    }
+}
+
 pub(super) struct Forwarder<'a> {
     node: &'a Node,
     /// By id, which is the order that they were made in.
@@ -113,12 +131,7 @@ impl<'a> Forwarder<'a> {
         let mut rooms: HashMap<_, _> = shards
             .map(|shard| (*shard, most_edits(shard).div_ceil(sharers)))
             .collect();
-        let batches = self.batches.values();
-        for batch in batches.filter(|batch| batch.tempo == Tempo::Backlog) {
-            if let Some(room) = rooms.get_mut(&batch.shard) {
-                *room = room.saturating_sub(batch.edits);
-            }
-        }
+        self.batches.values().for_each(|it| it.take_up(&mut rooms));
         rooms
     }
 
@@ -212,16 +225,7 @@ impl<'a> Forwarder<'a> {
             let is_lost = leader.is_none()
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
             if is_lost || age > ANSWER_WAIT {
-                // `no_majority` sends a client to another node, which cannot hurry a slow leader.
-                let is_busy = (batch.was_busy || batch.tempo == Tempo::Backlog) && !is_lost;
-                given_up.push((
-                    id,
-                    if is_busy {
-                        Wait::Busy
-                    } else {
-                        Wait::NoMajority
-                    },
-                ));
+                given_up.push((id, batch.excuse(is_lost)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard)) {
                 if batch.sent_to.replace(leader) != Some(leader) {
                     let runs = batch.tickets.iter();
@@ -286,5 +290,32 @@ impl<'a> Forwarder<'a> {
             let outcome = outcome(&ticket);
             courier.answer(ticket, outcome);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overdue_backlog_still_fills_its_shard_and_is_not_sent_to_another_node() {
+        let shard = ShardId(1);
+        let [live, backlog] = [Tempo::Live, Tempo::Backlog].map(|tempo| Batch {
+            shard,
+            tickets: Vec::new(),
+            tempo,
+            edits: 300,
+            counted_edits: 0,
+            made: Instant::now(),
+            sent_to: None,
+            was_busy: false,
+        });
+        let mut rooms = HashMap::from_iter([(shard, 512)]);
+        live.take_up(&mut rooms);
+        backlog.take_up(&mut rooms);
+        assert_eq!(rooms[&shard], 212);
+        assert_eq!(backlog.excuse(false), Wait::Busy);
+        assert_eq!(backlog.excuse(true), Wait::NoMajority);
+        assert_eq!(live.excuse(false), Wait::NoMajority);
     }
 }

@@ -253,3 +253,19 @@ impl Drop for Seat {
         self.0.servers.fetch_sub(self.1.into(), Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_audience_that_is_spread_over_many_servers_is_a_crowd() {
+        let readers_with = |servers| {
+            let feed = Feed::new(GroupId([1; 20]), Handle::current());
+            feed.readers.store(servers, Relaxed);
+            feed.servers.store(servers, Relaxed);
+            feed.audience().readers
+        };
+        assert_eq!([1, 2, 7, 30].map(readers_with), [1, 2, 52, 282]);
+    }
+}

@@ -163,6 +163,20 @@ mod tests {
     }
 
     #[test]
+    fn a_small_audience_regains_its_room_though_it_is_seldom_heard_and_a_round_trip_away() {
+        let mut now = Instant::now();
+        let mut room = Room {
+            reviewed: Some((LEAST_ROOM, now)),
+            ..Room::default()
+        };
+        for _ in 0..2 * PROBES {
+            now += SAY_PERIOD / PROBES;
+            room.note(Duration::from_millis(60), interval_for(17), now);
+        }
+        assert_eq!(room.percent(now), 100);
+    }
+
+    #[test]
     fn a_distant_reader_is_not_behind_and_a_talkative_one_is_heard_no_more() {
         let (mut reader, start) = (Progress::default(), Instant::now());
         let probes = [(10, 0), (50, 0), (10, 1), (13, 2)];

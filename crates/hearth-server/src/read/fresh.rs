@@ -71,7 +71,7 @@ impl Confirmations {
         let round = move || {
             let node = this.clone();
             async move {
-                let confirmed = while_led(&node, shard, WAIT, node.confirm(shard)).await;
+                let confirmed = while_led(|| is_led(&node, shard), WAIT, node.confirm(shard)).await;
                 (confirmed.and_then(Result::ok), Duration::ZERO)
             }
         };
@@ -79,17 +79,20 @@ impl Confirmations {
             true => WAIT_AGAIN,
             false => WAIT,
         };
-        let confirmed = while_led(node, shard, wait, self.rounds.join(round)).await;
+        let confirmed = while_led(|| is_led(node, shard), wait, self.rounds.join(round)).await;
         let confirmed = confirmed.flatten().is_some();
         self.failing.store(!confirmed, Relaxed);
         confirmed
     }
 }
 
-/// Waits for `work` for `wait`, and some seconds more for as long as `shard` has a leader.
+fn is_led(node: &Node, shard: ShardId) -> bool {
+    node.route(shard).leader.is_some()
+}
+
+/// Waits for `work` for `wait`, and some seconds more for as long as its shard has a leader.
 async fn while_led<T>(
-    node: &Node,
-    shard: ShardId,
+    is_led: impl Fn() -> bool,
     mut wait: Duration,
     work: impl Future<Output = T>,
 ) -> Option<T> {
@@ -98,8 +101,28 @@ async fn while_led<T>(
         if let Ok(done) = timeout(wait, &mut work).await {
             return Some(done);
         }
-        node.route(shard).leader?;
+        is_led().then_some(())?;
         wait = WAIT_AGAIN;
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_shard_is_waited_for_after_a_failure_but_not_a_leaderless_or_a_silent_one() {
+        let (busy, silent) = (3 * WAIT, Duration::from_millis(FRESH_MS));
+        for (is_led, takes, is_confirmed) in [
+            (true, busy, true),
+            (false, busy, false),
+            (true, silent, false),
+        ] {
+            let confirmed = while_led(|| is_led, WAIT_AGAIN, sleep(takes)).await;
+            assert_eq!(confirmed.is_some(), is_confirmed);
+        }
+    }
 }
