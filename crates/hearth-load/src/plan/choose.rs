@@ -69,21 +69,9 @@ impl Chooser {
     pub(super) fn choose(&mut self, world: &mut World) -> Option<Choice> {
         let kind = self.kind();
         let (group, seat) = self.online_member(world)?;
-        let queued = &mut Vec::new();
-        let choice = match kind {
-            Kind::Join => self.join(world, group),
-            _ if kind.needs_moderator() => self.online_moderator(world, group).and_then(|seat| {
-                self.attempt(
-                    world,
-                    kind,
-                    Actor {
-                        group,
-                        seat,
-                        queued,
-                    },
-                )
-            }),
-            _ => self.attempt(
+        let attempt = |this: &mut Self, world: &mut World, seat| {
+            let queued = &mut Vec::new();
+            this.attempt(
                 world,
                 kind,
                 Actor {
@@ -91,7 +79,14 @@ impl Chooser {
                     seat,
                     queued,
                 },
-            ),
+            )
+        };
+        let choice = match kind {
+            Kind::Join => self.join(world, group),
+            _ if kind.needs_moderator() => self
+                .online_moderator(world, group)
+                .and_then(|seat| attempt(self, world, seat)),
+            _ => attempt(self, world, seat),
         };
         Some(choice.unwrap_or_else(|| self.post(world, group, seat)))
     }
