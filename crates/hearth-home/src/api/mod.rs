@@ -11,6 +11,7 @@ mod log;
 mod moderation;
 mod peers;
 mod reading;
+mod records;
 pub(crate) mod routes;
 mod web;
 mod writing;
@@ -25,6 +26,7 @@ pub use self::log::*;
 pub use self::moderation::*;
 pub use self::peers::*;
 pub use self::reading::*;
+pub use self::records::*;
 pub use self::web::*;
 pub use self::writing::*;
 

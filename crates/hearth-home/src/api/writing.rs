@@ -2,12 +2,10 @@
 //!
 //! A group is named by its id or its name, and a channel or role by its name or its id.
 
-use hearth_core::{
-    Blob, Cid, Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq, Verdict,
-};
+use hearth_core::{Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq};
 use serde::{Deserialize, Serialize};
 
-use super::{File, KnownDevice};
+use super::File;
 
 /// Makes an edit. The reply comes once it is synced to the server's disk, with or without a network.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -233,90 +231,4 @@ pub struct ListOutbox {
 pub struct Outbox {
     /// The edits.
     pub edits: Vec<EditState>,
-}
-
-/// Asks for everything that the member wrote and has not retracted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListRecords {
-    /// Only in this group.
-    pub group: Option<String>,
-}
-
-/// Records, oldest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Records {
-    /// The records.
-    pub records: Vec<OwnRecord>,
-}
-
-/// One version of one of the member's posts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OwnRecord {
-    /// The edit that carries it.
-    #[serde(flatten)]
-    pub edit: EditState,
-    /// Its hash.
-    pub cid: Cid,
-    /// What the member wrote.
-    pub text: String,
-}
-
-/// Asks for all that is the member's, but for secret keys, a few megabytes at a time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Export {
-    /// The `next` of the last reply.
-    pub from: Option<u64>,
-}
-
-/// Part of an export, in the order that it is to be imported.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Archive {
-    /// The items. A file holds one on each line.
-    pub items: Vec<Item>,
-    /// Where it goes on, unless this is its end.
-    pub next: Option<u64>,
-}
-
-/// One line of an export.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
-pub enum Item {
-    /// The first line: the format's version, whose export this is, and the host's epoch for its verdicts.
-    Member { v: u8, did: Did, epoch: Option<u32> },
-    /// One of their devices.
-    Device(KnownDevice),
-    /// A post that they retracted.
-    Tombstone { group: GroupId, post: EditId },
-    /// A group that they have had to do with.
-    Group { group: GroupId },
-    /// A signed edit with what became of it, its record and its attachments' parts. `text` is only for people to read.
-    Edit {
-        run: Blob,
-        verdict: Option<Verdict>,
-        refusal: Option<String>,
-        body: Option<Blob>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        parts: Vec<Blob>,
-        uncached: bool,
-        text: Option<String>,
-    },
-    /// The last line, by which a file that was cut short is known.
-    End {},
-}
-
-/// Adds part of an export to what this server holds. Doing so twice changes nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Import {
-    /// The export's first line, and then some of its others.
-    pub items: Vec<Item>,
-}
-
-/// What an import added.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Imported {
-    /// Edits that were not here.
-    pub edits: u64,
-    /// Those of them that are pending, and will now be sent from here.
-    pub pending: u64,
 }

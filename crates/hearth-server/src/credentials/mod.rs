@@ -13,6 +13,8 @@
 //! All nodes start with the same last three. `host.key`, which warrants signing keys and grants
 //! relays, is only in the authority's folder.
 
+mod authority;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -20,9 +22,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
-use hearth_core::{Hash, SecretKey};
+use hearth_core::Hash;
 use hearth_replica::NodeId;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair};
 use rustls::client::WantsClientCert;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -31,8 +32,9 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+pub(crate) use self::authority::{Authority, HostKey, certify};
 use crate::files;
-use crate::signing::{self, KeyFile, Keyring};
+use crate::signing::{self, Keyring};
 
 /// The file with the authority's certificate.
 pub(crate) const AUTHORITY: &str = "ca.pem";
@@ -113,40 +115,6 @@ impl Secret {
     }
 }
 
-/// The seed of the key that groups' founding edits name.
-pub(crate) struct HostKey([u8; 32]);
-
-impl HostKey {
-    pub(crate) fn load(path: &Path) -> Result<Self> {
-        seed_in(path).map(Self)
-    }
-
-    pub(crate) fn key(&self) -> SecretKey {
-        SecretKey::from_seed(&self.0)
-    }
-
-    /// It follows from the key, so relays keep their credentials across a restore.
-    pub(crate) fn secret(&self) -> Secret {
-        Secret(Secret(self.0).of("cluster").0)
-    }
-
-    /// Its own file.
-    pub(crate) fn file(&self) -> (String, String) {
-        (HOST_KEY.into(), HEXLOWER.encode(&self.0) + "\n")
-    }
-
-    /// What nodes get in its place, with a signing key whose serial is above `last`.
-    pub(crate) fn for_nodes(&self, last: u32) -> Files {
-        Files::from([
-            (
-                signing::FILE.into(),
-                KeyFile::issue(&self.key(), last).text(),
-            ),
-            (SECRET.into(), HEXLOWER.encode(&self.secret().0) + "\n"),
-        ])
-    }
-}
-
 fn seed_in(path: &Path) -> Result<[u8; 32]> {
     let text =
         files::read_secret(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -194,86 +162,6 @@ pub(crate) fn names(certificate: &CertificateDer, node: NodeId) -> bool {
     ParsedCertificate::try_from(certificate)
         .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name_of(node)))
         .is_ok()
-}
-
-/// Makes a new cluster's credentials.
-pub(crate) struct Authority {
-    issuer: CertifiedIssuer<'static, KeyPair>,
-    host: HostKey,
-    shared: Files,
-    /// It is not saved with the authority, where it would outlast its replacement.
-    admin_token: String,
-}
-
-impl Authority {
-    pub(crate) fn generate() -> Result<Self> {
-        let host = HostKey(rand::random());
-        Ok(Self {
-            issuer: CertifiedIssuer::self_signed(authority_params(), KeyPair::generate()?)?,
-            shared: host.for_nodes(0),
-            admin_token: new_admin_token(),
-            host,
-        })
-    }
-
-    /// Writes what it takes to issue more credentials.
-    pub(crate) fn save(&self, folder: &Path) -> Result<()> {
-        self.write(
-            folder,
-            [
-                ("ca.key".into(), self.issuer.key().serialize_pem()),
-                self.host.file(),
-            ]
-            .into(),
-        )
-    }
-
-    /// Writes the credentials of `node`.
-    pub(crate) fn issue(&self, node: NodeId, folder: &Path) -> Result<()> {
-        let mut files = own_files(node, &self.issuer)?;
-        files.insert(ADMIN_TOKEN.into(), self.admin_token.clone());
-        self.write(folder, files)
-    }
-
-    /// Writes `files`, and those that all share.
-    fn write(&self, folder: &Path, mut files: Files) -> Result<()> {
-        files.insert(AUTHORITY.into(), self.issuer.pem());
-        files.extend(self.shared.clone());
-        write_all(folder, files)
-    }
-}
-
-fn authority_params() -> CertificateParams {
-    let mut params = CertificateParams::default();
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let name = &mut params.distinguished_name;
-    name.push(DnType::CommonName, "Hearth cluster");
-    params
-}
-
-/// The files that only `node` has.
-fn own_files(node: NodeId, issuer: &Issuer<KeyPair>) -> Result<Files> {
-    let (name, key) = (name_of(node).to_str().into_owned(), KeyPair::generate()?);
-    let mut params = CertificateParams::new([name.clone()])?;
-    params.distinguished_name.push(DnType::CommonName, name);
-    Ok(Files::from([
-        ("node.id".into(), format!("{node}\n")),
-        ("node.pem".into(), params.signed_by(&key, issuer)?.pem()),
-        ("node.key".into(), key.serialize_pem()),
-    ]))
-}
-
-/// A new node's own files, from the authority that was saved in `folder`, with its certificate.
-pub(crate) fn certify(folder: &Path, node: NodeId) -> Result<Files> {
-    let certify = || {
-        let key = files::read_secret(&folder.join("ca.key")).context("ca.key")?;
-        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&key)?);
-        let certificate = files::read_text(&folder.join(AUTHORITY)).context(AUTHORITY)?;
-        let mut files = own_files(node, &issuer)?;
-        files.insert(AUTHORITY.into(), certificate);
-        anyhow::Ok(files)
-    };
-    certify().with_context(|| format!("cannot use the authority in {}", folder.display()))
 }
 
 /// The files in a node's `folder` that all nodes share.
