@@ -36,5 +36,5 @@ that on a miss. One part in that time needs about 320 kbit/s; that is arithmetic
 
 ## What is left out
 
-Carriers take a post without its files, and a shard that moves does not bring its parts along: both are fetched when they are wanted. Relays
+Carriers take a post without its files, which are fetched from the owner when they are wanted. Relays
 keep none. Other members' servers keep what they have shown only in memory, which leaves nothing to erase from their disks.

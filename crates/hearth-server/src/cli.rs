@@ -55,7 +55,7 @@ pub struct ServerArgs {
     /// The node's configuration, as written by `hearth cluster init`.
     #[arg(long, value_name = "FILE", env = "HEARTH_CONFIG")]
     config: PathBuf,
-    /// Prints the settings that would be used, if they are sound, and does not start.
+    /// Prints the settings that would be used, if they and the certificate are sound, and does not start.
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -69,6 +69,7 @@ impl ServerArgs {
         let config = self.overrides.apply(Config::load(&self.config)?)?;
         if self.check {
             config.check()?;
+            config.tls.as_ref().map(crate::api::acceptor).transpose()?;
             print!("{}", toml::to_string_pretty(&config)?);
             return Ok(());
         }

@@ -185,7 +185,7 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
     Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
 }
 
-fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
+pub(crate) fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
     let chain = CertificateDer::pem_file_iter(&tls.certificate)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read the certificate {}", tls.certificate.display()))?;

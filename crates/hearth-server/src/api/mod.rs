@@ -16,7 +16,7 @@ use std::task::{Context, Poll};
 use axum::Router;
 use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
-pub(crate) use listener::{accept, bind, serve_stream, socket_for};
+pub(crate) use listener::{accept, acceptor, bind, serve_stream, socket_for};
 pub use outgoing::Outgoing;
 pub use places::Limits;
 pub(crate) use places::Places;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hearth_server::Config;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, HEARTH, NODES, eventually};
+use crate::harness::{Cli, Dev, Fields, HEARTH, NODES, REJECTED, eventually};
 use crate::keys::add_device;
 
 /// A running `hearth follow`.
@@ -222,21 +222,31 @@ fn one_node_of_three_is_enough_to_recover_from() {
 }
 
 #[test]
-fn what_a_host_has_lost_comes_back_from_an_export() {
+fn lost_edits_come_back_from_an_export_and_so_do_revocations_that_took_no_number() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_with(&[]);
     let (new, stolen) = (dev.add_home("new"), dev.add_home("stolen"));
     add_device(&b, &new);
-    b.ok(&["device", "revoke", &add_device(&b, &stolen)]);
+    let (c, also_stolen) = (dev.add_home("home-c"), dev.add_home("also-stolen"));
+    let thefts = [(&b, &stolen), (&c, &also_stolen)];
+    let keys = thefts.map(|(member, device)| add_device(member, device));
     let regretted = a.post(group, "regretted");
     let laptop = dev.add_home("laptop");
     add_device(&a, &laptop);
     dev.kill("node-1");
     a.ok(&["retract", &regretted]);
+    for ((member, _), key) in thefts.iter().zip(&keys) {
+        member.texts(group);
+        let revoked = member.expect(REJECTED, &["device", "revoke", key]);
+        assert!(
+            revoked
+                .column("edits", "reason")
+                .contains(&"not_member".into())
+        );
+    }
     b.ok(&["join", group]);
     b.post(group, "on the lost disks");
-    b.run(&["flush", "--wait", "90"]);
     let exports = ["a", "b"].map(|name| format!("{}/{name}.jsonl", dev.dir().display()));
     a.ok(&["export-records", &exports[0]]);
     b.ok(&["export-records", &exports[1]]);
@@ -256,9 +266,9 @@ fn what_a_host_has_lost_comes_back_from_an_export() {
     eventually("both are sent again", || {
         laptop.texts(group) == ["(retracted)", "on the lost disks"]
     });
-    new.run(&["flush", "--wait", "90"]);
-    assert_eq!(
-        stolen.rejected(&["post", group, "general", "stolen"]),
-        "key_revoked"
-    );
+    c.texts(group);
+    for (server, device) in [(&new, &stolen), (&c, &also_stolen)] {
+        server.run(&["flush", "--wait", "90"]);
+        assert_eq!(device.rejected(&["join", group]), "key_revoked");
+    }
 }

@@ -49,6 +49,8 @@ fn flags_go_before_variables_and_those_before_the_file() {
     assert!(check(file.as_bytes(), &[], &[]).contains("`listen` is 0.0.0.0:1"));
     assert!(check(b"log_mib = 'lots'", &[], &[]).contains("log_mib"));
     assert!(check(b"", &[("HEARTH_LOG_MIB", "lots")], &[]).contains("--log-mib"));
+    let tls = b"tls = { certificate = 'lost.pem', key = 'key.pem' }";
+    assert!(check(tls, &[], &[]).contains("cannot read the certificate"));
     assert!(check(b"\xff\xfea\0", &[], &[]).contains("UTF-8"));
 }
 
