@@ -314,6 +314,17 @@ pub(crate) struct BodyWait {
     pub(crate) since: Micros,
     /// When it came, or its version was retracted, hidden or replaced.
     pub(crate) until: Micros,
+    pub(crate) ending: Ending,
+}
+
+/// How a wait for a body ended, from the gravest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    Never,
+    Came,
+    Jumped,
+    /// The reader came to the entry that retracts, hides or replaces that version.
+    Outdated,
 }
 
 /// Where a reader met a post.

@@ -17,7 +17,7 @@ pub use self::scoreboard::{CheckResult, MetricResult};
 pub(crate) use self::tally::Tally;
 pub use self::tally::{Figure, Summary};
 use crate::clock::{Micros, NEVER, SECOND};
-use crate::control::{BodyWait, Presence, ReaderPlan, ShownIn, Trace};
+use crate::control::{BodyWait, Ending, Presence, ReaderPlan, ShownIn, Trace};
 use crate::keys;
 use crate::plan::{Schedule, World};
 use crate::population::Home;
@@ -159,12 +159,21 @@ impl<'a> Outcome<'a> {
                 .waits
                 .iter()
                 .filter(|_| plan.cycle.is_none() && plan.bytes_per_second.is_none());
-            if let Some(wait) = waits
-                .into_iter()
-                .find(|wait| self.was_withheld(wait, trace.ended, outages))
-            {
-                let (owner, since_s) = (wait.owner, wait.since as f64 / 1e6);
-                found.push(format!("a body stayed unavailable for 5 s while its holder was reachable: one of {owner}, for {reader}, from {since_s:.1} s"));
+            let withheld = waits.filter(|wait| self.was_withheld(wait, trace.ended, outages));
+            if let Some(wait) = withheld.min_by_key(|wait| wait.ending) {
+                let [from_s, to_s] =
+                    [wait.since, wait.until.min(trace.ended)].map(|at| at as f64 / 1e6);
+                let ending = match wait.ending {
+                    Ending::Never => "and never came",
+                    Ending::Came => "and then came",
+                    Ending::Jumped => "until its reader jumped ahead",
+                    Ending::Outdated => "until its reader saw it withdrawn or replaced",
+                };
+                found.push(format!(
+                    "a body stayed unavailable for 5 s while its holder was reachable, {ending}: \
+                     one of {}, for {reader}, from {from_s:.1} to {to_s:.1} s",
+                    wait.owner
+                ));
             }
         }
         found

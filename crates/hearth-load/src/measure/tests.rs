@@ -49,6 +49,7 @@ impl Story {
             at.saturating_add(delay),
         );
         self.trace.waits.push(BodyWait {
+            ending: crate::control::Ending::Came,
             shown_in: ShownIn::Entry(last),
             owner,
             since: at,

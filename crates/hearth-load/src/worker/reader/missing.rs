@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use hearth_core::{EditId, PostUri};
 
 use crate::clock::{Micros, NEVER};
-use crate::control::{BodyWait, ShownIn};
+use crate::control::{BodyWait, Ending, ShownIn};
 
 #[derive(Default)]
 pub(super) struct MissingBodies {
@@ -24,23 +24,22 @@ impl MissingBodies {
             owner: post.owner,
             since,
             until: NEVER,
+            ending: Ending::Never,
         });
     }
 
     /// The post's body came, or its missing version is no longer shown.
-    pub(super) fn end(&mut self, post: &EditId, now: Micros) {
+    pub(super) fn end(&mut self, post: &EditId, now: Micros, ending: Ending) {
         if !self.open.is_empty() {
-            self.open
-                .remove(post)
-                .into_iter()
-                .flatten()
-                .for_each(|place| self.waits[place].until = now);
+            for place in self.open.remove(post).into_iter().flatten() {
+                (self.waits[place].until, self.waits[place].ending) = (now, ending);
+            }
         }
     }
 
     pub(super) fn end_all(&mut self, now: Micros) {
         for place in self.open.drain().flat_map(|(_, places)| places) {
-            self.waits[place].until = now;
+            (self.waits[place].until, self.waits[place].ending) = (now, Ending::Jumped);
         }
     }
 

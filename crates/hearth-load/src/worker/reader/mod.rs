@@ -23,7 +23,7 @@ use self::witness::Witness;
 use super::shape::Throttle;
 use super::shared::{Caller, Shared};
 use crate::clock::{Micros, NEVER, SECOND};
-use crate::control::{Notice, ReaderPlan, ShownIn, Step, Trace};
+use crate::control::{Ending, Notice, ReaderPlan, ShownIn, Step, Trace};
 use crate::draw::{self, Stream};
 use crate::keys;
 use crate::measure::BODY_LIMIT;
@@ -239,7 +239,7 @@ impl Reader {
             }
             Event::Bodies { bodies, .. } => bodies
                 .iter()
-                .for_each(|body| self.missing.end(&body.uri.post, now)),
+                .for_each(|body| self.missing.end(&body.uri.post, now, Ending::Came)),
             Event::Ended { problem, .. } => {
                 self.trace.shut_out |= problem.error == ProblemCode::Forbidden
             }
@@ -270,12 +270,12 @@ impl Reader {
         if let Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } =
             &entry.effect
         {
-            self.missing.end(post, now);
+            self.missing.end(post, now, Ending::Outdated);
         }
         let Some((post, _)) = entry.content() else {
             return;
         };
-        self.missing.end(&post, now);
+        self.missing.end(&post, now, Ending::Outdated);
         if body.is_none() && self.plan.is_timed() && self.started {
             let owner = entry.author;
             self.missing
