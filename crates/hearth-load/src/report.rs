@@ -46,6 +46,8 @@ pub struct Report {
     pub late_bodies: u64,
     /// How many of those bodies never came, rightly or not.
     pub absent_bodies: u64,
+    /// How many were missed for 5 s, until their reader saw them retracted, hidden or replaced.
+    pub outdated_bodies: u64,
     /// The faults, as they were injected.
     pub faults: Vec<Injected>,
     /// What each process used.
@@ -261,9 +263,11 @@ impl Report {
         )?;
         if self.late_bodies > 0 {
             let (late, absent) = (self.late_bodies, self.absent_bodies);
+            let outdated = self.outdated_bodies;
             writeln!(
                 f,
-                "{late} posts were shown without their bodies, of which {absent} never came"
+                "{late} posts were shown without their bodies, of which {absent} never came, \
+                 and {outdated} took over 5 s to be seen withdrawn or replaced"
             )?;
         }
         if let [first, .., last] = self.history_per_s[..] {

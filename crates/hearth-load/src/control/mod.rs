@@ -323,8 +323,8 @@ pub(crate) enum Ending {
     Never,
     Came,
     Jumped,
-    /// The reader came to the entry that retracts, hides or replaces that version.
-    Outdated,
+    /// The reader came to this entry, which retracts, hides or replaces that version.
+    Outdated(Seq),
 }
 
 /// Where a reader met a post.

@@ -10,7 +10,7 @@ mod tests;
 mod visible;
 
 use foldhash::HashMap;
-use hearth_core::Did;
+use hearth_core::{Did, Seq};
 
 pub(crate) use self::scoreboard::Scoreboard;
 pub use self::scoreboard::{CheckResult, MetricResult};
@@ -20,11 +20,21 @@ use crate::clock::{Micros, NEVER, SECOND};
 use crate::control::{BodyWait, Ending, Presence, ReaderPlan, ShownIn, Trace};
 use crate::keys;
 use crate::plan::{Schedule, World};
-use crate::population::Home;
+use crate::population::{Group, Home};
 use crate::workload::{BlockId, Metric, Mode};
 
 /// No body may stay unavailable for this long while a holder is reachable.
 pub(crate) const BODY_LIMIT: Micros = 5 * SECOND;
+
+impl BodyWait {
+    /// The entry that outdated its version, if it took the reader over the limit to get there.
+    pub(crate) fn long_until(&self) -> Option<Seq> {
+        match self.ending {
+            Ending::Outdated(seq) if self.until - self.since >= BODY_LIMIT => Some(seq),
+            _ => None,
+        }
+    }
+}
 
 /// All that happened in one copy of a workload. Times count from time 0.
 pub(crate) struct Outcome<'a> {
@@ -130,6 +140,7 @@ impl<'a> Outcome<'a> {
     /// What readers saw that breaks a requirement of every run. In `outages` nothing is reachable.
     pub(crate) fn violations(&self, outages: &[(Micros, Micros)]) -> Vec<String> {
         let (mut found, heads) = (Vec::new(), self.world.heads());
+        let outdatings = self.outdatings();
         for (_, absentee) in self.schedule.absentees() {
             if absentee.caught_up == Some(NEVER) {
                 let rank = absentee.home + 1;
@@ -159,7 +170,12 @@ impl<'a> Outcome<'a> {
                 .waits
                 .iter()
                 .filter(|_| plan.cycle.is_none() && plan.bytes_per_second.is_none());
-            let withheld = waits.filter(|wait| self.was_withheld(wait, trace.ended, outages));
+            let withheld = waits.filter(|wait| {
+                let outdated = wait
+                    .long_until()
+                    .and_then(|seq| outdatings.get(&(plan.group, seq)));
+                self.was_withheld(wait, trace.ended.min(*outdated.unwrap_or(&NEVER)), outages)
+            });
             if let Some(wait) = withheld.min_by_key(|wait| wait.ending) {
                 let [from_s, to_s] =
                     [wait.since, wait.until.min(trace.ended)].map(|at| at as f64 / 1e6);
@@ -167,7 +183,7 @@ impl<'a> Outcome<'a> {
                     Ending::Never => "and never came",
                     Ending::Came => "and then came",
                     Ending::Jumped => "until its reader jumped ahead",
-                    Ending::Outdated => "until its reader saw it withdrawn or replaced",
+                    Ending::Outdated(_) => "until its reader saw it withdrawn or replaced",
                 };
                 found.push(format!(
                     "a body stayed unavailable for 5 s while its holder was reachable, {ending}: \
@@ -179,10 +195,26 @@ impl<'a> Outcome<'a> {
         found
     }
 
+    /// When each entry that ended a long wait was acknowledged. From then on no server may give out
+    /// that version, so it has no holder, however far behind its reader is.
+    fn outdatings(&self) -> HashMap<(Group, Seq), Micros> {
+        let mut times = HashMap::default();
+        for (plan, trace) in &self.readers {
+            let entries = trace.waits.iter().filter_map(BodyWait::long_until);
+            times.extend(entries.map(|seq| ((plan.group, seq), NEVER)));
+        }
+        for (_, flight) in self.world.samples() {
+            if let Some(time) = times.get_mut(&(flight.group, flight.seq)) {
+                *time = flight.answered.min(*time);
+            }
+        }
+        times
+    }
+
     fn was_withheld(
         &self,
         wait: &BodyWait,
-        reader_ended: Micros,
+        owed_until: Micros,
         outages: &[(Micros, Micros)],
     ) -> bool {
         let Some(&home) = self.homes.get(&wait.owner) else {
@@ -194,7 +226,7 @@ impl<'a> Outcome<'a> {
             .any(|(connected, left)| {
                 let (mut from, to) = (
                     wait.since.max(connected),
-                    wait.until.min(reader_ended).min(left),
+                    wait.until.min(owed_until).min(left),
                 );
                 for &(start, end) in outages {
                     if start.min(to) - from >= BODY_LIMIT {

@@ -49,7 +49,7 @@ impl Story {
             at.saturating_add(delay),
         );
         self.trace.waits.push(BodyWait {
-            ending: crate::control::Ending::Came,
+            ending: Ending::Came,
             shown_in: ShownIn::Entry(last),
             owner,
             since: at,
@@ -107,6 +107,19 @@ fn a_body_withheld_for_five_seconds_is_a_violation_unless_nothing_was_reachable(
             .violations(&[(SECOND, 4 * SECOND)])
             .is_empty()
     );
+}
+
+#[test]
+fn a_body_is_owed_until_the_host_has_saved_the_edit_that_outdates_it() {
+    for (saved_after, violations) in [(4 * SECOND, 0), (6 * SECOND, 1)] {
+        let mut story = Story::new();
+        story.delay_body(20 * SECOND);
+        let Trace { steps, waits, .. } = &mut story.trace;
+        let outdating = steps.iter().find(|it| it.at > waits[0].since + saved_after);
+        waits[0].ending = Ending::Outdated(outdating.unwrap().last);
+        assert_eq!(story.outcome().violations(&[]).len(), violations);
+        assert_eq!(story.slowest()[1], 20_003.0);
+    }
 }
 
 #[test]

@@ -167,6 +167,7 @@ impl Run<'_> {
             for wait in copy.traces.iter().flat_map(|trace| &trace.waits) {
                 report.late_bodies += 1;
                 report.absent_bodies += u64::from(wait.until == NEVER);
+                report.outdated_bodies += u64::from(wait.long_until().is_some());
             }
             lag.merge(&copy.lag);
             reader_lag.merge(&copy.reader_lag);

@@ -270,12 +270,12 @@ impl Reader {
         if let Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } =
             &entry.effect
         {
-            self.missing.end(post, now, Ending::Outdated);
+            self.missing.end(post, now, Ending::Outdated(entry.seq));
         }
         let Some((post, _)) = entry.content() else {
             return;
         };
-        self.missing.end(&post, now, Ending::Outdated);
+        self.missing.end(&post, now, Ending::Outdated(entry.seq));
         if body.is_none() && self.plan.is_timed() && self.started {
             let owner = entry.author;
             self.missing
