@@ -19,7 +19,7 @@ use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame};
 use super::{Feed, Seat, State, retry};
 use crate::api::Outgoing;
-use crate::read::Caller;
+use crate::read::{Caller, Line};
 
 /// A feed's readers past this many are its crowd.
 const FEW_READERS: usize = 8;
@@ -199,8 +199,12 @@ impl Follower {
             // Access was last checked as of the buffer's head, or later.
             bodies_as_of: bodies.then_some(self.checked),
         };
+        let line = match self.caller.is_vouched() {
+            true => Line::ServerBehind,
+            false => Line::Behind,
+        };
         let reads = self.caller.reads.clone();
-        let read = async move { retry::briefly(|| reads.source.catch_up(ask)).await };
+        let read = async move { retry::briefly(|| reads.source.catch_up(ask, line)).await };
         let frame = self.caller.reads.finish(read).await?.ok_or_else(lagging)?;
         self.cursor = frame.header.unverified()?.last;
         Ok(self.filter.encode(&frame).into())

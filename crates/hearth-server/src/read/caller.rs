@@ -158,8 +158,10 @@ impl Caller {
                 .because("only a relay may send #catchUp; follow the group, or call getLog"));
         }
         self.check_route(&ask.group)?;
-        let limit = ask.limit.min(limits::LOG_ENTRIES);
-        self.reads.source.catch_up(CatchUp { limit, ..ask }).await
+        let (source, limit) = (&self.reads.source, ask.limit.min(limits::LOG_ENTRIES));
+        source
+            .catch_up(CatchUp { limit, ..ask }, Line::Behind)
+            .await
     }
 
     /// The number as of which the holder of `pass` may read `group`.

@@ -106,12 +106,16 @@ impl Source {
 
     /// A frame for a reader who is let in already. It brings the same bodies however many servers
     /// lie between that reader and the replica.
-    pub(crate) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Frame>, Problem> {
+    pub(crate) async fn catch_up(
+        &self,
+        ask: CatchUp,
+        line: Line<'_>,
+    ) -> Result<Option<Frame>, Problem> {
         match self.locate(ask.group).await? {
             Place::Here(replica) => {
                 replica.reach(ask.bodies_as_of.unwrap_or(0)).await?;
                 let (after, bodies) = (ask.after, ask.bodies_as_of.is_some());
-                replica.frame(after, ask.limit, bodies, Line::Behind).await
+                replica.frame(after, ask.limit, bodies, line).await
             }
             Place::Elsewhere(upstreams) => {
                 let ask = |upstream: Arc<Upstream>| async move {

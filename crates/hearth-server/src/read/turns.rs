@@ -31,6 +31,8 @@ pub(crate) enum Line<'a> {
     /// A reader who has fallen out of a feed, here or downstream. It must not hold up that feed, or
     /// wait for the calls that its own lateness causes.
     Behind,
+    /// A relay or another node that has. All its readers wait for it, so it does not give way to edits.
+    ServerBehind,
     /// A relay or another node, which has made its own clients take turns.
     Relays,
     /// A first view that one of those asks for. A storm brings so many that they must wait with
@@ -66,15 +68,20 @@ impl<'a> Line<'a> {
 /// A node's lines. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Turns {
-    lines: [Arc<Semaphore>; 4],
+    lines: [Arc<Semaphore>; 5],
     threads: Handle,
+    urgent_threads: Handle,
 }
 
 impl Turns {
-    /// Reads will run on the blocking threads of this runtime.
+    /// Reads will run on the blocking threads of this runtime, and urgent ones on the current one's.
     pub(crate) fn new(threads: Handle) -> Self {
         let lines = std::array::from_fn(|_| Arc::new(Semaphore::new(AT_ONCE)));
-        Self { lines, threads }
+        Self {
+            lines,
+            threads,
+            urgent_threads: Handle::current(),
+        }
     }
 
     /// Does `work` when its turn comes.
@@ -83,11 +90,12 @@ impl Turns {
         line: Line<'_>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let places = match line {
-            Line::Feeds => &self.lines[0],
-            Line::Relays => &self.lines[1],
-            Line::Views | Line::Client(_) => &self.lines[2],
-            Line::Behind => &self.lines[3],
+        let (places, threads) = match line {
+            Line::Feeds => (&self.lines[0], &self.threads),
+            Line::Relays => (&self.lines[1], &self.threads),
+            Line::Views | Line::Client(_) => (&self.lines[2], &self.threads),
+            Line::Behind => (&self.lines[3], &self.threads),
+            Line::ServerBehind => (&self.lines[4], &self.urgent_threads),
         };
         let wait = async {
             let share = line.share(CALLS_UPSTREAM).await?;
@@ -95,7 +103,7 @@ impl Turns {
             Ok((share, turn))
         };
         let (_share, turn) = patiently(wait).await?;
-        let done = self.threads.spawn_blocking(move || {
+        let done = threads.spawn_blocking(move || {
             let _turn = turn;
             work()
         });
@@ -155,7 +163,7 @@ mod tests {
     async fn feeds_and_relays_do_not_wait_for_clients() {
         let turns = Turns::new(Handle::current());
         let _release = jam(&turns).await;
-        for line in [Line::Feeds, Line::Behind, Line::Relays] {
+        for line in [Line::Feeds, Line::Behind, Line::ServerBehind, Line::Relays] {
             assert_eq!(turns.run(line, || 7).await, Ok(7));
         }
     }
