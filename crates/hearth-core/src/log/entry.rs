@@ -190,6 +190,16 @@ impl Entry {
         }
     }
 
+    /// The post that may not be shown after this entry. A retraction with no place touches no post.
+    pub fn withdraws(&self) -> Option<EditId> {
+        match self.effect {
+            Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } => {
+                Some(post)
+            }
+            _ => None,
+        }
+    }
+
     /// The member all of whose posts this entry hides.
     pub fn hides_all(&self) -> Option<&Did> {
         match &self.effect {

@@ -164,7 +164,7 @@ impl Bodies {
         // Entries can be read a moment before the cache has seen them. So the cache is taken at
         // its word only for a frame that ends at the head, and shows every retraction itself.
         let ends_at_head = entries.last().is_some_and(|last| last.seq == head);
-        let withdrawn: foldhash::HashSet<_> = entries.iter().filter_map(withdraws).collect();
+        let withdrawn: foldhash::HashSet<_> = entries.iter().filter_map(Entry::withdraws).collect();
         let in_transit = self.transit.peek(entries.iter().map(|entry| &entry.id));
         let shelf = self.cache.shelf(shard).ok();
         let catalog = self.node.catalog();
@@ -374,14 +374,6 @@ impl Bodies {
     }
 }
 
-/// The post that may not be shown after `entry`. A retraction with no place touches no post.
-fn withdraws(entry: &Entry) -> Option<EditId> {
-    match entry.effect {
-        Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } => Some(post),
-        _ => None,
-    }
-}
-
 impl Observer for Bodies {
     fn applied(&self, shard: ShardId, applied: &Applied) {
         self.with_shelves(shard, |[shelf, parts]| {
@@ -394,7 +386,7 @@ impl Observer for Bodies {
             {
                 let outdated = match &entry.effect {
                     Effect::Revise(revised) => Some(revised.post),
-                    _ => withdraws(entry),
+                    _ => entry.withdraws(),
                 };
                 if let Some(post) = &outdated {
                     shelf.erase(post);

@@ -127,7 +127,7 @@ impl Follower {
                 }
                 Step::CatchUp(last) => {
                     let bodies = self.filter.bodies && self.cursor >= self.bodies_after;
-                    return self.read_log(last, bodies).await;
+                    return self.read_log(last, self.checked, bodies).await;
                 }
                 Step::Check(exclusion) => {
                     if let Err(problem) = self.check_again(exclusion).await {
@@ -186,11 +186,16 @@ impl Follower {
         if !(1..=FRAME_ENTRIES.into()).contains(&last.saturating_sub(self.cursor)) {
             return None;
         }
-        self.read_log(last, false).await.ok()
+        self.read_log(last, last, false).await.ok()
     }
 
-    /// One frame of the entries after the cursor, which ends at `last` or before.
-    async fn read_log(&mut self, last: Seq, bodies: bool) -> Result<Outgoing, Problem> {
+    /// One frame that goes on from the cursor towards `last`, and ends at `allowed` or before.
+    async fn read_log(
+        &mut self,
+        last: Seq,
+        allowed: Seq,
+        bodies: bool,
+    ) -> Result<Outgoing, Problem> {
         let ask = CatchUp {
             token: 0,
             group: self.feed().group,
@@ -203,11 +208,15 @@ impl Follower {
             true => Line::ServerBehind,
             false => Line::Behind,
         };
-        let reads = self.caller.reads.clone();
-        let read = async move { retry::briefly(|| reads.source.catch_up(ask, line)).await };
-        let frame = self.caller.reads.finish(read).await?.ok_or_else(lagging)?;
-        self.cursor = frame.header.unverified()?.last;
-        Ok(self.filter.encode(&frame).into())
+        let read = |ask| {
+            let (reads, own) = (self.caller.reads.clone(), self.caller.reads.clone());
+            let read = async move { retry::briefly(|| own.source.catch_up(ask, line)).await };
+            async move { reads.finish(read).await?.ok_or_else(lagging) }
+        };
+        let (past, readers) = (&self.feed().past, self.feed().readers.load(Relaxed));
+        let frame = past.frame(ask, allowed, readers, read).await?;
+        self.cursor = frame.last;
+        Ok(frame.message(&self.filter))
     }
 }
 

@@ -3,13 +3,14 @@
 //! A group has a [`Feed`] only while someone follows it. One task, the [`pump`], fills the feed's
 //! short [`buffer`] with frames: it seals them from this node's replica, or takes them from
 //! upstream. Each reader is a [`follower`]: nothing but a cursor. When its socket has room, it
-//! pulls from the buffer, or from the log if it is further behind. Nothing is queued for a reader,
+//! pulls from the buffer, or from the [`past`] if it is further behind. Nothing is queued for a reader,
 //! so a slow one holds up only itself.
 
 mod buffer;
 mod crowd;
 mod follower;
 mod pace;
+mod past;
 mod pump;
 mod retry;
 mod shared;
@@ -34,6 +35,7 @@ use self::buffer::Buffer;
 use self::crowd::Crowd;
 pub(crate) use self::follower::Follower;
 pub(crate) use self::pace::Progress;
+use self::past::Past;
 use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
 use crate::node::Observer;
@@ -105,6 +107,7 @@ pub(crate) struct Feed {
     group: GroupId,
     /// Only the pump writes this.
     state: RwLock<State>,
+    past: Past,
     /// Tells relays and the first few readers of each change to the state.
     bell: Notify,
     /// The same for the crowd, once there has been one.
@@ -140,6 +143,7 @@ impl Feed {
         Self {
             group,
             state: RwLock::new(State::Opening),
+            past: Past::default(),
             bell: Notify::new(),
             crowd: OnceLock::new(),
             readers: AtomicUsize::new(0),

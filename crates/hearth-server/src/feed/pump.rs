@@ -336,6 +336,8 @@ impl Pump<'_> {
             self.advanced = Some(now);
         }
         self.count_audience(now);
+        let entries = opened.iter().flat_map(|(_, entries, _)| entries);
+        self.feed.past.note(entries.map(|it| &it.entry), now);
         let (most_bytes, mut state) = (self.allowance_bytes(), self.feed.state.write());
         let State::Open(contents) = &mut *state else {
             unreachable!("a feed is open while its pump has a supplier");

@@ -141,14 +141,10 @@ impl Buffer {
                 // place to drop it from.
                 (_, Some((_, channel))) => frame.drop_body(channel, entry.seq),
                 _ if !is_new => {}
-                // A retraction without a place is not of any post in the log.
-                (
-                    Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. },
-                    _,
-                ) => {
-                    self.drop_bodies(post);
-                }
                 (effect, _) => {
+                    if let Some(post) = entry.withdraws() {
+                        self.drop_bodies(&post);
+                    }
                     if let Some(owner) = entry.hides_all() {
                         self.drop_bodies_of(owner);
                     }
@@ -275,4 +271,4 @@ impl Buffer {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -23,7 +23,7 @@ fn did(number: u8) -> Did {
     Did::of(&PublicKey([number; 32]))
 }
 
-fn post() -> Effect {
+pub(crate) fn post() -> Effect {
     Effect::Post(Posted {
         at: AT,
         cid: Cid::of(BODY),
@@ -32,7 +32,7 @@ fn post() -> Effect {
     })
 }
 
-fn retraction(of: Seq) -> Effect {
+pub(crate) fn retraction(of: Seq) -> Effect {
     let (post, at) = (id(of), Some(AT));
     Effect::Retract { post, at }
 }
@@ -48,15 +48,19 @@ fn ban(number: u8) -> Effect {
     }
 }
 
-/// Pushes the frame of `range`, with every post's body. Entry 1 is the first of `log`.
-fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Result<(), Invalid> {
-    let entry = |seq: Seq| Entry {
+pub(crate) fn entry(seq: Seq, effect: Effect) -> Entry {
+    Entry {
         seq,
         time_ms: 0,
         id: id(seq),
         author: did(0),
-        effect: log[seq as usize - 1].clone(),
-    };
+        effect,
+    }
+}
+
+/// The frame of `range`, with every post's body. Entry 1 is the first of `log`.
+pub(crate) fn sealed(log: &[Effect], range: RangeInclusive<Seq>) -> Frame {
+    let entry = |seq: Seq| entry(seq, log[seq as usize - 1].clone());
     let entries: Vec<_> = range.map(entry).map(|it| (cbor::encode(&it), it)).collect();
     let outgoing = entries.iter().map(|(bytes, entry)| Outgoing {
         seq: entry.seq,
@@ -65,24 +69,41 @@ fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Resu
         body: entry.content().map(|_| BODY),
     });
     let host = SecretKey::from_seed(&[1; 32]);
-    let frame = Frame::seal(GroupId([1; 20]), 1, outgoing, &host).unwrap();
+    Frame::seal(GroupId([1; 20]), 1, outgoing, &host).unwrap()
+}
+
+fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Result<(), Invalid> {
+    let frame = sealed(log, range);
     let header = frame.header.unverified()?;
     let entries = frame.entries(&header, None)?;
     buffer.push(&frame, &header, &entries, Instant::now())
+}
+
+/// The frame that a reader of everything is sent.
+fn sent(shared: &SharedFrame) -> Frame {
+    let message = ServerMessage::decode(&shared.message(&Filter::new(None, true)).bytes);
+    let Ok(Some(ServerMessage::Frame(frame))) = message else {
+        panic!("not a frame");
+    };
+    frame
+}
+
+/// The numbers of the bodies in it.
+pub(in crate::feed) fn bodies_of(shared: &SharedFrame) -> Vec<Seq> {
+    let frame = sent(shared);
+    let header = frame.header.unverified().unwrap();
+    let entries = frame.entries(&header, None).unwrap().into_iter();
+    let numbers = entries.filter_map(|it| it.body.map(|_| it.entry.seq));
+    numbers.collect()
 }
 
 /// The numbers of the bodies that a reader at `cursor` is sent, up to the head.
 fn bodies_after(buffer: &Buffer, mut cursor: Seq) -> Vec<Seq> {
     let mut numbers = Vec::new();
     while let Some(shared) = buffer.after(cursor) {
-        let message = ServerMessage::decode(&shared.message(&Filter::new(None, true)).bytes);
-        let Ok(Some(ServerMessage::Frame(frame))) = message else {
-            panic!("not a frame");
-        };
-        let header = frame.header.unverified().unwrap();
+        let header = sent(shared).header.unverified().unwrap();
         assert!((header.first..=header.last).contains(&(cursor + 1)));
-        let entries = frame.entries(&header, None).unwrap().into_iter();
-        numbers.extend(entries.filter_map(|it| it.body.map(|_| it.entry.seq)));
+        numbers.extend(bodies_of(shared));
         cursor = header.last;
     }
     assert_eq!(cursor, buffer.head());

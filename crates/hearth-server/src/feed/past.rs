@@ -1,0 +1,223 @@
+//! Frames from the log, shared by readers who are behind together.
+//!
+//! After an outage a whole crowd is behind its feed, and a read for each would take longer than the
+//! outage did. So a reader takes any frame that covers its cursor, even one that is still being
+//! read. Readers who began at different numbers thus fall into step.
+//!
+//! Safety: a frame's bodies are as of the newest entry that was [noted](Past::note) before its read
+//! began. Every later withdrawal is taken out before the frame is given to anyone.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashSet;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use hearth_core::wire::{CatchUp, Problem};
+use hearth_core::{ChannelNo, Did, EditId, Entry, Frame, Seq};
+use parking_lot::Mutex;
+
+use super::shared::SharedFrame;
+
+/// How long a frame is shared. A body that was missing from it may have come by then.
+const STAY: Duration = Duration::from_secs(2);
+/// One frame is kept for every so many readers, up to a limit.
+const READERS_PER_FRAME: usize = 4;
+const MOST_FRAMES: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Past(Mutex<Spans>);
+
+#[derive(Default)]
+struct Spans {
+    /// The newest entry that has been noted.
+    head: Seq,
+    /// Oldest first.
+    spans: Vec<Arc<Span>>,
+}
+
+/// One read of the log.
+struct Span {
+    ask: CatchUp,
+    began: Instant,
+    read: Shared<BoxFuture<'static, Result<Arc<Read>, Problem>>>,
+    /// What is yet to be taken out of the frame.
+    withdrawn: Mutex<Withdrawn>,
+}
+
+#[derive(Default)]
+struct Withdrawn {
+    posts: HashSet<EditId>,
+    owners: HashSet<Did>,
+}
+
+struct Read {
+    frame: Arc<SharedFrame>,
+    /// Where each body is, and whose.
+    bodies: Vec<(ChannelNo, Seq, EditId, Did)>,
+}
+
+impl Past {
+    /// Takes entries that the feed is about to pass on, and lets go of old frames.
+    pub(super) fn note<'a>(&self, entries: impl Iterator<Item = &'a Entry>, now: Instant) {
+        let Spans { head, spans } = &mut *self.0.lock();
+        spans.retain(|span| now.saturating_duration_since(span.began) < STAY);
+        for entry in entries {
+            *head = entry.seq.max(*head);
+            let (post, owner) = (entry.withdraws(), entry.hides_all());
+            for span in spans
+                .iter()
+                .take_while(|_| post.is_some() || owner.is_some())
+            {
+                let mut withdrawn = span.withdrawn.lock();
+                withdrawn.posts.extend(post);
+                withdrawn.owners.extend(owner);
+            }
+        }
+    }
+
+    /// A frame that holds the entry after `ask.after`, and none past `allowed`. If no other of the
+    /// feed's `readers` has asked for one, it is had from `read`.
+    pub(super) async fn frame<F>(
+        &self,
+        ask: CatchUp,
+        allowed: Seq,
+        readers: usize,
+        read: impl Fn(CatchUp) -> F,
+    ) -> Result<Arc<SharedFrame>, Problem>
+    where
+        F: Future<Output = Result<Frame, Problem>> + Send + 'static,
+    {
+        let most_frames = (readers / READERS_PER_FRAME).min(MOST_FRAMES);
+        loop {
+            let span = {
+                let Spans { head, spans } = &mut *self.0.lock();
+                let fits = |span: &&Arc<Span>| span.serves(ask, allowed);
+                spans.iter().find(fits).cloned().unwrap_or_else(|| {
+                    let bodies_as_of = ask.bodies_as_of.map(|seq| seq.max(*head));
+                    let ask = CatchUp {
+                        bodies_as_of,
+                        ..ask
+                    };
+                    let span = Arc::new(Span::new(ask, read(ask)));
+                    spans.push(span.clone());
+                    spans.drain(..spans.len().saturating_sub(most_frames));
+                    span
+                })
+            };
+            let frame = span.take().await?;
+            // Long bodies can end a frame early.
+            if frame.last > ask.after {
+                return Ok(frame);
+            }
+        }
+    }
+}
+
+impl Span {
+    fn new(
+        ask: CatchUp,
+        read: impl Future<Output = Result<Frame, Problem>> + Send + 'static,
+    ) -> Self {
+        let open = async move {
+            let frame = read.await?;
+            let header = frame.header.unverified()?;
+            let mut bodies = Vec::new();
+            if ask.bodies_as_of.is_some() {
+                let entries = frame.entries(&header, None)?.into_iter();
+                let entries = entries.filter(|it| it.body.is_some()).map(|it| it.entry);
+                let place = |it: Entry| Some((it.section()?, it.seq, it.content()?.0, it.author));
+                bodies.extend(entries.filter_map(place));
+            }
+            let frame = Arc::new(SharedFrame::new(frame, header.last, Instant::now()));
+            frame.age();
+            Ok(Arc::new(Read { frame, bodies }))
+        };
+        Self {
+            ask,
+            began: Instant::now(),
+            read: open.boxed().shared(),
+            withdrawn: Mutex::default(),
+        }
+    }
+
+    fn serves(&self, ask: CatchUp, allowed: Seq) -> bool {
+        let last = match self.read.peek() {
+            None => self.ask.after + Seq::from(self.ask.limit),
+            Some(Ok(read)) => read.frame.last,
+            Some(Err(_)) => return false,
+        };
+        (self.ask.after..last).contains(&ask.after)
+            && last <= allowed
+            && self.ask.bodies_as_of.is_some() == ask.bodies_as_of.is_some()
+    }
+
+    async fn take(&self) -> Result<Arc<SharedFrame>, Problem> {
+        let read = self.read.clone().await?;
+        // The lock is held until the bodies are gone, so that nobody else takes the frame sooner.
+        let mut withdrawn = self.withdrawn.lock();
+        let Withdrawn { posts, owners } = std::mem::take(&mut *withdrawn);
+        let any = !(posts.is_empty() && owners.is_empty());
+        for (channel, seq, post, owner) in read.bodies.iter().take_while(|_| any) {
+            if posts.contains(post) || owners.contains(owner) {
+                read.frame.drop_body(*channel, *seq);
+            }
+        }
+        Ok(read.frame.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::GroupId;
+    use tokio::task::yield_now;
+
+    use super::*;
+    use crate::feed::buffer::tests::{bodies_of, entry, post, retraction, sealed};
+
+    /// Ten posts, and where each read of them began. A frame ends after three.
+    #[derive(Default)]
+    struct Log(Past, Mutex<Vec<Seq>>);
+
+    impl Log {
+        /// The numbers of the bodies that a reader at `after` is sent.
+        async fn bodies(&self, after: Seq, allowed: Seq) -> Vec<Seq> {
+            let ask = CatchUp {
+                token: 0,
+                group: GroupId([1; 20]),
+                after,
+                limit: (allowed - after).min(5) as u32,
+                bodies_as_of: Some(10),
+            };
+            let read = |ask: CatchUp| {
+                self.1.lock().push(ask.after);
+                let range = ask.after + 1..=ask.after + Seq::from(ask.limit).min(3);
+                yield_now().map(|()| Ok(sealed(&vec![post(); 10], range)))
+            };
+            bodies_of(&self.0.frame(ask, allowed, 100, read).await.unwrap())
+        }
+    }
+
+    #[tokio::test]
+    async fn readers_share_a_frame_that_covers_their_cursors_and_that_they_may_read() {
+        let log = Log::default();
+        let got = tokio::join!(log.bodies(0, 10), log.bodies(2, 10), log.bodies(4, 10));
+        assert_eq!(got, (vec![1, 2, 3], vec![1, 2, 3], vec![5, 6, 7]));
+        assert_eq!(log.bodies(1, 2).await, [2]);
+        assert_eq!(*log.1.lock(), [0, 4, 1]);
+    }
+
+    #[tokio::test]
+    async fn a_retraction_reaches_a_frame_that_is_being_read_or_is_kept() {
+        let log = Log::default();
+        let retract = |of| {
+            log.0
+                .note([&entry(11, retraction(of))].into_iter(), Instant::now())
+        };
+        let (first, ()) = tokio::join!(log.bodies(0, 10), async { retract(2) });
+        assert_eq!(first, [1, 3]);
+        retract(1);
+        assert_eq!(log.bodies(0, 10).await, [3]);
+        assert_eq!(*log.1.lock(), [0]);
+    }
+}
