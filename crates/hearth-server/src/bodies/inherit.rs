@@ -18,8 +18,10 @@ use crate::read::Line;
 
 /// Only bodies from this many of a group's newest entries are copied.
 const ENTRIES: Seq = 1_000_000;
-/// So many of the largest bodies fit in one reply.
-const BATCH: usize = super::REQUEST_BYTES / (64 << 10);
+/// The entries that are listed at a time.
+const LISTED: usize = 512;
+/// A request ends with the body that takes it past this size.
+const BATCH_BYTES: usize = super::REQUEST_BYTES / 2;
 
 impl Bodies {
     /// The shards that have moved here, and whose bodies have yet to follow.
@@ -66,7 +68,7 @@ impl Bodies {
         let mut after = head.saturating_sub(ENTRIES);
         while after < head {
             let listed = move |this: &Self| {
-                let (_, log) = reader(this)?.log(after, BATCH).ok()?;
+                let (_, log) = reader(this)?.log(after, LISTED).ok()?;
                 let posts = log.entries().iter().filter_map(|entry| entry.content());
                 let posts: Vec<_> = posts.map(|(post, _)| post).collect();
                 let shown = this.shown(shard, group, &posts).into_iter().flatten();
@@ -74,12 +76,13 @@ impl Bodies {
             };
             let records;
             (after, records) = self.read(Line::Relays, listed).await.ok()??;
-            let records = self.copy(shard, group, records).await?;
-            let parts = records
-                .iter()
-                .flat_map(|(shown, record)| shown.parts(record));
-            for some in parts.collect::<Vec<_>>().chunks(BATCH) {
-                self.copy(shard, group, some.to_vec()).await?;
+            let mut parts = Vec::new();
+            for some in batches(records) {
+                let records = self.copy(shard, group, some).await?;
+                parts.extend(records.iter().flat_map(|(it, record)| it.parts(record)));
+            }
+            for some in batches(parts) {
+                self.copy(shard, group, some).await?;
                 // A shelf drops what it has no time to write.
                 let write =
                     move |this: &Self| this.with_shelves(shard, |_| this.parts.tend().map(drop));
@@ -134,4 +137,20 @@ impl Bodies {
         }
         Some(here)
     }
+}
+
+/// Splits `all` into requests whose replies fit.
+fn batches(all: Vec<Shown>) -> Vec<Vec<Shown>> {
+    let (mut batches, mut size_bytes) = (Vec::<Vec<_>>::new(), 0);
+    for shown in all {
+        match batches.last_mut().filter(|_| size_bytes < BATCH_BYTES) {
+            Some(batch) => batch.push(shown),
+            None => {
+                batches.push(vec![shown]);
+                size_bytes = 0;
+            }
+        }
+        size_bytes += shown.size as usize;
+    }
+    batches
 }

@@ -15,6 +15,7 @@ mod holders;
 mod inherit;
 mod parts;
 mod purge;
+mod recipients;
 mod transit;
 
 use std::collections::BTreeSet;
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use self::caught_up::CaughtUp;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
+use self::recipients::Recipients;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
 use crate::Config;
@@ -57,6 +59,7 @@ pub(crate) struct Bodies {
     parts: BodyCache,
     node: Arc<Node>,
     transit: Transit,
+    recipients: Mutex<Recipients>,
     flights: Flights,
     turns: Turns,
     caught_up: CaughtUp,
@@ -111,6 +114,7 @@ impl Bodies {
                 u64::from(config.attachment_cache_mib) << 20,
             ),
             transit: Transit::default(),
+            recipients: Mutex::default(),
             flights: Flights::default(),
             turns,
             caught_up: CaughtUp::default(),

@@ -195,9 +195,10 @@ impl Bodies {
     pub(crate) fn ship(&self, shipment: Shipment) {
         // Shards with the same replicas share one message.
         let mut loads = HashMap::<Vec<NodeId>, Load>::default();
+        let now = Instant::now();
         for (shard, load) in shipment.0 {
-            let mut replicas = self.node.replicas(shard);
-            replicas.sort_unstable();
+            let placed = self.node.replicas(shard);
+            let replicas = self.recipients.lock().of(shard, &placed, now);
             match loads.entry(replicas) {
                 Entry::Vacant(room) => drop(room.insert(load)),
                 Entry::Occupied(mut all) => {
