@@ -17,10 +17,11 @@ from .check import check
 from .history import History
 from .model.formats import Device
 from .run import disks
+from .run.epochs import DISASTERS
 from .run.session import Plan, run_against, run_own
 
 SHORT = (
-    "kill", "pause", "isolate", "kill-all", "pause-majority", "old-copy", "wipe-witness",
+    "kill", "pause", "restart-alone", "kill-all", "pause-majority", "old-copy", "wipe-witness",
     "replace-node", "kill-relay",
 )  # fmt: skip
 
@@ -41,7 +42,8 @@ def parser() -> argparse.ArgumentParser:
     for mode, seed, rate in ((short, 1, 150), (long, None, 300), (against, None, 300)):
         mode.add_argument("--seed", type=int, default=seed or secrets.randbelow(1_000_000))
         mode.add_argument("--rate", type=float, default=rate, help="edits a second")
-    for mode, shards in ((short, 4), (long, 16)):
+    for mode, shards, disaster in ((short, 4, "restore"), (long, 16, None)):
+        mode.add_argument("--disaster", choices=DISASTERS, default=disaster, help="at the end")
         mode.add_argument("--keep", action="store_true", help="keep the files of a clean run too")
         mode.add_argument(
             "--hearth", type=Path, default=os.environ.get("HEARTH"), help="the binary"
@@ -66,17 +68,18 @@ def founder_in(file: Path | None) -> Device:
     return Device.root(file.read_bytes())
 
 
-def make_history(options: argparse.Namespace, folder: Path) -> History:
+def make_histories(options: argparse.Namespace, folder: Path) -> list[History]:
     seed, rate = options.seed, options.rate
     if options.mode == "against":
         founder = founder_in(options.founder)
         print(f"The founder is {founder.author}", flush=True)
-        return asyncio.run(run_against(options.servers, founder, seed, rate, options.seconds))
+        return [asyncio.run(run_against(options.servers, founder, seed, rate, options.seconds))]
     if options.mode == "short":
         plan = Plan(seed, rate, options.fault or SHORT, lengths=(0.5, 1.5))
     else:
         plan = Plan(seed, rate, options.fault, (0.3, 1, 2, 3, 6, 12), options.seconds)
     plan.replicas, plan.spares, plan.shards = options.replicas, options.spares, options.shards
+    plan.disaster = options.disaster
     return asyncio.run(run_own(plan, options.hearth.resolve(), folder / "cluster"))
 
 
@@ -112,17 +115,20 @@ def main() -> int:
     logging.root.handlers[0].addFilter(stamp)
     folder = Path(tempfile.mkdtemp(prefix=f"hearthcheck-{options.seed}-"))
     print(f"Seed {options.seed}, in {folder}", flush=True)
-    history = make_history(options, folder)
-    history.save(folder / "history.cbor")
-    report = check(history)
-    print(report)
+    broken = False
+    names = ("history.cbor", "new-epoch.cbor")
+    for name, history in zip(names, make_histories(options, folder), strict=False):
+        history.save(folder / name)
+        report = check(history)
+        print(f"\n{name}\n{report}", flush=True)
+        broken |= bool(report.broken)
     if options.mode == "against":
         print(f"The history is {folder}/history.cbor")
-    elif report.broken or options.keep:
+    elif broken or options.keep:
         print(f"Seed {options.seed}: the history, the nodes' logs and their data are in {folder}")
     else:
         shutil.rmtree(folder)
-    return int(bool(report.broken))
+    return int(broken)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,9 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .model.formats import Map, decode, encode
+import cbor2
+
+from .model.formats import Map
 from .model.rules import Edit
 
 
@@ -63,6 +65,8 @@ class Outage:
     servers: list[str]
     start: float
     end: float
+    restarted: bool = False
+    """They had reached none since they started."""
 
 
 @dataclass
@@ -83,10 +87,12 @@ class Observation:
     what: str
 
 
-@dataclass
+@dataclass(repr=False)  # `asyncio.run` would build it as it ends, which takes gigabytes.
 class History:
     servers: list[str] = field(default_factory=list)
     """The nodes and relays that run at the end."""
+    epoch: int = 0
+    """A history lies in one epoch."""
     unix_zero: float = field(default_factory=lambda: time.time() - time.monotonic())
     """The Unix time at which the history's clock showed 0."""
     texts: dict[str, bytes] = field(default_factory=dict)
@@ -100,13 +106,18 @@ class History:
     residues: list[Residue] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
 
+    def observe(self, promise: str, held: object, what: str) -> None:
+        self.observations.append(Observation(promise, bool(held), what))
+
     def save(self, file: Path) -> None:
         records = {name: list(map(vars, getattr(self, name))) for name in RECORDS}
-        file.write_bytes(encode(vars(self) | records))
+        with file.open("wb") as out:
+            cbor2.dump(vars(self) | records, out)
 
     @staticmethod
     def load(file: Path) -> "History":
-        lists = decode(file.read_bytes())
+        with file.open("rb") as kept:
+            lists = cbor2.load(kept)
         for name, kind in RECORDS.items():
             lists[name] = [kind(**fields) for fields in lists[name]]
         return History(**lists)

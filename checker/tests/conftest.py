@@ -14,7 +14,7 @@ from hearthcheck.run.session import Plan, run_own
 def history_file(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("true")
     plan = Plan(seed=0, rate=80, faults=("kill-majority", "kill-relay"), lengths=(1,), shards=1)
-    made = asyncio.run(run_own(plan, Path(os.environ["HEARTH"]), folder / "cluster"))
+    [made] = asyncio.run(run_own(plan, Path(os.environ["HEARTH"]), folder / "cluster"))
     made.save(folder / "history.cbor")
     return folder / "history.cbor"
 

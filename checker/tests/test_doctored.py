@@ -55,6 +55,17 @@ def retracted_post(history: History) -> Map:
     return next(post for post in posts if post["status"] == "retracted")
 
 
+def revoked_key(history: History) -> tuple[str, bytes]:
+    """The first in the private group, and its member."""
+    saved = {answer.edit for answer, _ in verdicts(history, "saved")}
+    revocation = next(
+        edit
+        for edit in history.edits
+        if "revokeKey" in edit.action and edit.group == groups(history)[1] and edit.id in saved
+    )
+    return revocation.author, revocation.action["revokeKey"]["key"]
+
+
 def flipped(data: bytes) -> bytes:
     return data[:-1] + bytes([data[-1] ^ 1])
 
@@ -122,6 +133,11 @@ def a_relay_never_reaches_the_end(history: History) -> None:
     for feed in history.feeds:
         if feed.final and feed.server == "relay-2":
             feed.messages.clear()
+
+
+@breaks(Promise.ONE_LOG)
+def frames_are_of_an_earlier_epoch(history: History) -> None:
+    history.epoch += 1
 
 
 @breaks(Promise.SIGNED)
@@ -208,6 +224,12 @@ def a_retracted_posts_attachment_is_fetched(history: History) -> None:
     output["parts"] = [{"bytes": b"part"}]
 
 
+@breaks(Promise.RETRACTION)
+def a_node_that_restarted_alone_gives_a_body(history: History) -> None:
+    call, _ = last_read(history, "getBodies")
+    history.outages.append(Outage([call.server], call.sent - 1, call.received + 1, restarted=True))
+
+
 @breaks(Promise.ERASURE)
 def a_retracted_text_stays_in_a_cache(history: History) -> None:
     edit = next(edit for edit, why in forbidden_texts(history).items() if why == "retracted")
@@ -258,15 +280,31 @@ def a_private_group_is_followed_without_a_pass(history: History) -> None:
 
 
 @breaks(Promise.PRIVACY)
+def a_stranger_gets_a_fresh_reply_about_a_group_that_was_public(history: History) -> None:
+    last_read(history, "getPosts", group=2)[0].author = None
+
+
+@breaks(Promise.PRIVACY)
+def a_server_that_has_caught_up_feeds_a_stranger_what_was_public(history: History) -> None:
+    last_feed(history, group=2).author = None
+
+
+@breaks(Promise.PRIVACY)
+def a_slow_call_gives_bodies_from_after_a_right_has_ended(history: History) -> None:
+    call, output = last_read(history, "getBodies", group=1)
+    call.author, call.key = revoked_key(history)
+    call.sent, output["seq"] = 0, 1
+    last = last_read(history, "getPosts", group=1)[1]["posts"]
+    output["bodies"] = [
+        {"uri": post["uri"], "bytes": post["body"]} for post in last if "body" in post
+    ]
+
+
+@breaks(Promise.PRIVACY)
 def a_feed_goes_on_after_a_right_has_ended(history: History) -> None:
-    saved = {answer.edit for answer, _ in verdicts(history, "saved")}
     feed = last_feed(history, group=1)
-    revocation = next(
-        edit
-        for edit in history.edits
-        if "revokeKey" in edit.action and edit.group == feed.group and edit.id in saved
-    )
-    feed.author, feed.key, feed.sent = revocation.author, revocation.action["revokeKey"]["key"], 0
+    feed.author, feed.key = revoked_key(history)
+    feed.sent = 0
 
 
 @breaks(Promise.PRIVACY)

@@ -3,7 +3,7 @@
 from ..history import History
 from . import logs, timing, verdicts
 from .access import Access
-from .bodies import Bodies, borrowed_texts, unerased
+from .bodies import Bodies, unerased
 from .decisions import Decisions
 from .facts import Facts
 from .replay import Replay
@@ -35,5 +35,5 @@ def check_group(history: History, facts: Facts) -> None:
     replay = Replay(facts)
     Decisions(facts, replay).plan()
     Views(facts, replay).plan()
-    Bodies(facts, replay, borrowed_texts(history)).plan()
+    Bodies(facts, replay, history).plan()
     replay.run()

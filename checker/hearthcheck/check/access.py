@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 from math import inf
 
-from ..history import Request
+from ..history import Call, Request
+from ..model.formats import Map, choice, cid_of
 from .facts import Facts, describe, frames_of, header
 from .report import Promise
 
@@ -17,6 +18,13 @@ class Access:
         kinds = {"found", "profile", "standing", "revokeKey"}
         self._changes = [entry for entry in facts.log if kinds & entry.effect.keys()]
         self._spans: dict[tuple[str | None, bytes | None], list[Span]] = {}
+        self._pinned_at: dict[bytes, int] = {}
+        """The first entry that pins each CID."""
+        for entry in facts.log:
+            if edit := facts.edits.get(entry.id):
+                _, fields = choice(edit.action)
+                if "content" in fields:
+                    self._pinned_at.setdefault(fields["content"]["cid"].value, entry.seq)
 
     def spans(self, author: str | None, key: bytes | None) -> list[Span]:
         if (author, key) not in self._spans:
@@ -49,28 +57,40 @@ class Access:
             let_in[request.connection] = min(let_in.get(request.connection, inf), request.sent)
         for feed in facts.feeds:
             for time, frame in frames_of(feed):
-                self.check_served(feed, feed.sent, time, header(frame)["last"])
+                self.check_served(feed, feed.sent, time, header(frame)["last"], not feed.final)
             if feed.heads:
-                self.check_served(feed, feed.sent, feed.heads[0][1], 0)
+                self.check_served(feed, feed.sent, feed.heads[0][1], 0, not feed.final)
             for time, name, payload in feed.messages:
                 if name == "ended":
                     self.check_refused(feed, time, payload["problem"]["error"])
         for call in facts.calls:
             if call.output:
-                since = let_in[call.connection] if call.output["stale"] else call.sent
-                last = header(call.output["frame"])["last"] if "frame" in call.output else 0
-                self.check_served(call, since, call.received, max(last, call.output["seq"]))
+                stale = call.output["stale"]
+                since = let_in[call.connection] if stale else call.sent
+                self.check_served(call, since, call.received, self.newest(call, call.output), stale)
             else:
                 self.check_refused(call, call.received, call.error)
 
-    def check_served(self, request: Request, since: float, received: float, seq: int) -> None:
+    def newest(self, call: Call, output: Map) -> int:
+        """The last entry that a reply tells of. Its bodies may be newer than its number."""
+        seqs = [output["seq"], header(output["frame"])["last"] if "frame" in output else 0]
+        cids = [cid_of(body["bytes"]) for body in output.get("bodies", [])]
+        if any("bytes" in part for part in output.get("parts", [])):
+            cids.append(call.input["post"]["cid"])
+        return int(max(*seqs, *(self._pinned_at.get(cid.value, 0) for cid in cids)))
+
+    def check_served(
+        self, request: Request, since: float, received: float, seq: int, may_lag: bool
+    ) -> None:
         """The reader had a right at some time from `since`, which lasted up to entry `seq`.
 
-        A server that lags may take the group for public still, and serve what was public.
+        A server that lags cannot know that a group has turned private, and may serve what anyone
+        could read before. A fresh reply has no such excuse, nor has any server at the end.
         """
         first, last = self.facts.at_least(since), self.facts.at_most(received)
-        own = [span for span in self.spans(request.author, request.key) if first < span[1]]
-        right = any(start <= last and seq <= end for start, end in [*own, *self.spans(None, None)])
+        spans = [span for span in self.spans(request.author, request.key) if first < span[1]]
+        spans += self.spans(None, None) if may_lag else []
+        right = any(start <= last and seq <= end for start, end in spans)
         what = "{} served up to {} to {}, whose rights are {}; {} was known"
         about = (describe(request), seq, request.author, self.spans(request.author, request.key))
         self.facts.expect(Promise.PRIVACY, right, what, *about, first)

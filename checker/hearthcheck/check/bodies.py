@@ -2,13 +2,13 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from functools import partial
 from itertools import accumulate
 
 from cbor2 import CBORTag
 
-from ..history import Call, History
+from ..history import Call, History, Request
 from ..model.formats import Map, choice, cid_of, decode, post_uri
 from ..model.state import At
 from .facts import Facts, describe, frames_of, header
@@ -20,10 +20,9 @@ SLOW_CALLS = ("getBodies", "getParts")
 
 
 class Bodies:
-    def __init__(
-        self, facts: Facts, replay: Replay, borrowed: Container[tuple[str, bytes]]
-    ) -> None:
-        self.facts, self.replay, self.borrowed = facts, replay, borrowed
+    def __init__(self, facts: Facts, replay: Replay, history: History) -> None:
+        self.facts, self.replay, self.borrowed = facts, replay, borrowed_texts(history)
+        self.restarts = [outage for outage in history.outages if outage.restarted]
         posts = [entry for entry in facts.log if "post" in entry.effect]
         self.places: dict[str, At] = {post_uri(e.author, e.id): e.effect["post"][0] for e in posts}
         self.uris = {tuple(at): uri for uri, at in self.places.items()}
@@ -35,9 +34,11 @@ class Bodies:
 
     def plan(self) -> None:
         for call, output in self.facts.replies:
+            served = list(self.served(call, output))
+            self.check_caught_up(call, call.received, bool(served))
             seq = output["seq"]
             last = self.facts.at_most(call.received) if call.method in SLOW_CALLS else seq
-            for uri, cid in self.served(call, output):
+            for uri, cid in served:
                 self.check_own(describe(call), uri, cid)
                 self.replay.at(seq, partial(self.check_served, call, uri, cid, seq, last))
         self.check_feeds()
@@ -55,6 +56,17 @@ class Bodies:
                 asked = cid_of(part["bytes"]) in call.input["parts"]
                 self.facts.expect(Promise.VIEWS, asked, "{} gave another part", describe(call))
                 yield call.input["post"]["uri"], call.input["post"]["cid"]
+
+    def check_caught_up(self, request: Request, received: float, has_body: bool) -> None:
+        """A node that restarts may have yet to replay a retraction that it has passed on."""
+        for outage in self.restarts:
+            if (
+                request.server in outage.servers
+                and outage.start < request.sent < received < outage.end
+            ):
+                what = "{} has a body, though that node has met no majority since it started"
+                self.facts.expect(Promise.RETRACTION, not has_body, what, describe(request))
+                self.facts.report.seen["reads of a node that restarted alone"] += 1
 
     def check_own(self, where: str, uri: str, cid: CBORTag) -> None:
         own = (uri, cid.value) not in self.borrowed
@@ -85,9 +97,11 @@ class Bodies:
         }
         for feed in self.facts.feeds:
             before = seqs[feed.server][bisect_left(times[feed.server], feed.sent)]
-            sections = [section for _, frame in frames_of(feed) for section in frame["sections"]]
-            for section in sections:
-                for seq, body in decode(section["bodies"]) if "bodies" in section else []:
+            for time, frame in frames_of(feed):
+                lists = [section["bodies"] for section in frame["sections"] if "bodies" in section]
+                bodies = [body for encoded in lists for body in decode(encoded)]
+                self.check_caught_up(feed, time, bool(bodies))
+                for seq, body in bodies:
                     self.check_fed(describe(feed), seq, body, before)
 
     def check_fed(self, where: str, seq: int, body: bytes, before: int) -> None:

@@ -32,6 +32,7 @@ def describe(request: Request) -> str:
 class Facts:
     def __init__(self, history: History, group: bytes, report: Report) -> None:
         self.group, self.report, self.expect = group, report, report.expect
+        self.epoch = history.epoch
         self.edits = {edit.id: edit for edit in history.edits if edit.group == group}
         self.answers = [answer for answer in history.answers if answer.edit in self.edits]
         self.calls = [call for call in history.calls if call.group == group]
@@ -71,10 +72,13 @@ class Facts:
         return bisect_right(self._earliest_times, time)
 
     def open(self, label: str, signed: Map, request: Request) -> Map:
-        """Checks a signed object's signature and group, and decodes it."""
+        """Checks a signed object's signature, group and epoch, and decodes it."""
         content: Map = decode(signed["bytes"])
         sound = host_signed(self.host, label, signed) and content["group"] == self.group
         self.expect(Promise.SIGNED, sound, "{}: a bad {} signature", describe(request), label)
+        what = "{}: a {} of epoch {}"
+        current = content["epoch"] == self.epoch
+        self.expect(Promise.ONE_LOG, current, what, describe(request), label, content["epoch"])
         return content
 
     def _read_log(self) -> list[bytes]:

@@ -49,6 +49,10 @@ def base32(data: bytes) -> str:
     return base64.b32encode(data).decode().lower().rstrip("=")
 
 
+def unbase32(text: str) -> bytes:
+    return base64.b32decode(text.upper() + "=" * (-len(text) % 8))
+
+
 def cid_of(body: bytes) -> cbor2.CBORTag:
     return cbor2.CBORTag(42, b"\x00\x01\x71\x12\x20" + sha256(body))
 

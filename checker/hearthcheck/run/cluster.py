@@ -7,7 +7,7 @@ import secrets
 import signal
 import socket
 import subprocess
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from itertools import count
@@ -65,6 +65,11 @@ class Process:
             await asyncio.to_thread(running.wait)
             self.running = None
 
+    def close(self) -> None:
+        if self.running:
+            self.running.kill()
+            self.running.wait()
+
     def pause(self) -> None:
         """Returns once the process has stopped."""
         assert self.running
@@ -114,26 +119,39 @@ class Cluster:
         self.nodes: list[Node] = []
         self.relays: list[Process] = []
         self.replicas = 0
+        self._policy: list[str] = []
+        self._relay_credentials = folder / "relay.toml"
         self._network = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
         self._numbers = count(1)
-        self._relay_ports = free_ports(f"{self._network}.254", 2)
+        *self._relay_ports, unused = free_ports(f"{self._network}.254", 3)
+        self.dead_url = f"ws://{self._network}.254:{unused}"
+        """Nothing listens here."""
+        folder.mkdir()
 
-    async def found(self, size: int, replicas: int, shards: int, founder: str) -> None:
+    async def found(self, size: int, replicas: int, shards: int, founders: Sequence[str]) -> None:
         self.replicas = replicas
-        self.nodes = [await self._plan_node() for _ in range(size)]
+        self._policy = [f"--replicas={replicas}", *(f"--founder={did}" for did in founders)]
+        self.nodes = [self._plan_node() for _ in range(size)]
+        await self._write_and_start("init", f"--shards={shards}")
+        authority = f"--authority={self.folder}/authority"
+        await self.run("relay", "credentials", authority, f"--out={self._relay_credentials}")
+        await self.restart_relays()
+
+    async def restore(self, backup: Path) -> None:
+        """Starts a new cluster at the addresses of this one, whose nodes have stopped."""
+        host_key = f"--host-key={self.folder}/authority/host.key"
+        self.folder /= "restored"
+        for number, node in enumerate(self.nodes, 1):
+            node.number, node.folder = number, self.folder / f"node-{number}"
+            node.process.command = self._command(node.folder)
+        await self._write_and_start("restore", str(backup), host_key)
+
+    async def _write_and_start(self, *how: str) -> None:
         nodes = [f"--node={node.addresses}" for node in self.nodes]
-        sizes = [f"--replicas={replicas}", f"--shards={shards}"]
-        await self.run(
-            "cluster", "init", f"--dir={self.folder}", f"--founder={founder}", *sizes, *nodes
-        )
+        await self.run("cluster", *how, f"--dir={self.folder}", *self._policy, *nodes)
         for node in self.nodes:
             self._start_node(node)
         await self.settle()
-        credentials = self.folder / "relay.toml"
-        await self.run(
-            "relay", "credentials", f"--authority={self.folder}/authority", f"--out={credentials}"
-        )
-        await self.restart_relays()
 
     async def restart_relays(self) -> None:
         """Starts a relay on the nodes that there are now, and a second one behind it."""
@@ -143,7 +161,7 @@ class Cluster:
         upstreams = [node.url for node in self.nodes]
         for number, port in enumerate(self._relay_ports, 1):
             name, address = f"relay-{number}", f"{self._network}.254:{port}"
-            command = [self.hearth, "relay", "run", f"--credentials={self.folder}/relay.toml"]
+            command = [self.hearth, "relay", "run", f"--credentials={self._relay_credentials}"]
             command += [f"--listen={address}", *(f"--upstream={url}" for url in upstreams)]
             self.relays.append(Process(name, command, self.folder / f"{name}.log"))
             self.relays[-1].start()
@@ -151,7 +169,7 @@ class Cluster:
             upstreams = [f"ws://{address}"]
 
     async def add_node(self) -> Node:
-        node = await self._plan_node()
+        node = self._plan_node()
         token = await self.operate("token", f"--authority={self.folder}/authority")
         await self.run(
             "cluster",
@@ -208,22 +226,22 @@ class Cluster:
     def close(self) -> None:
         self.links.close()
         for process in self.processes():
-            if process.running:
-                process.running.kill()
-                process.running.wait()
+            process.close()
 
-    async def _plan_node(self) -> Node:
+    def _plan_node(self) -> Node:
         number = next(self._numbers)
         name, ip = f"node-{number}", f"{self._network}.{number}"
         client, peer, admin = ports = free_ports(ip, 3)
-        while (proxy := await self.links.listen(ip, peer)) in ports:
+        while (proxy := self.links.listen(ip, peer)) in ports:
             client, peer, admin = ports = free_ports(ip, 3)
         addresses = ",".join(f"{ip}:{port}" for port in (*ports, proxy))
         folder = self.folder / name
-        command = [self.hearth, "server", f"--config={folder}/config.toml", *self.flags]
-        process = Process(name, command, self.folder / f"{name}.log")
+        process = Process(name, self._command(folder), self.folder / f"{name}.log")
         urls = f"ws://{ip}:{client}", f"http://{ip}:{admin}"
         return Node(number, ip, folder, addresses, *urls, process)
+
+    def _command(self, folder: Path) -> list[str]:
+        return [self.hearth, "server", f"--config={folder}/config.toml", *self.flags]
 
     def _start_node(self, node: Node) -> None:
         node.process.start()

@@ -6,6 +6,7 @@ edits conflict, wait for others, or come from someone who has lost the right.
 
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
@@ -63,18 +64,24 @@ class Community:
         roots = [founder, *(Device.root(random.randbytes(32)) for _ in range(size))]
         self.members = [Member(root, [root.granting(random.randbytes(32))]) for root in roots]
         self.by_did = {member.root.author: member for member in self.members}
-        self.owner = self.members[0]
         self.group = NO_GROUP
         self.profile: Map = {}
         self.changes_access = False
-        self.seq = 0
+        self.written: list[Sequence[Draft]] = []
+        """Every run that was sent."""
         self.made: dict[str, list[Edit]] = defaultdict(list)
         """Saved edits by action, and some that have no verdict yet."""
-        self.versions: dict[bytes, bytes] = {}
-        self.closed: set[bytes] = set()
         self.invites: dict[bytes, Device] = {}
         self.attachments: list[Map] = []
         """What `getParts` takes, for each version that has one."""
+        self.forget_verdicts()
+
+    def forget_verdicts(self) -> None:
+        self.seq = 0
+        self.owner, self._owner_since = self.members[0], 0
+        self.versions: dict[bytes, tuple[int, bytes]] = {}
+        """The number and id of the last edit that changed each thing."""
+        self.closed: set[bytes] = set()
 
     def found(self, host: bytes, public: bool, open: bool, changes_access: bool) -> Draft:
         self.profile = {"name": "Checked", "about": "", "public": public, "open": open}
@@ -103,11 +110,20 @@ class Community:
         self.made[name].append(edit)
         if "replaces" in fields:
             subject = fields.get("post") or fields.get("channel") or fields.get("role")
-            self.versions[subject or self.made["found"][0].id] = edit.id
+            subject = subject or self.made["found"][0].id
+            self.versions[subject] = max((seq, edit.id), self.versions.get(subject, (0, subject)))
         elif name == "closeChannel":
             self.closed.add(fields["channel"])
-        elif name == "handOver":
-            self.owner = self.by_did[fields["member"]]
+        elif name == "handOver" and seq > self._owner_since:
+            self.owner, self._owner_since = self.by_did[fields["member"]], seq
+
+    def set_access(self, public: bool) -> Draft:
+        """An edit that is sure to be saved, once all others have their verdicts."""
+        replaces, profile = (
+            self.current(self.made["found"][0].id),
+            {**self.profile, "public": public},
+        )
+        return self.write(self.owner.root, "setProfile", replaces=replaces, profile=profile)
 
     def write(
         self, device: Device, action: str, after: bytes | None = None, **fields: object
@@ -184,8 +200,11 @@ class Community:
         still_open = [channel for channel in made if channel not in self.closed]
         return self.random.choice(still_open if self.random.random() < 0.97 else made)
 
+    def current(self, subject: bytes) -> bytes:
+        return self.versions.get(subject, (0, subject))[1]
+
     def version(self, subject: bytes) -> bytes:
-        return self.versions.get(subject, subject) if self.random.random() < 0.9 else subject
+        return self.current(subject) if self.random.random() < 0.9 else subject
 
     def offline_chain(self) -> list[Draft]:
         """What one device wrote while away: posts, their revisions and their retractions."""

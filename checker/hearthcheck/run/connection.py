@@ -3,7 +3,7 @@
 import asyncio
 import io
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from time import monotonic
@@ -33,6 +33,10 @@ class World:
     bodies: dict[tuple[str, bytes], Map] = field(default_factory=dict)
     """Every body ever written, by URI and CID. None is erased, as on a device left offline."""
     numbers: "count[int]" = field(default_factory=count)
+
+    def apart(self) -> "World":
+        """The same servers, for a client that stays out of the history."""
+        return World(self.session, urls=self.urls)
 
     @asynccontextmanager
     async def connect(self, server: str) -> AsyncIterator["Connection"]:
@@ -81,7 +85,13 @@ class Connection:
         self._feeds: dict[bytes, Feed] = {}
 
     async def send(self, name: str, payload: Map) -> None:
-        await self._socket.send_bytes(encode({"op": 1, "t": f"#{name}"}) + encode(payload))
+        # Senders on a full socket share one future, so one's timeout would cancel the others.
+        message = encode({"op": 1, "t": f"#{name}"}) + encode(payload)
+        await asyncio.shield(self._send_bytes(message))
+
+    async def _send_bytes(self, message: bytes) -> None:
+        with suppress(*LOST):
+            await self._socket.send_bytes(message)
 
     async def receive(self) -> None:
         try:
@@ -132,6 +142,10 @@ class Connection:
                     raise ConnectionError("closed")
                 await self.send(name, payload(token))
                 return await waiter
+        except TimeoutError:
+            if name == "submit":
+                self.closed.set()
+            raise
         finally:
             self._waiting.pop(token).cancel()
 
@@ -167,10 +181,11 @@ class Connection:
         await self.send("follow", {**follow, **self._pass(caller)})
         return feed
 
-    async def probe(self, feed: Feed) -> None:
+    async def probe(self, feed: Feed) -> Map:
         sent = monotonic()
         head = await self._ask("probe", lambda token: {"group": feed.group, "token": token})
         feed.heads.append((sent, monotonic(), head["seq"]))
+        return head
 
     def _pass(self, caller: Caller) -> Map:
         shown = caller.shown(self.hello)

@@ -50,6 +50,7 @@ class Faults:
             "restart": partial(self.stop, signal.SIGTERM),
             "pause": self.pause,
             "isolate": self.isolate,
+            "restart-alone": self.restart_alone,
             "cut-some": self.cut_some,
             "flap": self.flap,
             "kill-all": self.kill_all,
@@ -91,13 +92,13 @@ class Faults:
         pairs = permutations(self.cluster.nodes, 2)
         self.cluster.links.cut((a.ip, b.ip) for a, b in pairs if (a in nodes) != (b in nodes))
 
-    async def outage(self, nodes: Sequence[Node] | None = None) -> None:
+    async def outage(self, nodes: Sequence[Node] | None = None, restarted: bool = False) -> None:
         """Holds, and records that these nodes, or else all servers, had no majority."""
         names = [node.name for node in nodes] if nodes else list(self.cluster.world.urls)
         start = monotonic()
         await asyncio.sleep(1.5)
         await self.hold()
-        self.cluster.world.history.outages.append(Outage(names, start, monotonic()))
+        self.cluster.world.history.outages.append(Outage(names, start, monotonic(), restarted))
 
     @asynccontextmanager
     async def down(
@@ -135,6 +136,14 @@ class Faults:
         nodes = self.minority()
         self.cut_off(nodes)
         await self.outage(nodes)
+        self.cut_off([])
+
+    async def restart_alone(self) -> None:
+        """A node is killed, and returns where only clients can reach it."""
+        nodes = [self.random.choice(self.cluster.nodes)]
+        async with self.down(nodes):
+            self.cut_off(nodes)
+        await self.outage(nodes, restarted=True)
         self.cut_off([])
 
     async def cut_some(self) -> None:

@@ -5,7 +5,6 @@ import secrets
 from random import Random
 
 from ..check import Promise
-from ..history import Observation
 from ..model.formats import Device, Map, base32, encode
 from .cluster import Cluster, Stuck
 from .community import Community
@@ -27,7 +26,7 @@ PROCEDURES: dict[str, Map] = {
 
 
 def observe(world: World, held: bool, what: str) -> None:
-    world.history.observations.append(Observation(Promise.PRIVACY, held, what))
+    world.history.observe(Promise.PRIVACY, held, what)
 
 
 def xrpc(world: World, server: str, method: str) -> str:
@@ -77,7 +76,7 @@ async def try_listing(world: World, server: str, public: Community, private: Com
 
 async def try_verdicts(world: World, server: str, private: Community) -> None:
     """Showing one run gives no right to the verdicts on others."""
-    apart = World(world.session, urls=world.urls)
+    apart = world.apart()
     stranger = Community(apart, Random(), Device.root(secrets.token_bytes(32)), size=0)
     stranger.group = private.group
     run = seal([stranger.write(stranger.owner.root, "leave")])
@@ -89,7 +88,7 @@ async def try_verdicts(world: World, server: str, private: Community) -> None:
 
 
 async def try_founding(world: World, server: str) -> None:
-    apart = World(world.session, urls=world.urls)
+    apart = world.apart()
     stranger = Community(apart, Random(), Device.root(secrets.token_bytes(32)), size=0)
     async with apart.connect(server) as line:
         draft = stranger.found(line.hello["host"], public=True, open=True, changes_access=False)

@@ -1,70 +1,35 @@
-"""Proxies between the nodes. A cut link passes nothing, not even a close."""
+"""The links between the nodes."""
 
-import asyncio
+import json
+import subprocess
+import sys
 from collections.abc import Iterable
-from contextlib import suppress
+
+from . import proxies
 
 
 class Links:
-    """Each node has an IP address of its own, by which a proxy knows who dials."""
+    """The proxies have their own process, or clients that retry would slow the nodes' links."""
 
     def __init__(self) -> None:
-        self._cut: set[tuple[str, str]] = set()
-        self._changed = asyncio.Event()
-        self._servers: list[asyncio.Server] = []
-        self._tasks: set[asyncio.Task[None]] = set()
+        command = [sys.executable, "-P", proxies.__file__]
+        pipe = subprocess.PIPE
+        self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
 
     def cut(self, directions: Iterable[tuple[str, str]]) -> None:
         """From now on exactly these (sender, receiver) directions are cut."""
-        self._cut = set(directions)
-        self._changed.set()
-        self._changed = asyncio.Event()
+        self._order("cut", list(directions))
 
-    async def listen(self, ip: str, target_port: int) -> int:
+    def listen(self, ip: str, target_port: int) -> int:
         """Starts a node's proxy, and gives its port."""
-
-        def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            task = asyncio.create_task(self._join(reader, writer, ip, target_port))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
-
-        self._servers.append(await asyncio.start_server(accept, ip, 0))
-        port: int = self._servers[-1].sockets[0].getsockname()[1]
-        return port
+        return self._order("listen", ip, target_port)
 
     def close(self) -> None:
-        for server in self._servers:
-            server.close()
-        for task in self._tasks:
-            task.cancel()
+        self._process.kill()
+        self._process.communicate()
 
-    async def _open(self, sender: str, receiver: str) -> None:
-        while (sender, receiver) in self._cut:
-            await self._changed.wait()
-
-    async def _join(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, ip: str, port: int
-    ) -> None:
-        source = writer.get_extra_info("peername")[0]
-        try:
-            with suppress(OSError):
-                await self._open(source, ip)
-                back, onward = await asyncio.open_connection(ip, port, local_addr=(source, 0))
-                await asyncio.gather(
-                    self._pump(reader, onward, source, ip), self._pump(back, writer, ip, source)
-                )
-        finally:
-            writer.close()
-
-    async def _pump(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sender: str, receiver: str
-    ) -> None:
-        try:
-            with suppress(OSError):
-                while data := await reader.read(1 << 16):
-                    await self._open(sender, receiver)
-                    writer.write(data)
-                    await writer.drain()
-            await self._open(sender, receiver)
-        finally:
-            writer.close()
+    def _order(self, *order: object) -> int:
+        assert self._process.stdin
+        assert self._process.stdout
+        print(json.dumps(order), file=self._process.stdin, flush=True)
+        return int(self._process.stdout.readline())

@@ -11,7 +11,7 @@ from ..model.formats import Device, Map, choice, decode, post_uri
 from ..model.rules import Edit
 from ..model.state import Kind, names_path, path
 from .community import Community
-from .connection import LOST, Caller, Connection, World
+from .connection import LOST, PATIENCE_S, Caller, Connection, World
 
 CALL_IDS = 1000
 
@@ -131,6 +131,20 @@ class Readers:
                 for call in calls:
                     call.final = True
                 return True
+        return False
+
+    async def read_as_strangers(self, server: str, community: Community) -> bool:
+        """Asks a server that has caught up for the start of a group that is private now."""
+        with suppress(*LOST):
+            for caller in (Caller(), Caller.of(Device.root(self.random.randbytes(32)))):
+                async with self.world.connect(server) as line, asyncio.timeout(PATIENCE_S):
+                    feed = await line.follow(caller, community.group, 0)
+                    feed.final = True
+                    await line.call(caller, "getLog", community.group, limit=10)
+                    await line.call(caller, "getPosts", community.group, channel=0, limit=10)
+                    while not feed.messages:
+                        await asyncio.sleep(0.01)
+            return True
         return False
 
     async def _read_everything(self, line: Connection, community: Community) -> list[Call]:

@@ -1,34 +1,28 @@
-"""One run from start to end: set up, load under faults, drain, and read everything."""
+"""One run from start to end, on a cluster of its own or on someone else's."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from random import Random
 from time import monotonic
 
 import aiohttp
 
-from ..check import Promise, unerased
-from ..history import History, Observation
+from ..check import unerased
+from ..history import History
 from ..model.formats import Device
 from . import disks, guards
-from .cluster import Cluster, Stuck, until
-from .community import Community
+from .cluster import Cluster, Stuck
 from .connection import World
+from .epochs import Disaster
 from .faults import Faults
-from .readers import Readers
+from .homes import Homes
+from .load import Load, found_groups, note
 from .writers import Writers
 
 ERASURE_S = 30.0
-VISITORS = 14
-GROUPS = (
-    {"public": True, "open": True, "changes_access": False},
-    {"public": False, "open": False, "changes_access": False},
-    {"public": False, "open": True, "changes_access": True},
-)
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +43,8 @@ class Plan:
     spares: int = 0
     """How many more nodes there are than replicas."""
     shards: int = 4
+    disaster: str | None = None
+    """Ends the first epoch, and is followed by a short second one."""
 
 
 def http_session() -> aiohttp.ClientSession:
@@ -58,45 +54,87 @@ def http_session() -> aiohttp.ClientSession:
     )
 
 
-async def run_own(plan: Plan, hearth: Path, folder: Path) -> History:
-    """Starts a cluster in `folder`, and strikes it under load."""
-    random = Random(plan.seed)
-    founder = Device.root(random.randbytes(32))
-    short_log = ["--log-mib=1", "--lagging-log-mib=1"] if plan.seed % 2 else []
+async def run_own(plan: Plan, hearth: Path, folder: Path) -> list[History]:
+    """Starts a cluster in `folder`, and strikes it under load. Gives each epoch's history."""
     async with http_session() as session:
-        world = World(session)
-        cluster = Cluster(world, hearth, folder, short_log)
-        faults = Faults(cluster, Random(random.random()), plan.lengths)
-
-        async def strike() -> None:
-            end = monotonic() + plan.seconds
-            while True:
-                names = list(plan.faults or faults.by_name)
-                faults.random.shuffle(names)
-                for name in names:
-                    await asyncio.sleep(min(plan.lengths))
-                    await faults.strike(name)
-                    if plan.seconds and monotonic() > end:
-                        return
-                if not plan.seconds:
-                    return
-
+        run = OwnRun(plan, World(session), hearth, folder)
         try:
-            await cluster.found(
-                plan.replicas + plan.spares, plan.replicas, plan.shards, founder.author
-            )
-            communities = await load(world, random, founder, plan.rate, strike)
-            log.info("searching the disks")
-            await look_at_disks(cluster)
-            await guards.try_admin(cluster, communities[0].group)
-            for server in world.urls:
-                await guards.try_founding(world, server)
-            await cluster.settle()
+            await run.run()
         except* Stuck as stuck:
-            note(world.history, stuck)
+            note(run.histories[-1], stuck)
         finally:
-            cluster.close()
-    return world.history
+            run.homes.close()
+            run.cluster.close()
+    return run.histories
+
+
+class OwnRun:
+    def __init__(self, plan: Plan, world: World, hearth: Path, folder: Path) -> None:
+        self.plan, self.world, self.histories = plan, world, [world.history]
+        random = Random(plan.seed)
+        self.founder = Device.root(random.randbytes(32))
+        short_log = ["--log-mib=1", "--lagging-log-mib=1"] if plan.seed % 2 else []
+        self.cluster = Cluster(world, hearth, folder, short_log)
+        self.faults = Faults(self.cluster, Random(random.random()), plan.lengths)
+        self.load = Load(world, random, self.founder, plan.rate)
+        self.homes = Homes(self.cluster, Random(f"homes {plan.seed}"))
+        self.disaster = Disaster(self.faults, plan.disaster) if plan.disaster else None
+
+    async def run(self) -> None:
+        plan, cluster, homes = self.plan, self.cluster, self.homes
+        await homes.start(online=False)
+        founders = [self.founder.author, homes.owner.did]
+        await cluster.found(plan.replicas + plan.spares, plan.replicas, plan.shards, founders)
+        await homes.found_group()
+        await self.epoch(found_groups, self.strike)
+        await guards.try_admin(cluster, self.load.communities[0].group)
+        for server in self.world.urls:
+            await guards.try_founding(self.world, server)
+        if self.disaster:
+            async with homes.rewound():
+                self.histories.append(self.disaster.begin_history())
+                await self.disaster.strike()
+            await self.epoch(self.disaster.resume, self.strike_once)
+            self.disaster.observe_retractions()
+        await cluster.settle()
+
+    async def epoch(
+        self, begin: Callable[[Writers], Awaitable[None]], strike: Callable[[], Awaitable[None]]
+    ) -> None:
+        async def meanwhile() -> None:
+            async with self.homes.in_use():
+                await strike()
+
+        await self.load.run(begin, meanwhile)
+        log.info("searching the disks")
+        await look_at_disks(self.cluster)
+        log.info("settling the personal servers")
+        await self.homes.settle(ERASURE_S)
+
+    async def strike(self) -> None:
+        for name in self.rounds():
+            await asyncio.sleep(min(self.plan.lengths))
+            await self.faults.strike(name)
+        if self.disaster:
+            await self.disaster.prepare()
+
+    async def strike_once(self) -> None:
+        """The new epoch must outlast a restart."""
+        await self.faults.hold()
+        await self.faults.strike("kill-all")
+        await self.faults.hold()
+
+    def rounds(self) -> Iterator[str]:
+        plan, end = self.plan, monotonic() + self.plan.seconds
+        while True:
+            names = list(plan.faults or self.faults.by_name)
+            self.faults.random.shuffle(names)
+            for name in names:
+                yield name
+                if plan.seconds and monotonic() > end:
+                    return
+            if not plan.seconds:
+                return
 
 
 async def run_against(
@@ -117,79 +155,10 @@ async def run_against(
 
         read_servers()
         try:
-            await load(world, Random(seed), founder, rate, watch)
+            await Load(world, Random(seed), founder, rate).run(found_groups, watch)
         except* Stuck as stuck:
             note(world.history, stuck)
     return world.history
-
-
-def note(history: History, stuck: ExceptionGroup[Stuck]) -> None:
-    history.observations += [Observation(Promise.RECOVERY, False, str(e)) for e in stuck.exceptions]
-
-
-async def load(
-    world: World,
-    random: Random,
-    founder: Device,
-    rate: float,
-    meanwhile: Callable[[], Awaitable[None]],
-) -> list[Community]:
-    communities = [Community(world, Random(random.random()), founder, n) for n in (70, 20, 20)]
-    readers = Readers(world, Random(random.random()), communities)
-    async with asyncio.TaskGroup() as tasks:
-        writers = Writers(world, Random(random.random()), tasks)
-        writers.communities = communities
-        lines = tasks.create_task(writers.keep_connected())
-        await until(writers.connected, "a server to connect to")
-        await found_groups(writers)
-
-        clients = [tasks.create_task(readers.visit()) for _ in range(VISITORS)]
-        clients.append(tasks.create_task(writers.write(rate)))
-        await meanwhile()
-        await stop(clients)
-
-        log.info("draining")
-        try:
-            await until(writers.drained, "a verdict on every edit")
-            writers.send_again(500)
-            await until(writers.drained, "the verdicts on edits that were sent again")
-        except* Stuck as stuck:
-            # Edits wait for ever if one that they name was lost. The log will show which.
-            note(world.history, stuck)
-        await stop(list(writers.carrying))
-        for server in world.urls:
-            log.info("  reading everything from %s", server)
-            for community in communities:
-                read = partial(readers.read_everything, server, community)
-                await until(read, f"{server} to answer afresh, and reach a last checkpoint")
-            await guards.try_http(world, server, private=communities[1])
-            await guards.try_listing(world, server, *communities[:2])
-            await guards.try_verdicts(world, server, private=communities[1])
-        world.history.servers = list(world.urls)
-        await stop([lines])
-    return communities
-
-
-async def stop(tasks: Sequence[asyncio.Task[None]]) -> None:
-    """Cancels until they have ended, since a connection that fails just then hides a cancel."""
-    while running := [task for task in tasks if task.cancel()]:
-        await asyncio.wait(running, timeout=0.5)
-
-
-async def found_groups(writers: Writers) -> None:
-    host = (await writers.line()).hello["host"]
-    for community, access in zip(writers.communities, GROUPS, strict=True):
-        writers.send(community, [community.found(host, **access)])
-    await until(writers.drained, "the groups to be founded")
-    for community in writers.communities:
-        if not community.seq:
-            raise Stuck(f"{community.owner.root.author} may not found groups here")
-        for draft in community.furnish():
-            writers.send(community, [draft])
-    await until(writers.drained, "the members to join")
-    for community in writers.communities:
-        writers.send(community, [community.lose_device()])
-    await until(writers.drained, "a key to be revoked")
 
 
 async def look_at_disks(cluster: Cluster) -> None:

@@ -7,6 +7,7 @@ from random import Random
 from time import monotonic
 
 from ..model.formats import NO_GROUP, decode, encode
+from .cluster import until
 from .community import Community, Draft
 from .connection import LOST, Connection, World
 
@@ -16,10 +17,14 @@ UNANSWERED_RUNS = 1500
 
 
 class Writers:
-    def __init__(self, world: World, random: Random, tasks: asyncio.TaskGroup) -> None:
-        self.world, self.random, self.tasks = world, random, tasks
-        self.communities: list[Community] = []
-        self.written: list[tuple[Community, Sequence[Draft]]] = []
+    def __init__(
+        self,
+        world: World,
+        random: Random,
+        communities: Sequence[Community],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self.world, self.random, self.communities, self.tasks = world, random, communities, tasks
         self.carrying: set[asyncio.Task[None]] = set()
         self._lines: dict[str, Connection] = {}
 
@@ -75,7 +80,7 @@ class Writers:
 
     def send(self, community: Community, drafts: Sequence[Draft], away_s: float = 0) -> None:
         """Some runs get a second carrier, or are preceded by a damaged copy."""
-        self.written.append((community, drafts))
+        community.written.append(drafts)
         luck = self.random.random()
         if luck < 0.02:
             self._start(self._send_damaged(drafts))
@@ -85,11 +90,15 @@ class Writers:
             self._start(self.carry(community, part, away_s + self.random.choice([0, 0, 0.05, 2])))
 
     def send_again(self, runs: int) -> None:
-        for community, drafts in self.random.sample(self.written, min(runs, len(self.written))):
+        written = [(one, drafts) for one in self.communities for drafts in one.written]
+        for community, drafts in self.random.sample(written, min(runs, len(written))):
             self._start(self.carry(community, drafts))
 
-    async def drained(self) -> bool:
-        return not self.carrying
+    async def drain(self, what: str) -> None:
+        async def drained() -> bool:
+            return not self.carrying
+
+        await until(drained, what)
 
     async def carry(self, community: Community, drafts: Sequence[Draft], away_s: float = 0) -> None:
         await asyncio.sleep(away_s)

@@ -1,0 +1,323 @@
+"""Real personal servers in a group of their own, used through the command line.
+
+They write and read while the cluster is struck, and are killed, at times to return with no network.
+"""
+
+import asyncio
+import json
+import logging
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+from time import monotonic
+
+from ..check import Promise
+from ..model.formats import Map, present, unbase32
+from . import disks
+from .cluster import RECOVERY_S, Cluster, Process, Stuck, until
+from .community import MARKER
+from .connection import LOST, Caller
+from .readers import CALL_IDS
+
+PAUSE_S = 0.15
+WEIGHTS = {"post": 40, "revise": 12, "retract": 18, "read": 22, "timeout": 3, "crash": 5}
+
+log = logging.getLogger(__name__)
+
+Finding = tuple[Promise, object, str]
+"""A promise, whether it held, and what to say if it did not."""
+
+
+@dataclass
+class Post:
+    uri: str
+    texts: dict[str, str]
+    """The digits of each version, by its edit."""
+    retraction: str | None = None
+
+
+@dataclass(eq=False)
+class Home:
+    hearth: str
+    folder: Path
+    process: Process
+    did: str = ""
+    posts: list[Post] = field(default_factory=list)
+    edits: dict[str, Map] = field(default_factory=dict)
+    """What it last said of each edit that it accepted."""
+    seq: int = 0
+    """The highest number that its view has shown."""
+
+    def command(self, *arguments: str) -> list[str]:
+        return [self.hearth, f"--home={self.folder}", "--json", *arguments]
+
+    async def ask(self, *arguments: str) -> Map:
+        """What the command printed, which is `{error, message}` if it failed."""
+        self.process.check_alive()
+        child = await asyncio.create_subprocess_exec(
+            *self.command(*arguments),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.DEVNULL,
+        )
+        printed: Map = json.loads((await child.communicate())[0])
+        return printed
+
+    async def must(self, *arguments: str) -> Map:
+        printed = await self.ask(*arguments)
+        if "error" in printed:
+            raise Stuck(f"`{' '.join(arguments)}` failed on {self.process.name}: {printed}")
+        return printed
+
+    async def restart(self, servers: list[str]) -> None:
+        await self.process.stop()
+        self.process.command = self.command("home", *(f"--server={url}" for url in servers))
+        self.process.start()
+
+        async def answers() -> bool:
+            self.did = (await self.ask("whoami")).get("did", "")
+            return bool(self.did)
+
+        await until(answers, f"{self.process.name} to start")
+
+
+class Homes:
+    def __init__(self, cluster: Cluster, random: Random) -> None:
+        self.cluster, self.world, self.random = cluster, cluster.world, random
+        self.homes = [self._plan(f"home-{number}") for number in (1, 2, 3)]
+        self.owner, self.group = self.homes[0], ""
+        self._known = 0
+        """The highest number that any of them has shown."""
+
+    def _plan(self, name: str) -> Home:
+        folder = self.cluster.folder
+        return Home(self.cluster.hearth, folder / name, Process(name, [], folder / f"{name}.log"))
+
+    async def start(self, online: bool) -> None:
+        await asyncio.gather(*(self._restart(home, online) for home in self.homes))
+
+    async def _restart(self, home: Home, online: bool) -> None:
+        servers = self.random.sample([*self.world.urls.values()], len(self.world.urls))
+        await home.restart(servers if online else [self.cluster.dead_url])
+
+    async def found_group(self) -> None:
+        await self.start(online=True)
+
+        async def connected() -> bool:
+            return bool((await self.owner.must("status"))["connected"])
+
+        await until(connected, "a personal server to connect")
+        wait = f"--wait={RECOVERY_S:.0f}"
+        self.group = (await self.owner.must(wait, "group", "create", "Homes", "--public"))["group"]
+        for home in self.homes[1:]:
+            await home.must(wait, "join", self.group)
+            await home.must("read", self.group)
+
+    def close(self) -> None:
+        for home in self.homes:
+            home.process.close()
+
+    @asynccontextmanager
+    async def in_use(self) -> AsyncIterator[None]:
+        """No command is cut short, so it is known which edits were accepted."""
+        done = asyncio.Event()
+
+        async def use(home: Home) -> None:
+            while not done.is_set():
+                await self._act(home)
+                await asyncio.sleep(PAUSE_S)
+
+        async with asyncio.TaskGroup() as tasks:
+            for home in self.homes:
+                tasks.create_task(use(home))
+            yield
+            done.set()
+
+    async def _act(self, home: Home) -> None:
+        random, digits = self.random, self.random.randbytes(16).hex()
+        [action] = random.choices(list(WEIGHTS), list(WEIGHTS.values()))
+        standing = [post for post in home.posts if not post.retraction]
+        post = random.choice(standing[-5:]) if standing else None
+        if action == "crash":
+            await self._restart(home, online=random.random() < 0.6)
+        elif action == "read":
+            await self._read(home)
+        elif action == "timeout" and home is self.owner:
+            await self._write(home, "timeout", self.group, random.choice(self.homes[1:]).did, "1")
+        elif action == "revise" and post:
+            if edit := await self._write(home, "revise", post.uri, MARKER + digits):
+                post.texts[edit["id"]] = digits
+        elif action == "retract" and post:
+            if edit := await self._write(home, "retract", post.uri):
+                post.retraction = edit["id"]
+        elif edit := await self._write(home, "post", self.group, "general", MARKER + digits):
+            home.posts.append(Post(edit["uri"], {edit["id"]: digits}))
+
+    async def _write(self, home: Home, *arguments: str) -> Map | None:
+        edit = await home.ask(f"--wait={self.random.choice([0, 0, 0, 1])}", *arguments)
+        if "error" in edit:
+            log.info("  %s did not take a %s: %s", home.process.name, arguments[0], edit)
+            return None
+        home.edits[edit["id"]] = edit
+        self._known = max(self._known, edit["seq"] or 0)
+        return edit
+
+    async def _read(self, home: Home) -> None:
+        observe, known = self.world.history.observe, self._known
+        view = await home.must("read", self.group, "general")
+        seq, where = view["seq"], f"{home.process.name} at {monotonic():.3f}"
+        observe(Promise.ONE_LOG, seq >= home.seq, f"{where} fell from {home.seq} to {seq}")
+        fresh = view["stale"] or seq >= known
+        observe(Promise.FRESHNESS, fresh, f"{where} was fresh at {seq}, though {known} was known")
+        home.seq, self._known = max(home.seq, seq), max(self._known, seq)
+        shown = {post["uri"] for post in view["posts"] if post["text"] is not None}
+        for owner in self.homes:
+            for post in owner.posts[-50:]:
+                if post.retraction and (owner.edits[post.retraction]["seq"] or seq + 1) <= seq:
+                    observe(Promise.RETRACTION, post.uri not in shown, f"{where} shows {post.uri}")
+
+    @asynccontextmanager
+    async def rewound(self) -> AsyncIterator[None]:
+        """Around a new epoch. Each must say that its view went back."""
+        followers = [
+            await asyncio.create_subprocess_exec(
+                *home.command("follow", self.group), stdout=asyncio.subprocess.PIPE
+            )
+            for home in self.homes
+        ]
+        try:
+            for home, follower in zip(self.homes, followers, strict=True):
+                await said(home, follower, "view")
+            yield
+            for home, follower in zip(self.homes, followers, strict=True):
+                await said(home, follower, "rewound")
+        finally:
+            for follower in followers:
+                with suppress(ProcessLookupError):
+                    follower.kill()
+                await follower.wait()
+        self._known = 0
+        for home in self.homes:
+            home.seq = 0
+            for edit in home.edits.values():
+                if edit["status"] == "saved":
+                    edit.update(status="pending", seq=None)
+
+    async def settle(self, erasure_s: float) -> None:
+        """Brings them all online, and judges what they and the nodes are left with."""
+        await self.start(online=True)
+        findings: list[Finding] = []
+        for look, seconds in ((self._verdicts, RECOVERY_S), (self._texts, erasure_s)):
+            end, found = monotonic() + seconds, await look()
+            while not all(held for _, held, _ in found) and monotonic() < end:
+                await asyncio.sleep(0.5)
+                found = await look()
+            findings += found
+        for finding in findings:
+            self.world.history.observe(*finding)
+
+    async def _verdicts(self) -> list[Finding]:
+        """Every accepted edit is in the outbox with a verdict, which is the host's and is final."""
+        findings: list[Finding] = []
+        for home in self.homes:
+            outbox = {edit["id"]: edit for edit in (await home.must("outbox"))["edits"]}
+            hosts = await self._look_up(list(home.edits))
+            for id, earlier in home.edits.items():
+                now = outbox.get(id, {"status": "missing"})
+                if now.get("why") == "waiting" and self.world.history.epoch:
+                    await self._abandon_if_lost(home, now)
+                verdict = verdict_of(now)
+                # A rejection is not sent again in a new epoch, so the host may have lost it.
+                lost = self.world.history.epoch and now["status"] == "rejected" and id not in hosts
+                held = verdict and (lost or verdict == hosts.get(id))
+                held = held and verdict_of(earlier) in (None, verdict)
+                what = f"{home.process.name} said {earlier}, says {now}; the host: {hosts.get(id)}"
+                findings.append((Promise.ONE_VERDICT, held, what))
+                if held:
+                    earlier.update(now)
+        return findings
+
+    async def _abandon_if_lost(self, home: Home, waiting: Map) -> None:
+        """As the manual says for an edit that was chained to a rejection which the host lost."""
+        await asyncio.sleep(1)
+        pending = (await home.must("--wait=2", "flush"))["edits"]
+        if pending and (pending[0]["id"], pending[0]["why"]) == (waiting["id"], "waiting"):
+            log.info("  %s abandons %s", home.process.name, waiting["id"])
+            await home.ask("abandon", waiting["id"])
+
+    async def _look_up(self, ids: list[str]) -> dict[str, Map]:
+        verdicts = {}
+        with suppress(*LOST):
+            async with self.world.apart().connect(self.cluster.nodes[0].name) as line:
+                for start in range(0, len(ids), CALL_IDS):
+                    some = {unbase32(id): id for id in ids[start : start + CALL_IDS]}
+                    call = await line.call(
+                        Caller(), "getVerdicts", unbase32(self.group), ids=[*some]
+                    )
+                    for row in call.output["verdicts"] if call.output else []:
+                        row["verdict"].get("rejected", {}).pop("message", None)
+                        verdicts[some[row["id"]]] = row["verdict"]
+        return verdicts
+
+    async def _texts(self) -> list[Finding]:
+        findings: list[Finding] = []
+        for home in self.homes:
+            read = ("read", self.group, "general", "--limit=10000")
+            view = await home.must(*read)
+            posts = view["posts"]
+            while view["before"] is not None:
+                view = await home.must(*read, f"--before={view['before']}")
+                posts += view["posts"]
+            findings.append((Promise.FRESHNESS, not view["stale"], f"{home.process.name} is stale"))
+            findings += self._compare(home, {post["uri"]: post for post in posts})
+            records = json.dumps(await home.must("records"))
+            for post in home.posts:
+                for id, digits in post.texts.items():
+                    what = f"{home.process.name} is wrong to list, or not to list, the text of {id}"
+                    right = (digits in records) == (post.retraction is None)
+                    findings.append((Promise.ONE_VERDICT, right, what))
+        return [*findings, *await asyncio.to_thread(self._search)]
+
+    def _compare(self, reader: Home, shown: dict[str, Map]) -> Iterator[Finding]:
+        for home in self.homes:
+            for post in home.posts:
+                got = shown.get(post.uri, {})
+                what = f"{reader.process.name} shows {post.uri} as {got}"
+                saved = [id for id in post.texts if home.edits[id]["status"] == "saved"]
+                if post.retraction:
+                    yield Promise.RETRACTION, got.get("status", "retracted") == "retracted", what
+                else:
+                    wanted = MARKER + post.texts[saved[-1]] if saved else None
+                    yield Promise.VIEWS, got.get("text") == wanted, what
+
+    def _search(self) -> list[Finding]:
+        posts = [post for home in self.homes for post in home.posts if post.retraction]
+        retracted = {digits for post in posts for digits in post.texts.values()}
+        places = [(home.folder, home.process) for home in self.homes]
+        places += [(node.data, node.process) for node in self.cluster.nodes]
+        return [
+            (Promise.ERASURE, digits not in retracted, f"{process.name} has {digits} in {file}")
+            for folder, process in places
+            for file, texts in disks.search(folder, [process.log_file]).items()
+            for digits in texts
+            if digits not in self.world.history.texts
+        ]
+
+
+def verdict_of(edit: Map) -> Map | None:
+    """As the host would put it, without the message."""
+    if edit["status"] == "rejected":
+        return {"rejected": present(reason=edit["reason"], cause=edit["cause"])}
+    return {"saved": edit["seq"]} if edit["status"] == "saved" else None
+
+
+async def said(home: Home, follower: asyncio.subprocess.Process, event: str) -> None:
+    async def next_line() -> bool:
+        assert follower.stdout
+        async for line in follower.stdout:
+            if json.loads(line).get("event") == event:
+                return True
+        raise Stuck(f"`follow` ended on {home.process.name}")
+
+    await until(next_line, f"{home.process.name} to say `{event}`")
