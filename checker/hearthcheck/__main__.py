@@ -21,15 +21,15 @@ from .run.epochs import DISASTERS
 from .run.session import Plan, run_against, run_own
 
 SHORT = (
-    "kill", "pause", "restart-alone", "kill-all", "pause-majority", "old-copy", "wipe-witness",
-    "replace-node", "kill-relay",
+    "pause", "restart-alone", "kill-all", "pause-majority", "old-copy", "wipe-witness",
+    "replace-node",
 )  # fmt: skip
 
 
 def parser() -> argparse.ArgumentParser:
     top = argparse.ArgumentParser(prog="checker/run.sh", description="Checks Hearth's promises.")
     modes = top.add_subparsers(dest="mode", required=True)
-    short = modes.add_parser("short", help="nine faults, once each, on a cluster of its own")
+    short = modes.add_parser("short", help="seven faults and a restore, on a cluster of its own")
     long = modes.add_parser("long", help="rounds of every fault, on a cluster of its own")
     against = modes.add_parser("against", help="load on a running cluster, with no faults")
     judge = modes.add_parser("judge", help="check a history that was kept")

@@ -86,4 +86,4 @@ class Decisions:
 
 def bar_of(edit: Edit) -> tuple[str, str, bytes]:
     name, fields = choice(edit.action)
-    return name, edit.author, choice(fields)[1]
+    return name, edit.author, fields.get("post") or fields.get("edit") or fields["key"]

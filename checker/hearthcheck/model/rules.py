@@ -249,7 +249,7 @@ class Decision:
         if self.name == "revokeKey":
             self.barred("revokeKey", fields["key"], "no_change")
             refuse_if(author not in self.group.numbers, "not_member")
-            return self.edit.action
+            return {"revokeKey": {"key": fields["key"]}}
         if self.name == "abandon":
             refuse_if(self.decided(fields["edit"]), "no_change")
             self.barred("abandon", fields["edit"], "no_change")

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 
+from ..model.formats import Map
 from .connection import LOST, World
 from .links import Links
 
@@ -123,10 +124,12 @@ class Cluster:
         self._relay_credentials = folder / "relay.toml"
         self._network = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
         self._numbers = count(1)
-        *self._relay_ports, unused = free_ports(f"{self._network}.254", 3)
-        self.dead_url = f"ws://{self._network}.254:{unused}"
-        """Nothing listens here."""
+        self._relay_ports = free_ports(f"{self._network}.254", 2)
         folder.mkdir()
+
+    def members_addresses(self, wanted: int) -> list[str]:
+        ip = f"{self._network}.253"
+        return [f"{ip}:{port}" for port in free_ports(ip, wanted)]
 
     async def found(self, size: int, replicas: int, shards: int, founders: Sequence[str]) -> None:
         self.replicas = replicas
@@ -204,6 +207,13 @@ class Cluster:
         """Waits until every node is ready and nothing moves."""
         await until(self._at_rest, "every node to be ready, and the cluster at rest")
 
+    async def look(self, node: Node, page: str) -> Map:
+        headers = {"Authorization": f"Bearer {node.token_file.read_text().strip()}"}
+        url = f"{node.admin}/{page}"
+        async with self.world.session.get(url, headers=headers, raise_for_status=True) as answer:
+            shown: Map = await answer.json()
+        return shown
+
     async def operate(self, *arguments: str) -> str:
         return await self.run("cluster", *arguments, f"--config={self.nodes[0].config}")
 
@@ -255,12 +265,7 @@ class Cluster:
                 async with self.world.session.get(f"{node.admin}/ready") as ready:
                     if not ready.ok:
                         return False
-                token = node.token_file.read_text().strip()
-                headers = {"Authorization": f"Bearer {token}"}
-                async with self.world.session.get(
-                    f"{node.admin}/cluster", headers=headers
-                ) as state:
-                    if not state.ok or not (await state.json())["atRest"]:
-                        return False
+                if not (await self.look(node, "cluster"))["atRest"]:
+                    return False
             return True
         return False

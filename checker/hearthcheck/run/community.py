@@ -59,8 +59,10 @@ class Member:
 
 
 class Community:
-    def __init__(self, world: World, random: Random, founder: Device, size: int) -> None:
-        self.world, self.random = world, random
+    def __init__(
+        self, world: World, random: Random, founder: Device, size: int, uncached_share: float = 0.05
+    ) -> None:
+        self.world, self.random, self.uncached_share = world, random, uncached_share
         roots = [founder, *(Device.root(random.randbytes(32)) for _ in range(size))]
         self.members = [Member(root, [root.granting(random.randbytes(32))]) for root in roots]
         self.by_did = {member.root.author: member for member in self.members}
@@ -130,8 +132,9 @@ class Community:
     ) -> Draft:
         random, digits = self.random, self.random.randbytes(16).hex()
         bodies: list[bytes] = []
+        uncached = random.random() < self.uncached_share
         if action in ("post", "revise") and "content" not in fields:
-            bodies = self.compose(MARKER + digits)
+            bodies = self.compose(MARKER + digits, uncached)
             fields["content"] = {"cid": cid_of(bodies[0]), "size": len(bodies[0])}
         skew_s = random.choice([-86_400, 86_400]) if random.random() < 0.03 else 0
         created = int((time.time() + skew_s) * 1e6)
@@ -145,7 +148,7 @@ class Community:
         if not bodies:
             return Draft(edit, device, encoded, None)
         flags = {}
-        if random.random() < 0.05:
+        if uncached:
             flags["uncached"] = True
             self.world.history.uncached.append(id)
         uri = post_uri(device.author, chosen[action].get("post", id))
@@ -158,14 +161,18 @@ class Community:
         self.world.history.texts[digits] = id
         return Draft(edit, device, encoded, {"bytes": bodies[0], **flags})
 
-    def compose(self, text: str) -> list[bytes]:
+    def compose(self, text: str, uncached: bool) -> list[bytes]:
         """A record, and then the part of its attachment if it has one."""
         random, salt = self.random, self.random.randbytes(16)
         if random.random() < 0.9:
-            return [record(text + "." * (20_000 if random.random() < 0.005 else 40), salt)]
+            return [
+                record(
+                    text + "." * (20_000 if random.random() < 0.005 else 40), salt, None, uncached
+                )
+            ]
         part = encode(text.encode())
         file = {"name": "a.txt", "type": "text/plain", "size": len(text), "parts": [cid_of(part)]}
-        return [record(text, salt, [file]), part]
+        return [record(text, salt, [file], uncached), part]
 
     def invite(self, device: Device, uses: int, lasts_s: float) -> Draft:
         secret = Device.root(self.random.randbytes(32))
@@ -269,7 +276,10 @@ class Community:
         member = self.unsteady()
         lost = self.random.choice(member.devices[-2:])
         member.devices.append(member.root.granting(self.random.randbytes(32)))
-        return self.write(member.root, "revokeKey", key=lost.key)
+        if self.random.random() < 0.5:
+            return self.write(member.root, "revokeKey", key=lost.key)
+        sig = member.root.sign("revoke", lost.key)
+        return self.write(member.devices[-1], "revokeKey", key=lost.key, sig=sig)
 
     def post(self, device: Device) -> Draft:
         channel, parent = self.channel(), None

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -9,16 +10,16 @@ from time import monotonic
 
 from ..check import Promise
 from ..check.facts import frames_of
-from ..history import History
-from ..model.formats import Map, post_uri
+from ..history import Feed, History
+from ..model.formats import Map, base32, post_uri
 from .cluster import Node, Stuck, until
 from .community import Community
-from .connection import LOST, Caller
+from .connection import LOST, Caller, Connection
 from .faults import Faults, restore_copy, wipe
 from .readers import CALL_IDS
-from .writers import Writers
+from .writers import Writers, seal
 
-DISASTERS = ("restore", "recover")
+DISASTERS = ("restore", "recover", "images")
 LOST_S = 2.0
 """How long writes go on after the backup or the image."""
 
@@ -26,7 +27,7 @@ log = logging.getLogger(__name__)
 
 
 class Disaster:
-    """`restore` leaves only a backup. `recover` leaves an old copy of one disk of each shard."""
+    """What is left is a backup, an old image of one disk of each shard, or old images of all."""
 
     def __init__(self, faults: Faults, kind: str) -> None:
         self.faults, self.kind = faults, kind
@@ -43,7 +44,8 @@ class Disaster:
             await self.cluster.operate("backup", str(self.backup))
         else:
             nodes = self.cluster.nodes
-            self.survivors = nodes[: len(nodes) - self.cluster.replicas + 1]
+            lost = self.cluster.replicas - 1 if self.kind == "recover" else 0
+            self.survivors = nodes[: len(nodes) - lost]
             await self.faults.take_images(self.survivors)
         await asyncio.sleep(LOST_S)
 
@@ -54,7 +56,7 @@ class Disaster:
         )
         return self.world.history
 
-    async def strike(self) -> None:
+    async def strike(self, communities: Sequence[Community]) -> None:
         """Destroys the cluster, and follows the manual."""
         log.info("%s", self.kind)
         cluster = self.cluster
@@ -65,8 +67,37 @@ class Disaster:
             for node in cluster.nodes:
                 (restore_copy if node in self.survivors else wipe)(node)
                 node.process.start()
+            for community in communities if self.kind == "images" else []:
+                await until(partial(self._halts, community), "a reader's proof to stop the writes")
             await until(self._recover, "`hearth cluster recover` to work")
             await cluster.settle()
+
+    async def _halts(self, community: Community) -> bool:
+        """The images resume by themselves, until a reader shows a frame that they lack."""
+        node = self.cluster.nodes[0]
+        with suppress(*LOST):
+            async with self.world.apart().connect(node.name) as line:
+                await self._follow_on(line, community)
+                await asyncio.sleep(0.5)
+                if (
+                    base32(community.group)[:12]
+                    in (await self.cluster.look(node, "status"))["halted"]
+                ):
+                    drafts = community.written[-1][:1]
+                    [answer] = await line.submit([drafts[0].edit.id], {"run": seal(drafts)})
+                    what = f"a group that has lost entries answered an edit with {answer}"
+                    self.world.history.observe(Promise.SAVED, "retry" in answer, what)
+                    return True
+        return False
+
+    async def _follow_on(self, line: Connection, community: Community) -> Feed:
+        """As a reader who has all of the old log."""
+        feeds = (feed for feed in self.before.feeds if feed.final and feed.group == community.group)
+        _, newest = frames_of(next(feeds))[-1]
+        await line.send("seen", newest["header"])
+        return await line.follow(
+            Caller.of(community.members[0].root), community.group, community.seq
+        )
 
     async def _recover(self) -> bool:
         try:
@@ -103,13 +134,9 @@ class Disaster:
 
     async def _is_told(self, server: str, community: Community) -> bool:
         """Showing a frame of the old epoch must not stop the group's writes either."""
-        feeds = (feed for feed in self.before.feeds if feed.final and feed.group == community.group)
-        _, newest = frames_of(next(feeds))[-1]
         with suppress(*LOST):
             async with self.world.apart().connect(server) as line:
-                await line.send("seen", newest["header"])
-                founder = Caller.of(community.members[0].root)
-                feed = await line.follow(founder, community.group, community.seq)
+                feed = await self._follow_on(line, community)
                 epoch = self.world.history.epoch = (await line.probe(feed))["epoch"]
                 return bool(epoch == line.hello.get("epoch") and epoch > self.before.epoch)
         return False
@@ -127,7 +154,7 @@ class Disaster:
                 if answer.received < self.backed_up:
                     what = f"the backup has {verdict} for {answer.edit.hex()}, and not {said}"
                     history.observe(Promise.SAVED, verdict == said, what)
-                if self.kind == "recover" and verdict != said:
+                if self.kind != "restore" and verdict != said:
                     # An image can end in batches that a later leader had overruled.
                     answer = replace(answer, answer=verdict, received=monotonic())
             if verdict:

@@ -1,6 +1,7 @@
 """Real personal servers in a group of their own, used through the command line.
 
-They write and read while the cluster is struck, and are killed, at times to return with no network.
+They write and read while the cluster is struck, and are killed, at times to return with no host.
+Each is a peer of the next, so they carry one another's edits and frames.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import logging
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from random import Random
 from time import monotonic
@@ -22,7 +24,7 @@ from .connection import LOST, Caller
 from .readers import CALL_IDS
 
 PAUSE_S = 0.15
-WEIGHTS = {"post": 40, "revise": 12, "retract": 18, "read": 22, "timeout": 3, "crash": 5}
+WEIGHTS = {"post": 40, "revise": 12, "retract": 18, "read": 22, "timeout": 3, "crash": 5, "sync": 5}
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +37,7 @@ class Post:
     uri: str
     texts: dict[str, str]
     """The digits of each version, by its edit."""
+    uncached: bool
     retraction: str | None = None
 
 
@@ -43,6 +46,7 @@ class Home:
     hearth: str
     folder: Path
     process: Process
+    peer_listen: str
     did: str = ""
     posts: list[Post] = field(default_factory=list)
     edits: dict[str, Map] = field(default_factory=dict)
@@ -72,7 +76,8 @@ class Home:
 
     async def restart(self, servers: list[str]) -> None:
         await self.process.stop()
-        self.process.command = self.command("home", *(f"--server={url}" for url in servers))
+        flags = [f"--peer-listen={self.peer_listen}", *(f"--server={url}" for url in servers)]
+        self.process.command = self.command("home", *flags)
         self.process.start()
 
         async def answers() -> bool:
@@ -85,21 +90,23 @@ class Home:
 class Homes:
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self.cluster, self.world, self.random = cluster, cluster.world, random
-        self.homes = [self._plan(f"home-{number}") for number in (1, 2, 3)]
+        *addresses, unused = cluster.members_addresses(4)
+        self._dead_url = f"ws://{unused}"
+        self.homes = [self._plan(f"home-{n}", address) for n, address in enumerate(addresses, 1)]
         self.owner, self.group = self.homes[0], ""
         self._known = 0
         """The highest number that any of them has shown."""
 
-    def _plan(self, name: str) -> Home:
-        folder = self.cluster.folder
-        return Home(self.cluster.hearth, folder / name, Process(name, [], folder / f"{name}.log"))
+    def _plan(self, name: str, peer_listen: str) -> Home:
+        process = Process(name, [], self.cluster.folder / f"{name}.log")
+        return Home(self.cluster.hearth, self.cluster.folder / name, process, peer_listen)
 
     async def start(self, online: bool) -> None:
         await asyncio.gather(*(self._restart(home, online) for home in self.homes))
 
     async def _restart(self, home: Home, online: bool) -> None:
         servers = self.random.sample([*self.world.urls.values()], len(self.world.urls))
-        await home.restart(servers if online else [self.cluster.dead_url])
+        await home.restart(servers if online else [self._dead_url])
 
     async def found_group(self) -> None:
         await self.start(online=True)
@@ -113,6 +120,8 @@ class Homes:
         for home in self.homes[1:]:
             await home.must(wait, "join", self.group)
             await home.must("read", self.group)
+        for home, peer in pairwise(self.homes):
+            await home.must("peer", "add", (await peer.must("peer", "address"))["address"])
 
     def close(self) -> None:
         for home in self.homes:
@@ -141,6 +150,8 @@ class Homes:
         post = random.choice(standing[-5:]) if standing else None
         if action == "crash":
             await self._restart(home, online=random.random() < 0.6)
+        elif action == "sync":
+            await home.ask("peer", "sync")
         elif action == "read":
             await self._read(home)
         elif action == "timeout" and home is self.owner:
@@ -151,8 +162,12 @@ class Homes:
         elif action == "retract" and post:
             if edit := await self._write(home, "retract", post.uri):
                 post.retraction = edit["id"]
-        elif edit := await self._write(home, "post", self.group, "general", MARKER + digits):
-            home.posts.append(Post(edit["uri"], {edit["id"]: digits}))
+        else:
+            flags = ["--no-cache"] if random.random() < 0.1 else []
+            if edit := await self._write(
+                home, "post", self.group, "general", MARKER + digits, *flags
+            ):
+                home.posts.append(Post(edit["uri"], {edit["id"]: digits}, bool(flags)))
 
     async def _write(self, home: Home, *arguments: str) -> Map | None:
         edit = await home.ask(f"--wait={self.random.choice([0, 0, 0, 1])}", *arguments)
@@ -223,13 +238,15 @@ class Homes:
         for home in self.homes:
             outbox = {edit["id"]: edit for edit in (await home.must("outbox"))["edits"]}
             hosts = await self._look_up(list(home.edits))
+            lost_any = False
             for id, earlier in home.edits.items():
                 now = outbox.get(id, {"status": "missing"})
-                if now.get("why") == "waiting" and self.world.history.epoch:
+                if now.get("why") == "waiting" and lost_any:
                     await self._abandon_if_lost(home, now)
                 verdict = verdict_of(now)
                 # A rejection is not sent again in a new epoch, so the host may have lost it.
                 lost = self.world.history.epoch and now["status"] == "rejected" and id not in hosts
+                lost_any |= bool(lost)
                 held = verdict and (lost or verdict == hosts.get(id))
                 held = held and verdict_of(earlier) in (None, verdict)
                 what = f"{home.process.name} said {earlier}, says {now}; the host: {hosts.get(id)}"
@@ -240,11 +257,10 @@ class Homes:
 
     async def _abandon_if_lost(self, home: Home, waiting: Map) -> None:
         """As the manual says for an edit that was chained to a rejection which the host lost."""
-        await asyncio.sleep(1)
-        pending = (await home.must("--wait=2", "flush"))["edits"]
+        pending = (await home.must("--wait=1", "flush"))["edits"]
         if pending and (pending[0]["id"], pending[0]["why"]) == (waiting["id"], "waiting"):
             log.info("  %s abandons %s", home.process.name, waiting["id"])
-            await home.ask("abandon", waiting["id"])
+            await home.ask("--wait=1", "abandon", waiting["id"])
 
     async def _look_up(self, ids: list[str]) -> dict[str, Map]:
         verdicts = {}
@@ -292,17 +308,25 @@ class Homes:
                     yield Promise.VIEWS, got.get("text") == wanted, what
 
     def _search(self) -> list[Finding]:
-        posts = [post for home in self.homes for post in home.posts if post.retraction]
-        retracted = {digits for post in posts for digits in post.texts.values()}
+        """A retracted text is nowhere, and an uncached one only with its owner."""
         places = [(home.folder, home.process) for home in self.homes]
         places += [(node.data, node.process) for node in self.cluster.nodes]
-        return [
-            (Promise.ERASURE, digits not in retracted, f"{process.name} has {digits} in {file}")
-            for folder, process in places
-            for file, texts in disks.search(folder, [process.log_file]).items()
-            for digits in texts
-            if digits not in self.world.history.texts
-        ]
+        findings: list[Finding] = []
+        for folder, process in places:
+            forbidden = {
+                digits
+                for home in self.homes
+                for post in home.posts
+                if post.retraction or (post.uncached and home.process is not process)
+                for digits in post.texts.values()
+            }
+            findings += [
+                (Promise.ERASURE, digits not in forbidden, f"{process.name} has {digits} in {file}")
+                for file, texts in disks.search(folder, [process.log_file]).items()
+                for digits in texts
+                if digits not in self.world.history.texts
+            ]
+        return findings
 
 
 def verdict_of(edit: Map) -> Map | None:

@@ -20,6 +20,7 @@ from .epochs import Disaster
 from .faults import Faults
 from .homes import Homes
 from .load import Load, found_groups, note
+from .orders import Orders
 from .writers import Writers
 
 ERASURE_S = 30.0
@@ -90,10 +91,11 @@ class OwnRun:
         await guards.try_admin(cluster, self.load.communities[0].group)
         for server in self.world.urls:
             await guards.try_founding(self.world, server)
+        await Orders(cluster, self.founder).run(ERASURE_S)
         if self.disaster:
             async with homes.rewound():
                 self.histories.append(self.disaster.begin_history())
-                await self.disaster.strike()
+                await self.disaster.strike(self.load.communities)
             await self.epoch(self.disaster.resume, self.strike_once)
             self.disaster.observe_retractions()
         await cluster.settle()

@@ -1,0 +1,94 @@
+"""The operator purges a post and suspends a group, while a node is away."""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+from random import Random
+from time import monotonic
+
+from ..check import Promise
+from ..model.formats import Device, Map, base32, post_uri
+from . import disks
+from .cluster import Cluster, Stuck, until
+from .community import Community, Draft
+from .connection import LOST, Caller
+from .writers import seal
+
+
+class Orders:
+    def __init__(self, cluster: Cluster, founder: Device) -> None:
+        self.cluster, self.observe = cluster, cluster.world.history.observe
+        self.world = cluster.world.apart()
+        self.community = Community(self.world, Random(0), founder, size=0, uncached_share=0)
+        self.write = partial(self.community.write, founder)
+
+    async def run(self, erasure_s: float) -> None:
+        cluster, community = self.cluster, self.community
+        async with self.world.connect(cluster.nodes[0].name) as line:
+            host = line.hello["host"]
+        await self.save(community.found(host, public=True, open=True, changes_access=False))
+        channel = await self.save(self.write("createChannel", name="one"))
+        purged, kept, regretted = [
+            await self.save(self.write("post", channel=channel)) for _ in range(3)
+        ]
+        await self.all_show(["available"] * 3)
+
+        group, away = base32(community.group), cluster.nodes[-1].process
+        await away.stop()
+        await cluster.operate("purge", group, post_uri(community.owner.root.author, purged))
+        await cluster.operate("suspend", group)
+        away.start()
+        await self.all_show(["unavailable"] * 3)
+        await self.save(self.write("retract", post=regretted))
+        waiting = self.write("post", channel=channel)
+        answer = await self.submit(waiting)
+        self.observe(Promise.RULES, "retry" in answer, f"a suspended group answered {answer}")
+
+        await cluster.operate("resume", group)
+        await self.save(waiting)
+        await self.all_show(["unavailable", "available", "retracted", "available"])
+        end = monotonic() + erasure_s
+        while (left := self.on_disks() & {purged, regretted}) and monotonic() < end:
+            await asyncio.sleep(0.5)
+        self.observe(Promise.ERASURE, not left, f"of {purged.hex()} and another, {left} stay")
+        self.observe(Promise.VIEWS, kept in self.on_disks(), f"no node has {kept.hex()}")
+
+    def on_disks(self) -> set[bytes | None]:
+        files = (disks.search(node.data, []).values() for node in self.cluster.nodes)
+        texts = self.world.history.texts
+        return {texts.get(digits) for node in files for file in node for digits in file}
+
+    async def submit(self, draft: Draft) -> Map:
+        bodies = [{"edit": 0, **draft.body}] if draft.body else []
+        async with self.world.connect(self.cluster.nodes[0].name) as line:
+            [answer] = await line.submit([draft.edit.id], {"run": seal([draft]), "bodies": bodies})
+        return answer
+
+    async def save(self, draft: Draft) -> bytes:
+        async def saved() -> bool:
+            with suppress(*LOST):
+                answer = await self.submit(draft)
+                if answer.keys() & {"rejected", "refused"}:
+                    raise Stuck(f"{draft.edit.action} got {answer}")
+                return "saved" in answer
+            return False
+
+        await until(saved, f"{draft.edit.action} to be saved")
+        return draft.edit.id
+
+    async def all_show(self, statuses: list[str]) -> None:
+        """The owner offers every body meanwhile, the purged one too."""
+        owner = self.community.owner.root
+
+        async def shows(server: str) -> bool:
+            with suppress(*LOST):
+                async with self.world.connect(server) as line:
+                    held = owner.pass_for(line.hello["host"], line.hello["challenge"])
+                    await line.send("hold", {"passes": [held]})
+                    call = await line.call(Caller(), "getPosts", self.community.group, channel=0)
+                if call.output and not call.output["stale"]:
+                    return [post["status"] for post in call.output["posts"]] == statuses
+            return False
+
+        for server in self.world.urls:
+            await until(partial(shows, server), f"{server} to show {statuses}")
