@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hearth_store::wal;
 
 use super::host::Host;
-use super::writer::{encode, key};
+use super::writer::{decode, encode, key};
 use super::{Event, Report, Task};
 use crate::catalog::{Catalog, Change};
 
@@ -39,7 +39,7 @@ struct Wish {
 impl Keeper {
     /// Takes the catalog from an encoded flush, and gives that flush's index.
     pub(super) fn restore(&mut self, host: &mut Host, flushed: Bytes) -> Option<u64> {
-        let (index, catalog): (u64, Catalog) = postcard::from_bytes(&flushed).ok()?;
+        let (index, catalog): (u64, Catalog) = decode(&flushed)?;
         host.catalog = Arc::new(catalog);
         (self.flushed, self.flushed_index, self.changed) = (flushed, index, true);
         Some(index)
@@ -49,7 +49,7 @@ impl Keeper {
     pub(super) fn run(&mut self, host: &mut Host, task: Task) -> Option<Report> {
         match task {
             Task::Apply { index, command, .. } => {
-                for change in postcard::from_bytes::<Vec<Change>>(&command).unwrap_or_default() {
+                for change in decode::<Vec<Change>>(&command).unwrap_or_default() {
                     if host.catalog.lacks(&change) {
                         Arc::make_mut(&mut host.catalog).apply(change);
                         self.changed = true;

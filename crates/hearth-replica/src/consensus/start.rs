@@ -14,7 +14,7 @@ use super::keeper::Keeper;
 use super::replica::Replica;
 use super::upkeep::Upkeep;
 use super::witness::Witness;
-use super::writer::{encode, key};
+use super::writer::{decode, encode, key};
 use super::{Config, Consensus, Failure, Leftover};
 use crate::NodeId;
 use crate::catalog::{Change, Heritage, Plan, PlanError};
@@ -47,7 +47,7 @@ impl Consensus {
         } = recovered;
 
         let record = values.remove(&key::NODE);
-        let record = record.and_then(|bytes| postcard::from_bytes::<Record>(&bytes).ok());
+        let record = record.and_then(|bytes| decode::<Record>(&bytes));
         let is_anothers = record.as_ref().is_some_and(|record| record.node != node);
         let mut record = record.unwrap_or(Record {
             node,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use hearth_store::ShardId;
 use hearth_store::wal::{Change, Done, Items, Job, Load};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// The most reads that one job delays the next sync by.
 const MAX_LOADS_PER_JOB: usize = 8;
@@ -22,6 +23,13 @@ pub(super) mod key {
 pub(super) fn encode(value: &impl Serialize) -> Bytes {
     let bytes = postcard::to_stdvec(value).expect("plain data always encodes");
     bytes.into()
+}
+
+/// Reads what [`encode`] wrote. Its checksum has held, so a failure is a fault of the program's.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let what = std::any::type_name::<T>();
+    let complain = |error: &_| tracing::error!(%error, what, "a stored value does not decode");
+    postcard::from_bytes(bytes).inspect_err(complain).ok()
 }
 
 #[derive(Default)]
