@@ -1,7 +1,7 @@
 # Safe defaults
 
 Before 0.1.0 we reread each warning in the manual and in `--help`, and asked what happens to someone who never reads it. Then we used the
-servers as people with no right to them. Each fix below has a test. Those marked * were first reproduced by hand on the old binary; the
+servers as people with no right to them. Each fix below has a test. Those marked * were first reproduced by hand on the old binary; most
 others were found by reading.
 
 ## What gave way
@@ -22,6 +22,8 @@ others were found by reading.
 | The error for damaged relay credentials quoted them. | It does not. |
 | An export was built whole in memory, attachments included. | It comes in pages of about 2 MiB. |
 | A shard that moved left its attachments behind. | They follow as bodies do. |
+| A group that was forgotten was followed again by any tab that had it open. The new test of that button found this, under load. | Such a tab leaves the group. |
+| When pins changed places, their buttons stayed and changed meaning, so Unpin could hit another post. | Such rows have ids. |
 | `server --check` passed a certificate that the node could not then read. | It reads it. |
 
 ## A revocation that travels

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::gather::Look;
 use super::html::Drawn;
 use super::pages;
-use super::place::Place;
+use super::place::{Page, Place};
 use super::tab::Tab;
 use crate::home::Home;
 use crate::members::Member;
@@ -42,6 +42,12 @@ struct Question {
     place: String,
     /// Whether the tab can be seen, so that what it shows counts as read.
     watching: bool,
+}
+
+impl Question {
+    fn place(&self) -> Place {
+        serde_urlencoded::from_str(&self.place).unwrap_or_default()
+    }
 }
 
 #[derive(Serialize)]
@@ -76,6 +82,10 @@ async fn converse(home: Arc<Home>, mut socket: WebSocket) -> Option<()> {
             rested: Instant::now(),
             took: Duration::ZERO,
         });
+        // Even a place that is left before it is rendered ends the stay in a forgotten group.
+        screen
+            .tab
+            .has_forgotten(&mut home.link.lock(), question.place().group);
         let answer = tokio::select! {
             biased;
             newer = next_question(&mut socket) => { question = newer?; continue }
@@ -109,7 +119,7 @@ struct Screen {
 impl Screen {
     /// It may be dropped at any wait, for a newer question.
     async fn answer(&mut self, home: &Arc<Home>, member: &Arc<Member>, asked: &Question) -> Answer {
-        let place: Place = serde_urlencoded::from_str(&asked.place).unwrap_or_default();
+        let place = asked.place();
         let (began, moved) = (Instant::now(), self.place.as_ref() != Some(&place));
         loop {
             if !moved {
@@ -117,7 +127,11 @@ impl Screen {
             }
             let (changed, settled) = (home.changed.notified(), home.settled.notified());
             let started = Instant::now();
-            let look = Look::new(home, member, &self.tab, place.clone(), asked.watching);
+            let shown = match self.tab.has_forgotten(&mut home.link.lock(), place.group) {
+                true => Place::page(None, Page::Groups),
+                false => place.clone(),
+            };
+            let look = Look::new(home, member, &self.tab, shown, asked.watching);
             let page = pages::render(&look).await;
             // One slow rendering may only have waited for the disk.
             let cost = started

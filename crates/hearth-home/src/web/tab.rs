@@ -5,13 +5,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hearth_core::Did;
+use hearth_core::{Did, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::gather::Reading;
 use crate::Error;
 use crate::home::Home;
+use crate::link::Link;
 
 /// How soon a fetch is repeated if its subject has changed, and if it has not.
 const REFETCH: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
@@ -21,6 +22,8 @@ const FETCHES: usize = 32;
 pub(super) struct Tab {
     pub(super) did: Did,
     pub(super) reading: Reading,
+    /// The group that is open, if the member has had a lasting tie to it meanwhile.
+    kept: Mutex<Option<GroupId>>,
     fetches: Mutex<HashMap<String, Fetch>>,
     fetched: Arc<Notify>,
 }
@@ -38,9 +41,21 @@ impl Tab {
         Self {
             did,
             reading: Reading::new(home, did),
+            kept: Mutex::default(),
             fetches: Mutex::default(),
             fetched: Arc::default(),
         }
+    }
+
+    /// Whether the open group was forgotten while it was open. To show it would follow it again.
+    pub(super) fn has_forgotten(&self, link: &mut Link, open: Option<GroupId>) -> bool {
+        let is_kept = |group: &GroupId| link.seat(*group, &self.did).is_some_and(|seat| seat.kept);
+        let (now, mut before) = (open.filter(is_kept), self.kept.lock());
+        let has_forgotten = open.is_some() && *before == open && now.is_none();
+        if !has_forgotten {
+            *before = now;
+        }
+        has_forgotten
     }
 
     /// Waits until a fetch has ended.

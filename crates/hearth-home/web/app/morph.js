@@ -2,7 +2,8 @@
 // selections and half-written text survive.
 //
 // `data-same` stands for the element that has its id already. The inside of a `data-own` element
-// belongs to the browser.
+// belongs to the browser. A row with buttons needs an id, or they could turn into another row's
+// while they have the focus or are being pressed.
 
 /** @type {{ createHTML(html: string): string }} */
 const fromServer =

@@ -32,11 +32,13 @@ export function go(address) {
 }
 
 /**
- * Takes the address that the server says this place has.
+ * Takes the address that the server says this place has, and tells it so.
  * @param {string} address
  */
 export function settleAt(address) {
-  if (address !== location.hash) history.replaceState(null, "", address);
+  if (address === location.hash) return;
+  history.replaceState(null, "", address);
+  moved();
 }
 
 /** @param {() => void} listener */

@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { eventually } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
 /** @param {string} name A new personal server, which becomes a device of Ash's. */
@@ -99,14 +98,17 @@ test("Sync now meets a peer at once", async () => {
   assert.ok(last.time >= asked && last.error === null);
 });
 
-test("a group that was only read is forgotten", async () => {
+test("a group that was only read is forgotten, though another tab has it open", async () => {
   const { group } = await dev.a.run("group", "create", "Passing by", "--public");
   await dev.b.run("read", group);
-  const birch = await signIn(dev.b);
-  await birch.go(`group=${group}&page=settings`);
-  await birch.press("Forget this group");
-  await eventually("it is not followed", async () => {
-    return !JSON.stringify(await dev.b.run("group", "list")).includes(group);
-  });
-  await birch.sees("Found a group");
+  const tabs = await Promise.all([signIn(dev.b), signIn(dev.b)]);
+  for (const tab of tabs) {
+    await tab.go(`group=${group}&page=settings`);
+    await tab.sees("Forget this group");
+  }
+  await tabs[0].press("Forget this group");
+  await Promise.all(tabs.map((tab) => tab.sees("Found a group")));
+  assert.ok(!JSON.stringify(await dev.b.run("group", "list")).includes(group));
+  await tabs[1].go(`group=${group}&page=settings`);
+  await tabs[1].sees("Forget this group");
 });

@@ -53,6 +53,9 @@ impl Look<'_> {
         };
         let (as_of, seat, now_ms) = {
             let mut link = self.home.link.lock();
+            if self.tab.has_forgotten(&mut link, Some(id)) {
+                return None;
+            }
             let as_of = visit.view(&mut link).map(|(_, as_of)| as_of);
             let seat = link.seat(id, &member.did).copied().unwrap_or_default();
             (as_of, seat, link.host_time_ms())

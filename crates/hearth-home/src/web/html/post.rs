@@ -100,7 +100,7 @@ pub(in crate::web) fn excerpt(group: &Group, shown: &Shown, more: Markup) -> Mar
     let channel = group.core.channel(&shown.channel).map(|(_, it)| &*it.name);
     let there = Place::channel(group.id, Some(shown.channel)).at(post.index);
     html! {
-        article.post tabindex="-1" {
+        article.post id={ "excerpt-" (post.uri.post) } tabindex="-1" {
             (avatar(post.author, &group.name(&post.author)))
             div.content {
                 (header(group, &post.author, post.time, html! {}))

@@ -104,7 +104,7 @@ fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
         div {
             @for peer in &list.peers {
                 @let (key, endpoint) = peer.address.split_once('@').unwrap_or_default();
-                div.line {
+                div.line id={ "peer-" (key) } {
                     span.grow {
                         b { (endpoint) }
                         @if let Some(last) = &peer.last {

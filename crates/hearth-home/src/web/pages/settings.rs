@@ -69,7 +69,7 @@ fn invites(group: &Group) -> Markup {
     html! {
         div {
             @for invite in group.core.invites.iter().filter(|invite| invite.expires > group.now_ms) {
-                div.line {
+                div.line id={ "invite-" (invite.id) } {
                     span.grow { (counted(invite.uses, "use", "uses")) " left, until " (time(invite.expires)) }
                     (Call::write(group.id, Change::RevokeInvite { invite: invite.id.to_string() }).button("button small danger", "Revoke"))
                 }
