@@ -207,10 +207,16 @@ impl Replica {
             };
             let reply = answerer.answer(&call)?;
             judge()?;
-            Ok((call, reply))
+            Ok((call, reply, asker))
         });
-        let (call, mut reply) = build.await?;
+        let (call, mut reply, asker) = build.await?;
+        let names_bodies = matches!(call, Call::GetBodies(_) | Call::GetParts(_));
         self.add_bodies(call, &mut reply, line).await?;
+        if names_bodies {
+            // They were looked up later, and may have been posted after the asker's access ended.
+            let judge = move |_: &Self, group: &_| access::check(group, &asker, stale);
+            self.read(Line::Feeds, judge).await?;
+        }
         Ok(reply)
     }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use futures_util::future::join_all;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetParts, GetPosts, Method};
 use hearth_core::wire::{AttachedBody, Beat, ClientMessage, Hold, Pass, Request};
-use hearth_core::wire::{PostStatus, ServerMessage, Submission, Supply, Want};
+use hearth_core::wire::{PostStatus, ProblemCode, ServerMessage, Submission, Supply, Want};
 use hearth_core::{Action, Attachment, Blob, Cid, Content, PostUri, Record, Salt};
 
 use crate::reader::{Reader, after};
@@ -388,6 +388,23 @@ async fn a_body_in_flight_during_a_retraction_is_neither_served_nor_cached() {
     });
     assert_eq!(read, None);
     assert_never_cached(&cluster, &mut client, &owner, group).await;
+}
+
+#[tokio::test]
+async fn a_body_in_flight_is_not_given_to_a_caller_who_has_lost_access_meanwhile() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (reference, _) = post_and_hold(&mut client, &owner, group).await;
+    let (mut stranger, mut closer) = (cluster.connect(1).await, cluster.connect(1).await);
+    let get = GetBodies {
+        group: group.id,
+        refs: vec![reference],
+    };
+    let (reply, ()) = tokio::join!(stranger.call(get, None), async {
+        let want = want(&mut client).await;
+        closer.close(&owner, group).await;
+        supply(&mut client, want, TEXT, false).await;
+    });
+    assert_eq!(reply.unwrap_err().error, ProblemCode::AuthRequired);
 }
 
 #[tokio::test]
