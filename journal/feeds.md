@@ -85,7 +85,27 @@ I expected the sends to be the whole problem. Three other things came first.
 3. **Falling out of the buffer fed itself.** At 10,000 entries a second, more than the load tool could read, all 5,000 readers passed the
    5-second buffer and turned to the nodes for the log and for each body. A node used 66 s of CPU. Frames now stay while anyone is still
    taking them, up to 30 s and 64 MiB; the node used 27 s, and readers got 94 GB in place of 53. That run also had `sendfile` and CUBIC, and its readers still did not catch up.
-   Past the buffer, reads of the log are not shared between readers. `worst-day.md` has what a storm added to this.
+   `worst-day.md` has what a storm added to this.
+
+## A crowd that is behind together
+
+We had twice decided not to share reads of the log, since crowds no longer went there. They do after an outage: a restarted node's feed begins at its
+head, and every reader who comes to it is behind. No given workload loses its majority under a crowd, so we wrote one, `overload/outage.toml`. The
+figures are one run each of one seed, on a busy machine. The outage itself lasts 5 s.
+
+| Readers who are behind | Visible p99 | The slowest | Waits of over 5 s for a body | The busiest node's CPU |
+|---|---|---|---|---|
+| Each reads the log, with bodies only near the head | 7.1 s | 11.8 s | 4 | 41 s |
+| Each reads it with all its bodies | 24.6 s | 36.5 s | 68 | 70 s |
+| **They share those reads** | 6.0 s | 7.3 s | 0 | 46 s |
+
+The second row had mended relays in a large cluster (`growth.md`), and checked each post's state as well, which made the cost for each reader plain.
+
+| How to share | |
+|---|---|
+| Grow the buffer backwards | It already drops retracted bodies. But the first reader would wait for the whole gap, and the limit on memory would trim what had just been read. Not built. |
+| Frames on fixed boundaries | Long bodies end a frame early, so a lone reader could pay for 128 reads to reach its cursor. Not built. |
+| **Take any frame that covers the cursor, even one still being read** | Readers fall into step after one frame. Chosen. |
 
 ## Smaller choices
 

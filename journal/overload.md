@@ -132,6 +132,12 @@ the drain, which I had expected: runs grew only from about 20 edits to 30, the s
 resending copies that waited for originals, and the originals were in the lobby behind them. A `waiting` answer now ends the turn: 23.9 s
 became 14.6.
 
+**That was half a cure.** At full size the same storm took 58 s. A sender whose turn had ended went back to the same line as those who had had none, and
+spent its next turn on the same copies. Such senders now get one turn in sixteen while others wait. With 3,000 servers, on a busy machine, the drain
+fell from 29 s to 18 and 22 (one run before, two after), and a counter showed 0.3 `waiting` answers for each copy. What is left is the price of any
+edit that comes alone: about 75 µs across three nodes. A node could answer a copy from its own replica and spare the log, but would pay a look-up on
+every run of an ordinary storm, where copies are 2%. That was not built.
+
 ## What the window should watch
 
 | The window shrinks when | Drain | Hot p99 |

@@ -76,7 +76,7 @@ I expected to pay for that in processor time, and did not. Keeping freed memory 
 
 | Idea | What it would save | Why not |
 |---|---|---|
-| Write the log into space that is already allocated ([experiment](experiments/syncs/syncs.c)) | A 4 KiB write and its sync: 36 µs of CPU and 116 µs of waiting, against 57 and 191. Direct I/O: 25 and 103. | About 1% of a node, and the end of a file could no longer tell a torn tail from damage. A file system with a journal should gain more; this one has none. |
+| Write the log into space that is already allocated ([experiment](experiments/syncs/syncs.c)) | A 4 KiB write and its sync: 36 µs of CPU and 116 µs of waiting, against 57 and 191. Direct I/O: 25 and 103. | About 1% of a node. A file system with a journal should gain more; this one has none. Files were later [reused](write-ahead-log.md#giving-up-a-segment) for another reason. |
 | Keep devices' keys decompressed | Half of the 5% that decompression takes at 64,000 edits/s | We would have to write the batch equation ourselves. |
 
 Building the signature library's AVX-512 code took checking from 20% to 15% of such a node. It is chosen at run time, and needs only

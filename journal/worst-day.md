@@ -115,5 +115,5 @@ follower the hot shard's commands queued for 100 to 400 ms: every view's confirm
 "all shards in turn", with one small command a turn for the hot group. The hottest shard now gets as much as all the turns together.
 
 With all of this, three full runs in a row passed every check; [Performance](../docs/performance.md#the-worst-day) has them, and two on short hardware
-that did not. In those two, a few live edits took as long as the storm. We suspect a live chain that is put behind the backlog after a slow
-reconnection, and have not shown it.
+that did not. In those two, a few live edits took as long as the storm. The outbox put a live chain behind the backlog if reconnecting had
+taken three seconds. A short chain now stays live for 15. That this was the cause is read from the code, and was not isolated.

@@ -62,7 +62,27 @@ The crash test (a failure at a random step, then perhaps a power cut, 3,000 time
 removed a reclaimed segment on the word of a mark that was written and not yet synced. A power cut then
 brought back the older mark, and a sound log was called damaged. Recovery now syncs the mark first.
 
-Not tried: preallocated or recycled segments, and direct I/O.
+## Giving up a segment
+
+In the storm, the hot group's p99 was 20 to 35 ms for four seconds and then 50 to 80. That is when the first checkpoints come, so we blamed them,
+and then the disk that three nodes share. Spreading the checkpoints changed nothing. But four seconds is also when the log reaches 128 MiB and
+starts to remove a segment each second, on the thread that every edit waits for, and on all nodes together. On an idle disk, removing one took 13 to
+20 ms and held up another file's sync for 7.
+
+Three ways were built ([patch](experiments/syncs/remove-or-reuse-segments.patch)), and run in turn on `storm.toml` with 20 s of live traffic and three
+seeds. Compilers and tests kept the machine's other cores and its disk busy, so the drain took 17 to 27 s whichever ran.
+
+| | Hot p99, ms | Jobs of 10 ms or more, on three nodes | Their sum, s |
+|---|---|---|---|
+| Remove it on the log's thread | 51, 67, 48 | 116, 152, 126 | 3.8, 4.6, 3.7 |
+| Unlink it there, and close it on another thread | 40, 41, 39 | 155, 84, 97 | 4.1, 1.8, 2.2 |
+| **Keep its file for a later segment** | 35, 40, 45 | 78, 23, 39 | 2.4, 1.1, 1.2 |
+
+The p99 does not tell the last two apart. Reuse has under half as many slow jobs, and needs no thread in a crate that has none. We had put it off
+because a file's end could then no longer tell a torn tail from damage. That was wrong: the mark and the frame numbers tell them apart, and an old
+frame has a lower number. Only the last segment may end in old frames, so the others are cut to length as before.
+
+Not tried: direct I/O.
 
 ## Read against the system's calls
 
