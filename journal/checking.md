@@ -82,6 +82,32 @@ stories, the simulator or the checker. `simulator.md`, `shards.md` and `overload
 | `e1e5a55` | Only 200 of a storm's servers build full views | The schema allows it. Fewer views are checked. |
 | `5635fe1` | The tests of lost disks accept any retry, not only `no_majority` | **Weaker, with no reason given.** It would pass the `unknown_group` answer that the stories later found to be a bug. |
 
+Later changes:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `faca858` | Tests wait until SIGSTOP has stopped every thread | The test was wrong: its fault was not yet in force. Same assertions. |
+| `2e20dd9` | The outside checker judges a private feed frame by frame | As strict. A member who has rejoined may read the whole log. |
+| `8e1ba65` | It lets a lagging server serve what was public | **Too loose.** It excused every server for ever, fresh replies too. See below. |
+| `4992fd6` | A reader is owed a body only until the host has outdated it | Sound. From then on no server may give out that version. |
+| `7311874`, `040a106` | Private groups' ids are cut short; a device may carry a revocation | Stricter. |
+
+## The outside checker
+
+**A group that turns private.** A cut-off node cannot know of it, and goes on serving anyone, with no bound in time. The design says that nothing
+private is served on a stale list of members. That holds for all that was written after the change, which the node lacks. To withhold the rest,
+public groups would have to stop being readable without a majority, against the fifth promise. So the protocol states it, and the checker excuses
+only stale replies and feeds, up to that entry. At the end of a run it turns a group private, and asks every server as a stranger.
+
+| What it found | How |
+|---|---|
+| A restarted node gave out a body whose retraction it had passed on | By chance, on seed 855963. The fault `restart-alone` now shows it within 20 s on `b5f412b`. |
+| `getBodies` gave a post that was saved after the caller's right had ended | Once the privacy check judged a reply by its newest body, and not by its stated number. Access was not judged again after the wait for owners. |
+| Three reasons stood in the table of actions; `#seen` and new epochs were described wrongly or not at all | By writing a client for them. |
+
+Its own faults were [dropped runs](separate-machines.md#the-outside-checker-on-separate-machines), and proxies that shared a thread with the
+clients. On a busy machine their retries slowed the nodes' links to seconds, so that a cluster never recovered.
+
 ## Wrong guesses
 
 - That all 48 stories could run at once. The load average reached 500, and 15 failed because links between

@@ -89,3 +89,37 @@ Again each fault shows in the nodes' records.
 - In 7 of the 25 faults of one node, the slowest edit took over the 2 s that `failover.toml` allows.
 - The draw never replaced the hot group's leader, and no fault struck while a node was rebuilding.
 - A replaced node's own records end up to 10 s before it was destroyed.
+
+## The outside checker on separate machines
+
+That trial could not judge outages, disks or second carriers. [The outside checker](../checker/README.md#on-a-cluster-of-your-own) can.
+
+- **Machines.** Five of 2 cores held a cluster of five replicas, and three of them a second cluster of three. Two more held a chain of two relays
+  for each, and each checker had a machine of its own. All were AMD EPYC virtual machines, with TLS on every link.
+- **Set-up.** By `docs/cluster.md` alone, with default settings. The build was a release build without link-time optimisation.
+- **Load.** 420 s, at 300 edits a second on three replicas and 200 on five.
+- **Faults.** One schedule, written beforehand, struck both clusters. The outages were taken from the times of its steps, less a quarter
+  of a second at each end. Every node's files were searched about 25 s after the load ended.
+
+| Fault | Count | Of which |
+|---|---|---|
+| Partition | 8 | 2 one-way, 1 with no majority anywhere, 1 with overlapping sides, 1 with a relay on the small side, 1 from clients too |
+| Pause | 2 | In one, a node that had slept through writes woke while a majority slept |
+| Power cut | 7 | 4 of a majority or of all; 1 of a relay; 1 just after an empty node had started. After one, those who had lagged returned first. |
+| Lossy network | 1 | 5% lost, 5% doubled, 10% reordered, and a power cut meanwhile |
+| Destroyed machine | 2 | One came back empty with its credentials. The other was replaced by `join` and `remove`, which took 12 and 13 s. |
+
+| Run | Three replicas | Five replicas |
+|---|---|---|
+| First, at `b5f412b` | **Failed:** five edits waited for ever. The checker then ran out of memory, and its history was lost. | Not run |
+| Second, at `b5f412b` | **Failed:** six edits never got a verdict. | Every promise held |
+| Third, at `16cb50a`, with the checker mended | Every promise held: 61,575 edits saved | Every promise held: 49,133 saved |
+
+Both failures were the checker's. The first run's write-ahead log showed the five edits, sent 2,515 times, and no trace of the run that they
+waited for. In the second, each of the six was last sent to a destroyed machine, unanswered, and never sent again. Senders on a full socket
+share one future in the WebSocket library, so one sender's timeout cancelled others, which ended in silence. Against a server that never reads,
+56 of 1,000 senders ended so. The memory went to `asyncio.run`, which built the history's `repr` as it returned.
+
+A backup of the second run, taken under load, was restored on three of the machines. They were ready in 2 s, and the running relays stated
+the new epoch. Its contents were not judged there. In the second and third runs no node exited by itself or logged an error, as far as
+is known: the logs of the two destroyed machines were not searched. All of this took 20 core-hours.

@@ -60,12 +60,14 @@ class Home:
     async def ask(self, *arguments: str) -> Map:
         """What the command printed, which is `{error, message}` if it failed."""
         self.process.check_alive()
+        pipe = asyncio.subprocess.PIPE
         child = await asyncio.create_subprocess_exec(
-            *self.command(*arguments),
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.DEVNULL,
+            *self.command(*arguments), stdout=pipe, stderr=pipe
         )
-        printed: Map = json.loads((await child.communicate())[0])
+        out, errors = await child.communicate()
+        if not out:
+            raise Stuck(f"`{' '.join(arguments)}` printed no JSON: {errors.decode()}")
+        printed: Map = json.loads(out)
         return printed
 
     async def must(self, *arguments: str) -> Map:
@@ -81,8 +83,9 @@ class Home:
         self.process.start()
 
         async def answers() -> bool:
-            self.did = (await self.ask("whoami")).get("did", "")
-            return bool(self.did)
+            identity = await self.ask("whoami")
+            self.did = identity.get("did", self.did)
+            return "did" in identity
 
         await until(answers, f"{self.process.name} to start")
 
@@ -96,6 +99,7 @@ class Homes:
         self.owner, self.group = self.homes[0], ""
         self._known = 0
         """The highest number that any of them has shown."""
+        self._is_rewound = False
 
     def _plan(self, name: str, peer_listen: str) -> Home:
         process = Process(name, [], self.cluster.folder / f"{name}.log")
@@ -212,7 +216,7 @@ class Homes:
                 with suppress(ProcessLookupError):
                     follower.kill()
                 await follower.wait()
-        self._known = 0
+        self._known, self._is_rewound = 0, True
         for home in self.homes:
             home.seq = 0
             for edit in home.edits.values():
@@ -245,8 +249,8 @@ class Homes:
                     await self._abandon_if_lost(home, now)
                 verdict = verdict_of(now)
                 # A rejection is not sent again in a new epoch, so the host may have lost it.
-                lost = self.world.history.epoch and now["status"] == "rejected" and id not in hosts
-                lost_any |= bool(lost)
+                lost = self._is_rewound and now["status"] == "rejected" and id not in hosts
+                lost_any |= lost
                 held = verdict and (lost or verdict == hosts.get(id))
                 held = held and verdict_of(earlier) in (None, verdict)
                 what = f"{home.process.name} said {earlier}, says {now}; the host: {hosts.get(id)}"

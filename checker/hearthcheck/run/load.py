@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from random import Random
 
@@ -12,7 +13,7 @@ from ..model.formats import Device
 from . import guards
 from .cluster import Stuck, until
 from .community import Community
-from .connection import World
+from .connection import LOST, World
 from .readers import Readers
 from .writers import Writers
 
@@ -83,8 +84,15 @@ class Load:
 
 
 async def found_groups(writers: Writers) -> None:
-    hello = (await writers.line()).hello
-    host, writers.world.history.epoch = hello["host"], hello.get("epoch", 0)
+    world, host = writers.world, (await writers.line()).hello["host"]
+
+    async def knows_epoch() -> bool:
+        with suppress(*LOST):
+            async with world.connect((await writers.line()).server) as line:
+                world.history.epoch = line.hello.get("epoch", 0)
+        return world.history.epoch > 0
+
+    await until(knows_epoch, "a server to state the epoch")
     for community, access in zip(writers.communities, GROUPS, strict=True):
         writers.send(community, [community.found(host, **access)])
     await writers.drain("the groups to be founded")

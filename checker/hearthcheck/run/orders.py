@@ -33,6 +33,11 @@ class Orders:
         ]
         await self.all_show(["available"] * 3)
 
+        async def are_cached() -> bool:
+            return {purged, kept, regretted} <= await asyncio.to_thread(self.on_disks)
+
+        await until(are_cached, "the texts to reach a disk, so that there is something to erase")
+
         group, away = base32(community.group), cluster.nodes[-1].process
         await away.stop()
         await cluster.operate("purge", group, post_uri(community.owner.root.author, purged))
