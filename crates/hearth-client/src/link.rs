@@ -18,6 +18,9 @@ const PING_BUSY_MS: u64 = 300;
 /// Quiet time before a ping, while only backlog is unanswered. In a storm that is thousands of
 /// connections for seconds, and their pings must not become a load of their own.
 const PING_BACKLOG_MS: u64 = 3_000;
+/// The same, while the client holds bodies that no cache has. It must be on a working server soon
+/// enough for a reader to have one within five seconds.
+const PING_WATCH_MS: u64 = 1_500;
 /// Quiet time before a ping, while nothing is due.
 const PING_IDLE_MS: u64 = 15_000;
 /// How long a ping may go unanswered, beyond the time that the handshake took.
@@ -73,6 +76,8 @@ pub(crate) enum Owed {
     Nothing,
     /// Answers to backlog, which no member waits for.
     Backlog,
+    /// Nothing more, but readers may be waiting for a body that only this client has.
+    Watch,
     /// Replies that may take long, so only a sign of life.
     Life,
     /// Answers that a working majority gives at once.
@@ -103,6 +108,8 @@ struct Current {
     proven: bool,
     /// Whether it sent something wrong.
     faulty: bool,
+    /// Whether it said so after its last pong.
+    cut_off: bool,
     owed: Owed,
 }
 
@@ -223,6 +230,7 @@ impl Link {
             stalled_ms: now_ms,
             proven: false,
             faulty: false,
+            cut_off: false,
             owed: Owed::Nothing,
         });
         Some(attempt.server)
@@ -274,6 +282,23 @@ impl Link {
             } else {
                 self.strikes.min(STRIKES_WORKING)
             };
+        }
+    }
+
+    /// The server in use answered a ping. To a client that only watches, that is all it can do.
+    pub(crate) fn ponged(&mut self, now_ms: u64) {
+        if let Some(current) = &mut self.current
+            && !std::mem::take(&mut current.cut_off)
+            && current.owed == Owed::Watch
+        {
+            self.progressed(now_ms);
+        }
+    }
+
+    /// The server in use said that it is cut off from the others.
+    pub(crate) fn cut_off(&mut self) {
+        if let Some(current) = &mut self.current {
+            current.cut_off = self.servers > 1;
         }
     }
 
@@ -352,8 +377,7 @@ impl Link {
             _ => SILENCE_MS,
         };
         let silent_ms = current.pinged_ms.map(|at_ms| at_ms + patience(silence_ms));
-        let faulty_ms = current
-            .faulty
+        let faulty_ms = (current.faulty || current.cut_off && current.owed == Owed::Watch)
             .then(|| current.began_ms + patience(STALL_MS));
         // A new connection to the only server would get no more done than this one.
         let stalled_ms = (current.owed >= Owed::Progress && self.servers > 1).then(|| {
@@ -405,6 +429,7 @@ impl Current {
         let quiet_ms = match self.owed {
             Owed::Nothing => PING_IDLE_MS,
             Owed::Backlog => PING_BACKLOG_MS,
+            Owed::Watch => PING_WATCH_MS,
             _ => PING_BUSY_MS,
         };
         self.pinged_ms.is_none().then_some(self.quiet_ms + quiet_ms)

@@ -13,7 +13,7 @@ use crate::link::Link;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
-use crate::store::{Database, edits, groups, parcels};
+use crate::store::{Database, edits, groups, parcels, records};
 use crate::web::Site;
 
 /// A personal server.
@@ -55,6 +55,9 @@ impl Home {
         }
         for member in members.iter() {
             link.add_device(member.device.clone());
+        }
+        if db.read(records::any_uncached).await? {
+            link.client().hold_uncached();
         }
         for membership in db.read(groups::memberships).await? {
             link.restore(membership);

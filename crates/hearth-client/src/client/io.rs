@@ -49,6 +49,7 @@ impl Client {
         let owed = match (self.expectant, session.calls.len()) {
             (1.., _) => Owed::Progress,
             (0, 1..) => Owed::Life,
+            (0, 0) if self.watches => Owed::Watch,
             (0, 0) => Owed::Nothing,
         };
         let owed = owed.max(session.outbox.owed());
@@ -191,6 +192,8 @@ impl Client {
             }
             ServerMessage::Reply(response) => self.reply(response.token, response.reply),
             ServerMessage::Servers(servers) => self.directions = Some(Box::new(servers)),
+            ServerMessage::Pong(_) => session.link.ponged(session.now_ms),
+            ServerMessage::CutOff(_) => session.link.cut_off(),
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}
         }

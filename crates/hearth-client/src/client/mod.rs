@@ -34,6 +34,8 @@ pub struct Client {
     skims: bool,
     /// The members whose bodies are on offer.
     held: BTreeMap<Did, Device>,
+    /// Whether some of those are in no cache.
+    watches: bool,
     /// What the server in use has said of the others, until the driver takes it.
     directions: Option<Box<hearth_core::wire::Servers>>,
 }
@@ -48,6 +50,7 @@ impl Client {
             expectant: 0,
             skims: false,
             held: BTreeMap::new(),
+            watches: false,
             directions: None,
         }
     }
@@ -250,6 +253,12 @@ impl Client {
             }));
         }
         self.held.insert(member.author, member);
+    }
+
+    /// Says that some of the bodies on offer may not be cached. Even an idle client then leaves a
+    /// frozen or cut-off server within about two seconds, since readers can get them nowhere else.
+    pub fn hold_uncached(&mut self) {
+        self.watches = true;
     }
 
     /// Ends the offer of a member's bodies.

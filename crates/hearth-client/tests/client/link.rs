@@ -80,6 +80,34 @@ fn a_backlog_that_waits_its_turn_pings_rarely_and_still_leaves_a_frozen_server()
 }
 
 #[test]
+fn an_idle_holder_of_uncached_bodies_leaves_a_frozen_or_cut_off_server_and_no_other() {
+    for (health, holds, server) in [
+        (Health::Frozen, true, 1),
+        (Health::CutOff, true, 1),
+        (Health::Up, true, 0),
+        (Health::CutOff, false, 0),
+    ] {
+        let mut world = World::online();
+        if holds {
+            world.client.hold_uncached();
+        }
+        world.run(10_000);
+        world.health[0] = health;
+        world.run(2_200);
+        assert_eq!(world.servers().last(), Some(&server), "{health:?}");
+    }
+}
+
+#[test]
+fn a_holder_does_not_hammer_a_cluster_that_has_no_leader() {
+    let mut world = World::online();
+    world.client.hold_uncached();
+    world.health = [Health::CutOff; 3];
+    world.run(60_000);
+    assert!(world.dials < 20, "{}", world.dials);
+}
+
+#[test]
 fn a_cluster_that_is_down_is_not_hammered_and_is_found_when_it_returns() {
     for (health, most_dials) in [(Health::Dead, 120), (Health::CutOff, 20)] {
         let mut world = World::online();

@@ -329,7 +329,10 @@ impl World {
                     token: request.token,
                     reply: host.reply(&request.call),
                 })),
-                ClientMessage::Ping(beat) => said.push(ServerMessage::Pong(beat)),
+                ClientMessage::Ping(beat) => {
+                    said.push(ServerMessage::Pong(beat.clone()));
+                    said.extend((health == Health::CutOff).then_some(ServerMessage::CutOff(beat)));
+                }
                 _ => {}
             }
         }

@@ -113,6 +113,8 @@ messages! {
         Want(Want) = "#want",
         /// Answers a `#ping`.
         Pong(Beat) = "#pong",
+        /// Follows a `#pong` on a node that knows of no leader, and so may be cut off from the rest.
+        CutOff(Beat) = "#cutOff",
         /// Says where the host's nodes are.
         Servers(Servers) = "#servers",
         /// Answers a `#catchUp`.

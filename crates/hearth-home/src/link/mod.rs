@@ -190,6 +190,9 @@ impl Link {
         if let (Action::Retract { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
             self.cargo.erase(stored.group, uri);
         }
+        if record.as_ref().is_some_and(|record| record.uncached) {
+            self.client().hold_uncached();
+        }
         let device = self.devices.get(&stored.author);
         match device.filter(|device| device.key.public() == stored.key) {
             Some(device) => {

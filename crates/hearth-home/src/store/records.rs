@@ -37,6 +37,12 @@ pub(crate) fn get(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Optio
     Ok(found.pop())
 }
 
+/// Whether any is in no cache.
+pub(crate) fn any_uncached(db: &Connection) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM records WHERE uncached LIMIT 1";
+    Ok(!rows(db, sql, (), |_| Ok(()))?.is_empty())
+}
+
 /// Those of these versions that are here.
 pub(crate) fn get_all(
     db: &Connection,

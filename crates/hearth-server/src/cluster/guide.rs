@@ -2,13 +2,15 @@
 //!
 //! Any node takes any request, so this only saves a hop. It does nothing in a cluster whose nodes
 //! have no URLs, and looks at a connection only when that has sent something.
+//!
+//! A client that only pings is also told if this node is cut off, which it could not notice.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use hearth_core::wire::{ClientMessage, ServerMessage, Servers};
+use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Servers};
 use hearth_core::{GroupId, cbor};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Catalog, Duty};
@@ -36,6 +38,8 @@ pub(crate) struct Guide {
     groups: BTreeSet<GroupId>,
     samples: u8,
     unsent: Option<Vec<u8>>,
+    /// The last ping that came while the node was cut off.
+    cut_off: Option<Beat>,
 }
 
 impl Guide {
@@ -48,6 +52,7 @@ impl Guide {
             groups: BTreeSet::new(),
             samples: 0,
             unsent: None,
+            cut_off: None,
         };
         guide.look(false);
         guide
@@ -117,6 +122,9 @@ impl Part for Guide {
         if self.is_on {
             self.note(&message);
         }
+        if let ClientMessage::Ping(beat) = &message {
+            self.cut_off = (!self.node.knows_a_leader()).then(|| beat.clone());
+        }
         let now = Instant::now();
         if now >= self.next_look {
             self.next_look = now + LOOK_PERIOD;
@@ -127,8 +135,7 @@ impl Part for Guide {
     }
 
     fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
-        self.unsent
-            .take()
-            .map_or(Poll::Pending, |it| Poll::Ready(it.into()))
+        let cut_off = || Some(ServerMessage::CutOff(self.cut_off.take()?).encode());
+        (self.unsent.take().or_else(cut_off)).map_or(Poll::Pending, |it| Poll::Ready(it.into()))
     }
 }

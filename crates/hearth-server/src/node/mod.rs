@@ -177,6 +177,11 @@ impl Node {
             .unwrap_or_default()
     }
 
+    /// Whether any shard has a leader, as far as this node knows.
+    pub(crate) fn knows_a_leader(&self) -> bool {
+        self.routes.borrow().values().any(|it| it.leader.is_some())
+    }
+
     /// Tells of each change to a route.
     pub fn watch_routes(&self) -> watch::Receiver<Routes> {
         self.routes.subscribe()

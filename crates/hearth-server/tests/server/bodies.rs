@@ -408,6 +408,20 @@ async fn a_body_in_flight_is_not_given_to_a_caller_who_has_lost_access_meanwhile
 }
 
 #[tokio::test]
+async fn a_holder_who_pings_is_told_once_its_node_is_cut_off() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    post_and_hold(&mut client, &owner, group).await;
+    no_want(&mut client).await;
+    cluster.kill(2);
+    cluster.kill(3);
+    eventually("the node says that it is cut off", async || {
+        client.send(ClientMessage::Ping(Beat { token: 2 })).await;
+        matches!(client.receive().await?, ServerMessage::CutOff(_)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_wrapper_cannot_borrow_another_members_text() {
     let (cluster, mut client, owner, group) = setting().await;
     let thief = client.join(group).await;

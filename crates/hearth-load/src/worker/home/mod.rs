@@ -100,6 +100,9 @@ impl PersonalServer {
         let uncached = self.people.forbids_caching(member);
         if self.home.is_some() && self.held.insert(device.author, uncached).is_none() {
             self.connection.client().hold(device.clone());
+            if uncached {
+                self.connection.client().hold_uncached();
+            }
         }
     }
 
