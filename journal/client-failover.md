@@ -52,3 +52,15 @@ In a storm a connection's credit is 64 edits. At first the outbox sent again as 
 and tops up a message only with runs that fit whole. For 900 edits of 30 members that is 18 messages in place of 25, with 30 signatures
 either way. Sealing late is what matters most: a queued edit costs the client 11.0 µs in runs of 1, 2.0 in runs of 16 and 1.4 in runs of 256
 (`examples/costs.rs`, CPU time on a shared Intel Xeon VM).
+
+## Idle holders
+
+A client finds out that its server is lost by being owed something. A holder of uncached bodies is owed nothing: it is the server that will want
+something of it. `overload/holders.toml` cuts a node off for 16 s, and then freezes one. Its holders stayed, and 60 readers waited over 5 s for a
+body; an old page took 14 s at p99. A personal server that follows its groups would have moved at its next probe, up to 4.3 s later.
+
+| Option | |
+|---|---|
+| A cut-off node closes its holders' connections | Costs nothing until then, but cannot help on a frozen node, and with no majority anywhere it would drive holders round and round. Not built. |
+| Every idle client pings often | 120,000 servers would ping for the few whose bodies are in no cache. Not built. |
+| **Only those few ping, every 1.5 s, and a node with no leader says so** | No wait of 5 s, and 3.0 s for a page at p99, in one run of the same seed. Chosen. |

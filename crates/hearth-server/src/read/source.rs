@@ -90,18 +90,30 @@ impl Source {
         asker: &Asker,
         line: Line<'_>,
     ) -> Result<Reply, Problem> {
-        let place = match (self, &call) {
+        let group = match (self, &call) {
             (Self::Node(replicas), Call::ListGroups(list)) => {
                 let groups = Box::pin(super::listing::public_groups(replicas, list, line)).await;
                 return Ok(Reply::ListGroups(groups.into()));
             }
-            (Self::Relay(routes), Call::ListGroups(_)) => Place::Elsewhere(routes.to_any()),
-            _ => {
-                self.locate(call.group().expect("any other call names one"))
-                    .await?
+            (Self::Relay(routes), Call::ListGroups(_)) => {
+                return Place::Elsewhere(routes.to_any())
+                    .ask(call, asker, line)
+                    .await;
             }
+            _ => call.group().expect("any other call names one"),
         };
-        place.ask(call, asker, line).await
+        loop {
+            let place = self.locate(group).await?;
+            let was_here = matches!(place, Place::Here(_));
+            match place.ask(call.clone(), asker, line).await {
+                // The replica moved away meanwhile, or came into doubt.
+                Err(it)
+                    if it.error == ProblemCode::Unavailable
+                        && was_here
+                        && !self.is_here(&group) => {}
+                reply => return reply,
+            }
+        }
     }
 
     /// A frame for a reader who is let in already. It brings the same bodies however many servers
