@@ -60,6 +60,7 @@ fn hello() -> ServerMessage {
         epoch: Some(1),
         warrant: None,
         revoked: Vec::new(),
+        node: None,
     })
 }
 

@@ -96,15 +96,6 @@ impl Network {
         }
     }
 
-    /// Reaches these servers instead.
-    pub fn with_servers(self, servers: Vec<Address>) -> Self {
-        Self {
-            given: servers.len(),
-            servers: servers.into(),
-            ..self
-        }
-    }
-
     /// Also reaches these servers that the host has named, in place of any that it named before.
     /// None without TLS is taken if all the given ones have it.
     pub fn with_learned(self, learned: impl IntoIterator<Item = Address>) -> Self {
