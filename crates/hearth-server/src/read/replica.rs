@@ -125,13 +125,18 @@ impl Replicas {
         let upstream = peers.entry(peer).or_insert_with(|| {
             let dialer = Arc::new(ToPeer(self.dialer.clone(), peer));
             let network = Network::new(Vec::new()).with_dialer(dialer);
-            // It only names the node in logs: the dialer knows where that is, and brings TLS.
+            // It is not used: the dialer knows where the node is, and brings TLS.
             let address = Address {
                 tls: false,
                 host: format!("node-{peer}"),
                 port: 80,
             };
-            Upstream::new(address, network, self.passes.clone())
+            Upstream::new(
+                format!("node {peer}"),
+                address,
+                network,
+                self.passes.clone(),
+            )
         });
         upstream.clone()
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use axum::Router;
-use hearth_client::Network;
+use hearth_client::{Address, Network};
 use hearth_core::wire::Hello;
 use tokio::runtime::Runtime;
 
@@ -66,7 +66,8 @@ impl Relay {
         config.limits.check()?;
         let (network, passes) = (&config.upstreams, config.credentials.passes());
         ensure!(!network.servers().is_empty(), "a relay needs an upstream");
-        let upstream = |address| Upstream::new(address, network.clone(), passes.clone());
+        let upstream =
+            |it: Address| Upstream::new(it.to_string(), it, network.clone(), passes.clone());
         let routes = Routes::new(network.servers().iter().cloned().map(upstream).collect());
 
         let mut builder = tokio::runtime::Builder::new_multi_thread();

@@ -45,6 +45,8 @@ pub(crate) enum Lane {
 
 /// One server to read from. It is connected to when first needed.
 pub(crate) struct Upstream {
+    /// What logs call it.
+    name: String,
     address: Address,
     network: Network,
     passes: Passes,
@@ -65,8 +67,14 @@ enum Slot {
 }
 
 impl Upstream {
-    pub(crate) fn new(address: Address, network: Network, passes: Passes) -> Arc<Self> {
+    pub(crate) fn new(
+        name: String,
+        address: Address,
+        network: Network,
+        passes: Passes,
+    ) -> Arc<Self> {
         Arc::new(Self {
+            name,
             address,
             network,
             passes,
@@ -113,7 +121,7 @@ impl Upstream {
         };
         let before = self.faulted.lock().replace(Instant::now());
         if before.is_none_or(|at| at.elapsed() > QUIET_LOG) {
-            tracing::warn!(upstream = %self.address, cause, "cannot read from a server");
+            tracing::warn!(upstream = %self.name, cause, "cannot read from a server");
         }
         Err(ProblemCode::Unavailable.because(format!(
             "no server that holds this group can be reached ({cause}); try again soon"
