@@ -43,6 +43,8 @@ pub(crate) struct Follower {
     /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
     /// cost far more, and keep the reader behind.
     bodies_after: Seq,
+    /// Whether the feed has reached a confirmed head, and so may send bodies.
+    is_confirmed: bool,
     /// The lowest number at which a checkpoint is news to the reader.
     next_checkpoint: Seq,
     /// Why the reader gets nothing more.
@@ -77,6 +79,7 @@ impl Follower {
             cursor: order.after,
             checked: 0,
             bodies_after: 0,
+            is_confirmed: false,
             next_checkpoint: order.after,
             shut_out: None,
         }
@@ -119,14 +122,15 @@ impl Follower {
             match self.step()? {
                 Step::Frame(frame) => {
                     self.cursor = frame.last;
-                    return Ok(frame.message(&self.filter));
+                    return Ok(frame.message(&self.filter.with_bodies(self.is_confirmed)));
                 }
                 Step::Checkpoint(seq, message) => {
                     self.next_checkpoint = seq + 1;
                     return Ok(message.into());
                 }
                 Step::CatchUp(last) => {
-                    let bodies = self.filter.bodies && self.cursor >= self.bodies_after;
+                    let bodies =
+                        self.filter.bodies && self.is_confirmed && self.cursor >= self.bodies_after;
                     return self.read_log(last, self.checked, bodies).await;
                 }
                 Step::Check(exclusion) => {
@@ -153,6 +157,7 @@ impl Follower {
             return Ok(Step::Check(exclusion));
         }
         self.checked = self.checked.max(buffer.head());
+        self.is_confirmed = buffer.head() >= self.seat.0.confirmed.load(Relaxed);
         Ok(match &contents.checkpoint {
             Some((seq, message)) if (self.next_checkpoint..=self.cursor).contains(seq) => {
                 Step::Checkpoint(*seq, message.clone())

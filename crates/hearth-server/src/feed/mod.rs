@@ -16,7 +16,7 @@ mod retry;
 mod shared;
 mod threads;
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -108,6 +108,10 @@ pub(crate) struct Feed {
     /// Only the pump writes this.
     state: RwLock<State>,
     past: Past,
+    /// The first head that a majority confirmed to this feed. No body is sent until the feed has
+    /// reached it: before that, its supplier may lack a retraction that this server passed on
+    /// earlier, from another supplier or before a restart.
+    confirmed: AtomicU64,
     /// Tells relays and the first few readers of each change to the state.
     bell: Notify,
     /// The same for the crowd, once there has been one.
@@ -144,6 +148,7 @@ impl Feed {
             group,
             state: RwLock::new(State::Opening),
             past: Past::default(),
+            confirmed: Seq::MAX.into(),
             bell: Notify::new(),
             crowd: OnceLock::new(),
             readers: AtomicUsize::new(0),
@@ -175,6 +180,7 @@ impl Feed {
         let Some(Confirmed { seq, .. }) = confirmed else {
             return (None, REST_AFTER_FAILURE);
         };
+        self.confirmed.fetch_min(seq, Relaxed);
         // A head is of no use before the frame that reaches it, and with it costs no send of its own.
         let interval = pace::interval_for(self.readers.load(Relaxed));
         timeout(2 * interval, self.reach(seq)).await.ok();

@@ -77,8 +77,19 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
             sleep(buffer::KEEP).await;
         }
     };
+    let confirming = async {
+        // A feed without a supplier fails its probes, and would hold up its readers' first.
+        let mut supplier = feed.supplier.subscribe();
+        while supplier.wait_for(Option::is_some).await.is_ok()
+            && feed.confirmed.load(Relaxed) == Seq::MAX
+        {
+            feed.probe().await;
+        }
+        std::future::pending().await
+    };
     tokio::select! {
         () = unread => {}
+        () = confirming => {}
         Err(problem) = pump.supply() => {
             feeds.open.write().remove(&feed.group);
             pump.set(State::Closed(problem));
@@ -129,6 +140,9 @@ impl Pump<'_> {
         let found = retry::briefly(|| source.call(call(), &Asker::Operator, Line::Feeds));
         let found = GetGroup::output(found.await?)?;
         self.head = found.seq;
+        if !found.stale {
+            self.feed.confirmed.store(found.seq, Relaxed);
+        }
         let contents = Contents {
             buffer: Buffer::new(found.seq, found.core.profile.public),
             checkpoint: None,

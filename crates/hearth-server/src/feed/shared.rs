@@ -39,6 +39,14 @@ impl Filter {
         Self { channels, bodies }
     }
 
+    /// The same channels, and bodies only if those are `allowed`.
+    pub(super) fn with_bodies(&self, allowed: bool) -> Self {
+        Self {
+            channels: self.channels.clone(),
+            bodies: self.bodies && allowed,
+        }
+    }
+
     /// The message that carries this part of `frame`.
     pub(super) fn encode(&self, frame: &Frame) -> Bytes {
         let sections = frame

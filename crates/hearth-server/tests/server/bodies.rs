@@ -280,6 +280,28 @@ async fn a_restarted_node_gives_out_no_body_until_it_has_caught_up() {
 }
 
 #[tokio::test]
+async fn a_feed_that_opens_without_a_majority_sends_no_body_until_it_has_one() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (reference, run) = post(&owner, group);
+    let seq = client.save(&[attach(run, TEXT, false)]).await[0];
+    assert!(body(&cluster, 1, group, seq, reference).await.is_some());
+    cluster.kill(2);
+    cluster.kill(3);
+    let address = cluster.configs[&1].listen;
+    let bodies = async || {
+        let mut reader = Reader::start(address, after(group, 0)).await;
+        reader.reach(seq).await;
+        reader.bodies.len()
+    };
+    assert_eq!(bodies().await, 0);
+    cluster.start_node(2);
+    eventually("bodies are sent", async || {
+        (bodies().await == 1).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_replica_that_lost_its_cache_refills_it_from_the_others() {
     let (mut cluster, mut client, owner, group) = setting().await;
     let (reference, run) = post(&owner, group);
