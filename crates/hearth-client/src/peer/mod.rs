@@ -91,8 +91,9 @@ pub trait Site: Sync {
         group: GroupId,
         refs: Vec<BodyRef>,
     ) -> impl Future<Output = io::Result<Vec<Body>>> + Send;
-    /// Takes verdicts that the host signed, on edits of the member's.
-    fn settle(&self, group: GroupId, verdicts: &[(EditId, Verdict)]);
+    /// Takes verdicts that the host signed in `epoch`, on edits of the member's. That is the view's
+    /// epoch, and the site may know of a later one.
+    fn settle(&self, group: GroupId, epoch: u32, verdicts: &[(EditId, Verdict)]);
     /// Makes durable what has changed in the cargo and the views.
     fn save(&self) -> impl Future<Output = io::Result<()>> + Send;
 }

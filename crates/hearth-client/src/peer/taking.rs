@@ -166,6 +166,7 @@ impl<L: Line> Session<L> {
                 .map(|(receipt, _)| (receipt.id, receipt.verdict));
             site.settle(
                 group,
+                epoch,
                 &verdicts
                     .filter(|(id, _)| own.contains(id))
                     .collect::<Vec<_>>(),

@@ -5,6 +5,8 @@
 //! every saved edit is sent again: one that survived gets its old verdict, and one that did not is
 //! decided anew. The outbox sends retractions first, and a retracted post has no record to send.
 
+use hearth_core::{Did, EditId, GroupId, Verdict};
+
 use super::{Link, Note};
 
 impl Link {
@@ -13,6 +15,21 @@ impl Link {
     pub(crate) fn assume_epoch(&mut self, epoch: Option<u32>) {
         if self.host.epoch.is_none() {
             self.learn_epoch(epoch);
+        }
+    }
+
+    /// A peer has shown that the host gave this verdict in `epoch`. A greeting tells of a new epoch
+    /// before the views have reached it, and what they still accept must not settle a reopened edit.
+    pub(crate) fn proven(
+        &mut self,
+        epoch: Option<u32>,
+        group: GroupId,
+        author: Did,
+        id: EditId,
+        verdict: Verdict,
+    ) {
+        if epoch >= self.host.epoch {
+            self.answered(group, author, id, verdict.into());
         }
     }
 
@@ -31,5 +48,37 @@ impl Link {
             self.notes.push(Note::NewEpoch);
         }
         self.notes.push(Note::Host(self.host.clone()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::PublicKey;
+
+    use super::*;
+    use crate::store::edits::Fate;
+    use crate::store::settings::Host;
+
+    #[tokio::test]
+    async fn a_peers_proof_from_before_a_new_epoch_settles_nothing() {
+        let host = Host::default();
+        let mut link = Link::new(host.clone(), host.network().unwrap(), Default::default());
+        link.learn_epoch(Some(1));
+        link.learn_epoch(Some(2));
+        let (group, author) = (GroupId([1; 20]), Did::of(&PublicKey([1; 32])));
+        for (epoch, seq) in [(1, 7), (2, 6)] {
+            link.proven(
+                Some(epoch),
+                group,
+                author,
+                EditId([1; 28]),
+                Verdict::Saved(seq),
+            );
+        }
+        let settled = link.notes.iter().filter_map(|note| match note {
+            Note::Settled(_, Fate::Decided(verdict)) => Some(*verdict),
+            _ => None,
+        });
+        assert!(settled.eq([Verdict::Saved(6)]));
     }
 }

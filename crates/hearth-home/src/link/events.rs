@@ -68,7 +68,8 @@ impl Home {
         }
         let chores = self.handle_all(link, event);
         for (group, author, id, seq) in saved {
-            link.answered(group, author, id, Answer::Saved(seq));
+            let epoch = link.client().view(group).and_then(|view| view.epoch());
+            link.proven(epoch, group, author, id, Verdict::Saved(seq));
         }
         tokio::spawn(self.clone().finish(chores));
         result

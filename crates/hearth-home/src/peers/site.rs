@@ -94,10 +94,10 @@ impl Site for Resident {
             .await?)
     }
 
-    fn settle(&self, group: GroupId, verdicts: &[(EditId, Verdict)]) {
+    fn settle(&self, group: GroupId, epoch: u32, verdicts: &[(EditId, Verdict)]) {
         let mut link = self.home.link.lock();
         for &(id, verdict) in verdicts {
-            link.answered(group, self.member.did, id, verdict.into());
+            link.proven(Some(epoch), group, self.member.did, id, verdict);
         }
     }
 

@@ -284,7 +284,7 @@ impl Site for Server {
         Ok(refs.iter().filter_map(|it| state.record(it)).collect())
     }
 
-    fn settle(&self, _: GroupId, verdicts: &[(EditId, Verdict)]) {
+    fn settle(&self, _: GroupId, _: u32, verdicts: &[(EditId, Verdict)]) {
         let mut state = self.state.lock();
         verdicts
             .iter()
