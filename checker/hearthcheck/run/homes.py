@@ -7,8 +7,8 @@ Each is a peer of the next, so they carry one another's edits and frames.
 import asyncio
 import json
 import logging
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
@@ -131,15 +131,20 @@ class Homes:
         for home in self.homes:
             home.process.close()
 
+    def in_use(self) -> AbstractAsyncContextManager[None]:
+        return self._repeating(self._act, PAUSE_S)
+
     @asynccontextmanager
-    async def in_use(self) -> AsyncIterator[None]:
+    async def _repeating(
+        self, act: Callable[[Home], Awaitable[object]], pause_s: float
+    ) -> AsyncIterator[None]:
         """No command is cut short, so it is known which edits were accepted."""
         done = asyncio.Event()
 
         async def use(home: Home) -> None:
             while not done.is_set():
-                await self._act(home)
-                await asyncio.sleep(PAUSE_S)
+                await act(home)
+                await asyncio.sleep(pause_s)
 
         async with asyncio.TaskGroup() as tasks:
             for home in self.homes:
@@ -198,7 +203,10 @@ class Homes:
 
     @asynccontextmanager
     async def rewound(self) -> AsyncIterator[None]:
-        """Around a new epoch. Each must say that its view went back."""
+        """Around a new epoch. Each must say that its view went back.
+
+        They sync all the while, and so offer one another verdicts of the epoch that is ending.
+        """
         followers = [
             await asyncio.create_subprocess_exec(
                 *home.command("follow", self.group), stdout=asyncio.subprocess.PIPE
@@ -208,9 +216,10 @@ class Homes:
         try:
             for home, follower in zip(self.homes, followers, strict=True):
                 await said(home, follower, "view")
-            yield
-            for home, follower in zip(self.homes, followers, strict=True):
-                await said(home, follower, "rewound")
+            async with self._repeating(lambda home: home.ask("peer", "sync"), pause_s=0):
+                yield
+                for home, follower in zip(self.homes, followers, strict=True):
+                    await said(home, follower, "rewound")
         finally:
             for follower in followers:
                 with suppress(ProcessLookupError):
