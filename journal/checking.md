@@ -103,7 +103,12 @@ only stale replies and feeds, up to that entry. At the end of a run it turns a g
 |---|---|
 | A restarted node gave out a body whose retraction it had passed on | By chance, on seed 855963. The fault `restart-alone` now shows it within 20 s on `b5f412b`. |
 | `getBodies` gave a post that was saved after the caller's right had ended | Once the privacy check judged a reply by its newest body, and not by its stated number. Access was not judged again after the wait for owners. |
+| After a new epoch, a personal server showed edits as saved that the host did not have | Once by chance, in a long run; then in six runs of six, once the personal servers synced during the disaster. A greeting reopened the edits while the view was still in the old epoch, so a peer's old receipt settled them again. |
+| A node that had just restarted fed a retracted body again | In two of three long runs. It took the frame from a peer that lagged and had not restarted. |
 | Three reasons stood in the table of actions; `#seen` and new epochs were described wrongly or not at all | By writing a client for them. |
+
+Three bugs were planted around the product, to try the new checks: a personal server's folder was rolled back, retractions were not sent again after
+a restore, and a backup was taken for later than it was. Each broke the right check.
 
 Its own faults were [dropped runs](separate-machines.md#the-outside-checker-on-separate-machines), and proxies that shared a thread with the
 clients. On a busy machine their retries slowed the nodes' links to seconds, so that a cluster never recovered.
