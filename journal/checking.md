@@ -110,7 +110,29 @@ only stale replies and feeds, up to that entry. At the end of a run it turns a g
 Three bugs were planted around the product, to try the new checks: a personal server's folder was rolled back, retractions were not sent again after
 a restore, and a backup was taken for later than it was. Each broke the right check.
 
-Its own faults were [dropped runs](separate-machines.md#the-outside-checker-on-separate-machines), and proxies that shared a thread with the
+**The last runs,** of `checker/run.sh long`, four to six at a time on one 32-core VM. All are of release builds of `f706b2b`, which has every fix above. The first
+four had thin link-time optimisation. An earlier seed gives the earlier faults in the same order, as far as the shorter run goes.
+
+| Seed | Seconds | Replicas, spares | Disaster | Edits saved before it | Result |
+|---|---|---|---|---|---|
+| 244498, which had failed | 200 | 5, 0 | | 34,192 | Held |
+| 44915, which had failed | 200 | 3, 0 | `recover` | 17,027 | Held |
+| 716431 | 200 | 3, 2 | `images` | 36,007 | Held |
+| 601399 | 200 | 5, 2 | `restore` | 33,044 | Held |
+| 855963, which had failed; without `restart-alone` | 240 | 3, 0 | | 41,216 | Held |
+| 612212 | 170 | 5, 0 | `recover` | 24,328 | Held |
+| 900359 | 200 | 5, 1 | | 32,021 | Held |
+| 604930 | 170 | 3, 1 | `images` | 30,169 | Held |
+| 785946 | 170 | 3, 0 | `restore` | | Not judged. Its members closed every channel, and the checker crashed. That is mended, and was not run again. |
+
+Two sharper runs test the last two fixes. A seed does not fix the timing, so these say more than the repeated seeds do.
+
+| `long` with | At `f401725` | At `f706b2b` |
+|---|---|---|
+| `--seconds 12 --fault restart --rate 20 --shards 4 --disaster recover` | 6 of 6 failed | 4 of 4 held, as did one with each other disaster |
+| `--seconds 70 --replicas 5 --fault old-copy-witness --fault wipe-witness` | 1 of 2 failed | 4 of 4 held |
+
+The checker's own faults were [dropped runs](separate-machines.md#the-outside-checker-on-separate-machines), and proxies that shared a thread with the
 clients. On a busy machine their retries slowed the nodes' links to seconds, so that a cluster never recovered.
 
 ## Wrong guesses

@@ -121,5 +121,5 @@ share one future in the WebSocket library, so one sender's timeout cancelled oth
 56 of 1,000 senders ended so. The memory went to `asyncio.run`, which built the history's `repr` as it returned.
 
 A backup of the second run, taken under load, was restored on three of the machines. They were ready in 2 s, and the running relays stated
-the new epoch. Its contents were not judged there. In the second and third runs no node exited by itself or logged an error, as far as
-is known: the logs of the two destroyed machines were not searched. All of this took 20 core-hours.
+the new epoch. Its contents were not judged there. In the second and third runs no node exited by itself or logged an error, but
+the first destroyed machine's log was lost with it. All of this took 20 core-hours.

@@ -205,7 +205,9 @@ class Community:
     def channel(self) -> bytes:
         made = [edit.id for edit in self.made["createChannel"]]
         still_open = [channel for channel in made if channel not in self.closed]
-        return self.random.choice(still_open if self.random.random() < 0.97 else made)
+        return self.random.choice(
+            still_open if self.random.random() < 0.97 and still_open else made
+        )
 
     def current(self, subject: bytes) -> bytes:
         return self.versions.get(subject, (0, subject))[1]
