@@ -67,12 +67,81 @@ Several things changed between runs, the machines' size among them, so each caus
 **Wrong guesses.** Fewer views at once would spare the links: views took three times as long, and bodies came no sooner. Readers fall out of feeds
 that are short of memory: six times as much changed nothing, and was not kept.
 
-## What is left
+Each of 1 to 5 now has a unit test of its rule. None of those shows the collapse that the rule prevents.
 
-- Some readers fall many seconds behind in the storm, get the log without bodies, and then wait for those. We do not know why. The suspects are the
-  one link that carries all of a relay's groups, the second hop through a node that does not hold the group, and tunnels near their limit.
-- So the run on 1,000 machines was not made, and the mended code has not been run on nodes of four cores.
-- Only the rehearsals test 1 to 5. No test on one machine fails without them.
+## Readers who stayed behind
+
+In the last of those runs the slowest readers stayed 20 s behind for 100 s, while nodes and relays were under half busy. That is 100,000 entries,
+where a reader jumps. So something kept them there, and the code showed what:
+
+1. A reader or relay that fell out of a feed, on a server without the group, was sent `getLog` frames. Those have no bodies. On a replica, neither did
+   frames over 50,000 entries behind the head.
+2. So each reader asked for each body, in up to eight calls at once, over two hops.
+3. Those calls used the link and the line that the next frame needed, and each frame also waited for a majority.
+
+A relay that changed its upstream got there at once, since the new one's feed began empty.
+
+| Option | Verdict |
+|---|---|
+| More memory for feeds | Tried above. It changed nothing. |
+| A `bodies` flag on `getLog` | Each frame would still wait for a majority, which a follower does not need. |
+| A connection upstream for each reader who is behind | It needs no new message, but a stalled socket would hold bodies that have since been retracted. |
+| **`#catchUp`: a frame with its bodies, on a link and in a line of its own** | Chosen. It names the asker's head, so a replica that is behind cannot return a retracted body. |
+| **Relays read each group from a node that holds it** | Chosen. It spares a hop, and spreads a relay's groups over many connections. |
+| Pacing backlog by how far relays are behind | Not built. |
+
+`experiments/cluster/readers-behind.toml`, on 20 cores of a machine with other work, and a variant with no faults and twice the readers:
+
+| Hot group's retraction hidden, p99 | Before | After |
+|---|---|---|
+| With faults | 4.0 s | 1.2 s and 0.13 s |
+| No faults, a quiet machine | 0.28 s | 0.44 s and 0.13 s |
+| No faults, beside heavy builds | 7.5 s, and 25 readers waited over 5 s for a body | Not run under the same load |
+
+So on one machine the old code broke the rule only when it was also starved of processor time. The changes were not measured apart, and the mended code
+has had no checked run on 30 nodes.
+
+**What the mend got wrong.** Bodies made a crowd's catching up dearer: after an outage, 1,000 readers each read their own frames, and p99 went from 7 s to
+25. They now share them. A relay's frames were also read at the priority of background work, and we raised that after a run in which readers stayed 10 s behind.
+
+**The rule itself was too wide.** In that run 25 readers waited over 5 s, and every such wait was for a version that the reader then saw retracted, hidden
+or revised. No server may give one out once that edit is saved. The checker now stops such a wait's clock at the edit's acknowledgment, and reports how many
+there were. The clean run on 38 machines had none.
+
+**`feed/retry.rs` stays out of `ask_in_turn`.** There it would repeat every refused call at each hop, when servers are already too busy, and would
+miss a replica that fails on the node itself.
+
+## A thousand machines
+
+Two rehearsals came first, at four and at two copies. In the first, one-core machines could not keep up with their readers, and three waited just over 5 s
+for a body. The second gave readers more cores, and was clean. A rehearsal at ten copies would have left too little to pay for the run itself.
+
+That saving was the mistake. The run collapsed 20 s into the storm; `docs/performance.md` has the figures. Nodes lost 4 to 8% of their packets, against under 0.1%
+in the rehearsals, and they went on sending 150,000 segments a second when there was no load left. Four things differed from the 100 machines that
+had carried the same clients, and we cannot say which mattered:
+
+- Past 256 machines, the tunnels delay a packet to a peer that has not been sent to lately.
+- Each worker shared its one core with its tunnel. Some were still at 100% at the end.
+- Holders of uncached bodies had just begun to ping every 1.5 s, and to leave a silent node sooner. Neither rehearsal had that.
+- The machines were slower: the same history loaded at 95,000 edits a second, against 120,000.
+
+What kept it going is likely ours. A client's dials are hedged every 0.7 s with no back-off, and only the number of servers bounds how many are open, which
+was harmless at three. The next thing to try is to double that pause with each open attempt past the third, with 30 nodes behind a link that drops packets.
+
+The tool also gave no partial result. It reports only after every worker has finished and every log has been read, so a run that is stopped shows nothing.
+
+## Moving a hot shard
+
+Growing from three nodes to six tripled the time to visible. The catalog drops a replica as soon as its successor is named, so it was sent no more bodies, but it
+sealed frames until the successor was ready. 532,000 posts were shown without their bodies in one run. It is now sent them for two more minutes, and 1,800 were.
+
+The new nodes also shared cores with the tool's readers, which the script now avoids, so not all of the gain is the server's. Saved p99 still triples in shrinking.
+We did not find why.
+
+## A status that was wrong
+
+`cluster status` once said that all shards were in place with a split of 51 to 14. It asked the balancer for moves, and that asks for none during a surge. It
+also took no notice of leads that had yet to return to a restarted node. We did not learn which of the two was seen; both now count.
 
 ## A founding that was lost
 

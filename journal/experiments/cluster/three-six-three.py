@@ -2,6 +2,7 @@
 """Runs the hot group for 45 s. From 15 s on, three nodes join, take their share, and are removed.
 
 Usage: three-six-three.py HEARTH HEARTH-LOAD
+It needs 20 cores: 14 for the first three nodes and the tool, and two for each new node.
 """
 import glob, os, re, subprocess, sys, tempfile, time
 
@@ -16,7 +17,8 @@ folder = tempfile.TemporaryDirectory()
 os.chdir(folder.name)
 open("workload.toml", "w").write(text)
 env = {**os.environ, "TMPDIR": folder.name}
-run = subprocess.Popen([LOAD, "run", "workload.toml", "--hearth", HEARTH], env=env, text=True, stderr=subprocess.PIPE)
+command = ["taskset", "-c", "0-13", LOAD, "run", "workload.toml", "--hearth", HEARTH]
+run = subprocess.Popen(command, env=env, text=True, stderr=subprocess.PIPE)
 next(line for line in run.stderr if re.search("running", line, re.I))
 began, nodes = time.time(), []
 os.chdir(os.path.dirname(glob.glob("**/authority", recursive=True)[0]))
