@@ -116,8 +116,8 @@ miss a replica that fails on the node itself.
 Two rehearsals came first, at four and at two copies. In the first, one-core machines could not keep up with their readers, and three waited just over 5 s
 for a body. The second gave readers more cores, and was clean. A rehearsal at ten copies would have left too little to pay for the run itself.
 
-That saving was the mistake. The run collapsed 20 s into the storm; `docs/performance.md` has the figures. Nodes lost 4 to 8% of their packets, against under 0.1%
-in the rehearsals, and they went on sending 150,000 segments a second when there was no load left. Four things differed from the 100 machines that
+That saving was the mistake. The run collapsed 20 s into the storm; `docs/performance.md` has the figures. Nodes sent 4 to 8% of their segments again, against about
+0.1% at most in the rehearsals, and they went on sending 150,000 segments a second when there was no load left. Four things differed from the 100 machines that
 had carried the same clients, and we cannot say which mattered:
 
 - Past 256 machines, the tunnels delay a packet to a peer that has not been sent to lately.
