@@ -28,7 +28,7 @@ use bytes::Bytes;
 use hearth_core::page::{Core, Mark, Wrapper};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
+use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Page, PageKey};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Post};
 use hearth_store::bodies::{BodyCache, Shelf};
@@ -153,21 +153,20 @@ impl Bodies {
         Ok(bodies)
     }
 
-    /// The body of each entry, for a frame, if it is here and its post may still be shown. The
-    /// group's log ended at `head` when they were read.
+    /// The body of each entry, for a frame, if it is here and its post may still be shown.
+    ///
+    /// Entries can be read a moment before the cache has seen them. So the cache is taken at its
+    /// word only for a frame that `leads` its feed, which has then passed on no later retraction.
     pub(crate) fn at_hand(
         &self,
         shard: ShardId,
         group: GroupId,
         entries: &[Entry],
-        head: Seq,
+        leads: bool,
     ) -> Vec<Option<Bytes>> {
         if !self.caught_up.has(shard) {
             return Vec::new();
         }
-        // Entries can be read a moment before the cache has seen them. So the cache is taken at
-        // its word only for a frame that ends at the head, and shows every retraction itself.
-        let ends_at_head = entries.last().is_some_and(|last| last.seq == head);
         let withdrawn: foldhash::HashSet<_> = entries.iter().filter_map(Entry::withdraws).collect();
         let in_transit = self.transit.peek(entries.iter().map(|entry| &entry.id));
         let shelf = self.cache.shelf(shard).ok();
@@ -181,7 +180,7 @@ impl Bodies {
                 .filter(|_| core.is_some_and(|core| core.hides(&entry.author).is_none()))
                 .filter(|(post, _)| !withdrawn.contains(post))
                 .filter(|(post, _)| !catalog.orders().withhold(&group, post))?;
-            let is_sure = ends_at_head && in_transit.is_none();
+            let is_sure = leads && in_transit.is_none();
             let cached = || shelf.as_ref()?.get(&post).filter(|it| content.matches(it));
             let body = in_transit.map(|(body, _)| body.0).or_else(cached)?;
             if !is_sure {

@@ -287,10 +287,10 @@ impl Replica {
     /// Up to `limit` entries after `after`, with bodies. They are the newest and so in memory, and
     /// are read on this thread, where they never wait behind a read of the disk.
     pub(crate) fn newest(&self, after: Seq, limit: u32) -> Result<Unsealed, Problem> {
-        self.read_now(|replica, group| replica.gather(group, after, limit, true))
+        self.read_now(|replica, group| replica.gather(group, after, limit, true, true))
     }
 
-    /// The frame of up to `limit` entries after `after`.
+    /// The frame of up to `limit` entries after `after`, for a feed or for a reader behind one.
     pub(crate) async fn frame(
         &self,
         after: Seq,
@@ -298,8 +298,9 @@ impl Replica {
         bodies: bool,
         line: Line<'_>,
     ) -> Result<Option<Frame>, Problem> {
+        let leads = matches!(line, Line::Feeds);
         let seal = move |replica: &Self, group: &_| {
-            Ok(replica.seal(&replica.gather(group, after, limit, bodies)?))
+            Ok(replica.seal(&replica.gather(group, after, limit, bodies, leads)?))
         };
         self.read(line, seal).await
     }
@@ -315,10 +316,11 @@ impl Replica {
         after: Seq,
         limit: u32,
         bodies: bool,
+        leads: bool,
     ) -> Result<Unsealed, Problem> {
-        let (head, entries) = group.log(after, limit as usize).map_err(unreadable)?;
+        let (_, entries) = group.log(after, limit as usize).map_err(unreadable)?;
         let bodies = match bodies {
-            true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries(), head),
+            true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries(), leads),
             false => Vec::new(),
         };
         Ok(Unsealed { entries, bodies })
