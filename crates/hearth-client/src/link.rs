@@ -33,6 +33,9 @@ const STALL_MS: u64 = 1_250;
 const STALL_AGAIN_MS: u64 = 125;
 /// How long one attempt to connect runs alone before the next server is tried beside it.
 const HEDGE_MS: u64 = 700;
+/// In a long list that time doubles for each open attempt past this many, since it is then likelier
+/// that the network is full than that all those servers are down.
+const HEDGED_ATTEMPTS: usize = 2;
 /// Up to this many servers are tried in their order.
 const FEW_SERVERS: usize = 5;
 /// How long an attempt to connect may take.
@@ -343,11 +346,14 @@ impl Link {
             let attempt = self.dial(now_ms, server);
             self.attempts.push(attempt);
             // Neighbours in a long list may share a zone, and so fail together.
-            let next = match self.servers > FEW_SERVERS {
-                true => rng.random_range(0..self.servers),
-                false => server + 1,
+            let (next, doublings) = match self.servers > FEW_SERVERS {
+                true => (
+                    rng.random_range(0..self.servers),
+                    self.attempts.len().saturating_sub(HEDGED_ATTEMPTS).min(3),
+                ),
+                false => (server + 1, 0),
             };
-            (self.next_server, self.next_dial_ms) = (next, now_ms + HEDGE_MS);
+            (self.next_server, self.next_dial_ms) = (next, now_ms + (HEDGE_MS << doublings));
         }
     }
 
@@ -455,5 +461,16 @@ mod tests {
             dialled.take_while(|server| zone.contains(server)).count()
         };
         assert!((0..100).map(dials_in_zone).sum::<usize>() < 200);
+    }
+
+    #[test]
+    fn a_long_list_that_is_all_silent_is_dialled_ever_less_often() {
+        let (mut link, mut rng) = (Link::new(30, 0), SmallRng::seed_from_u64(1));
+        link.start();
+        for now_ms in (0..60_000).step_by(100) {
+            link.watch(now_ms, Owed::Nothing, &mut rng);
+            assert!(link.attempts.len() <= 5, "at {now_ms}");
+        }
+        assert!(link.sockets > 10);
     }
 }
