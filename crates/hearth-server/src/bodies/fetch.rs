@@ -25,7 +25,7 @@ use crate::read::Line;
 
 /// How long a node waits for an owner who is connected but silent.
 const OWNER_WAIT: Duration = Duration::from_millis(1500);
-/// How long a flight waits for a node that is linked but silent.
+/// How long a flight waits for a node that is heard from, but does not answer.
 pub(super) const NODE_WAIT: Duration = Duration::from_secs(2);
 /// How long a flight's result, found or not, answers later misses too.
 const RESULT_STAY: Duration = Duration::from_millis(250);
@@ -111,7 +111,17 @@ impl Bodies {
     async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Found>>) {
         let (peers, deadline) = (self.node.peers(), Instant::now() + NODE_WAIT);
         let mut found = Found::default();
-        let remote = |node| peers.ask(node, &ask).map(Result::unwrap_or_default).boxed();
+        // To wait out a frozen node would make every round too slow for a body that has just come back.
+        let remote = |node| {
+            let reply = peers.ask(node, &ask).map(Result::unwrap_or_default);
+            let heard = async move {
+                tokio::select! {
+                    bodies = reply => bodies,
+                    () = peers.until_quiet(node) => Vec::new(),
+                }
+            };
+            heard.boxed()
+        };
         let mut replies: FuturesUnordered<_> = peers.linked().into_iter().map(remote).collect();
         replies.push(self.holders.ask(ask.group, &ask.wanted, OWNER_WAIT).boxed());
         while found.len() < ask.wanted.len()

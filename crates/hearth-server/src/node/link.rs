@@ -1,7 +1,7 @@
 //! One open connection between two nodes. It carries parcels both ways, each after its length.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use hearth_replica::consensus::MAX_PACKET_BYTES;
@@ -34,6 +34,8 @@ pub(super) struct Outlet {
     queue: Mutex<(Vec<Bytes>, usize)>,
     filled: Notify,
     closed: Notify,
+    /// When the other end last began a parcel or a keep-alive.
+    heard: Mutex<Option<Instant>>,
 }
 
 impl Outlet {
@@ -51,6 +53,12 @@ impl Outlet {
         true
     }
 
+    /// Whether the other end has missed a keep-alive. The link is given up only some seconds later.
+    pub(super) fn is_quiet(&self) -> bool {
+        let heard = *self.heard.lock();
+        heard.is_some_and(|at| at.elapsed() > KEEP_ALIVE * 3 / 2)
+    }
+
     pub(super) fn close(&self) {
         self.closed.notify_one();
     }
@@ -64,7 +72,7 @@ impl Outlet {
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             Err(error) = self.write(writer) => error,
-            Err(error) = read(reader, deliver) => error,
+            Err(error) = read(reader, &self.heard, deliver) => error,
             () = self.closed.notified() => io::Error::other("this node closed it"),
         }
     }
@@ -85,9 +93,14 @@ impl Outlet {
     }
 }
 
-async fn read(mut reader: impl AsyncRead + Unpin, deliver: impl Fn(Bytes)) -> io::Result<()> {
+async fn read(
+    mut reader: impl AsyncRead + Unpin,
+    heard: &Mutex<Option<Instant>>,
+    deliver: impl Fn(Bytes),
+) -> io::Result<()> {
     loop {
         let size_bytes = timeout(SILENCE, reader.read_u32_le()).await?? as usize;
+        *heard.lock() = Some(Instant::now());
         if size_bytes > PARCEL_BYTES {
             return Err(io::Error::other("a parcel is too large"));
         }

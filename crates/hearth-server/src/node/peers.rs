@@ -21,6 +21,8 @@ use super::link::{Lane, Outlet};
 
 /// How long a request waits for its reply.
 const REPLY_WAIT: Duration = Duration::from_secs(10);
+/// How often [`Peers::until_quiet`] looks.
+const QUIET_PERIOD: Duration = Duration::from_millis(250);
 /// The name of all replies.
 const REPLY: &str = "";
 
@@ -80,6 +82,17 @@ impl Peers {
         nodes.sort();
         let on_both_lanes = nodes.windows(2).filter(|pair| pair[0] == pair[1]);
         on_both_lanes.map(|pair| pair[0]).collect()
+    }
+
+    /// Waits until `node` seems frozen or cut off.
+    pub(crate) async fn until_quiet(&self, node: NodeId) {
+        let is_heard = || {
+            let outlets = self.outlets.read();
+            (outlets.get(&(node, Lane::Quick))).is_some_and(|it| !it.is_quiet())
+        };
+        while is_heard() {
+            tokio::time::sleep(QUIET_PERIOD).await;
+        }
     }
 
     /// How many quick links have been opened. While this stays the same, a link that is up has lost
