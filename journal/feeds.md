@@ -124,3 +124,16 @@ the bytes in the socket until they are due took visible p99 from 360 to 208 ms.
 A lease of 10 seconds would have spared most reads a round trip. But a node that was cut off would then have called its answers fresh, and
 let new readers into private groups, for that long. So every call waits for a confirmation that began after it arrived, merged with all
 other calls to that shard. The price is that calls say "stale", and private groups let nobody new in, during an election.
+
+## Bodies that must not be sent again
+
+The outside checker twice found a server that had passed on a retraction and then went back in time.
+
+| It went back by | Mended by |
+|---|---|
+| Restarting, and replaying its log | A replica gives out no body until a majority has confirmed it once. |
+| Restarting, and taking frames from a peer that was cut off | A feed sends no body until it has reached a confirmed head. |
+
+**A wrong guess.** The cache sees a retraction a moment after readers can, so we had every frame that stopped short of the head check its posts' state, and took that for
+rare. At 64,000 edits a second it is nearly every frame, and dearest when the feed is behind: its readers fell behind for good, where the build before kept within 5 s. The
+workload's limits did not show it, since none is on visibility. A frame that leads its feed needs no check, because the feed has passed on nothing later.

@@ -126,7 +126,7 @@ had carried the same clients, and we cannot say which mattered:
 - The machines were slower: the same history loaded at 95,000 edits a second, against 120,000.
 
 What kept it going is likely ours. A client's dials are hedged every 0.7 s with no back-off, and only the number of servers bounds how many are open, which
-was harmless at three. The next thing to try is to double that pause with each open attempt past the third, with 30 nodes behind a link that drops packets.
+was harmless at three. That pause now doubles from the third open attempt on, which only a unit test covers. The next thing to try is 30 nodes behind a link that drops packets.
 
 The tool also gave no partial result. It reports only after every worker has finished and every log has been read, so a run that is stopped shows nothing.
 

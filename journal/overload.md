@@ -134,7 +134,8 @@ became 14.6.
 
 **That was half a cure.** At full size the same storm took 58 s. A sender whose turn had ended went back to the same line as those who had had none, and
 spent its next turn on the same copies. Such senders now get one turn in sixteen while others wait. With 3,000 servers, on a busy machine, the drain
-fell from 29 s to 18 and 22 (one run before, two after), and a counter showed 0.3 `waiting` answers for each copy. What is left is the price of any
+fell from 29 s to 18 and 22 (one run before, two after), and a counter showed 0.3 `waiting` answers for each copy. **At full size it did not show:** 63 s, on a
+host that made the ordinary storm about a fifth slower, with a feed that cost more when behind. What is left is the price of any
 edit that comes alone: about 75 µs across three nodes. A node could answer a copy from its own replica and spare the log, but would pay a look-up on
 every run of an ordinary storm, where copies are 2%. That was not built.
 
