@@ -63,6 +63,11 @@ fn check_holds(value: &Value, model: &Value, path: &str) {
     match (value, model) {
         (Value::Object(_), Value::Object(fields)) => {
             for (key, model) in fields {
+                // A timeout is shown only while it lasts. The roots still cover the stored time.
+                let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+                let is_over =
+                    key == "timeout_until" && model.as_u64().is_some_and(|it| it <= now_ms);
+                let model = if is_over { &Value::Null } else { model };
                 check_holds(&value[key], model, &format!("{path} .{key}"));
             }
         }
