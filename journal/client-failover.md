@@ -64,3 +64,6 @@ body; an old page took 14 s at p99. A personal server that follows its groups wo
 | A cut-off node closes its holders' connections | Costs nothing until then, but cannot help on a frozen node, and with no majority anywhere it would drive holders round and round. Not built. |
 | Every idle client pings often | 120,000 servers would ping for the few whose bodies are in no cache. Not built. |
 | **Only those few ping, every 1.5 s, and a node with no leader says so** | No wait of 5 s, and 3.0 s for a page at p99, in one run of the same seed. Chosen. |
+
+**That was not enough.** On a fresh seed two readers still waited over 5 s, just after the freeze. By reading, each fetch waited 2 s for the frozen node until its links closed,
+and the reader then paused for 2 s more. A fetch now stops waiting for a node that has missed a keep-alive. That seed and one more then passed; no test in CI covers it.
