@@ -9,10 +9,9 @@ use std::path::Path;
 use rusqlite::Connection;
 use tokio::sync::{mpsc, oneshot};
 
+use super::schema;
 use crate::Error;
 
-const SCHEMA: &str = include_str!("schema.sql");
-const SCHEMA_VERSION: u32 = 6;
 const QUEUED_JOBS: usize = 1024;
 const SETTINGS: &str = "
     PRAGMA journal_mode = TRUNCATE;
@@ -41,26 +40,12 @@ pub(crate) struct Database {
 impl Database {
     /// Opens the database at `path`, or makes it.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
-        let db = Connection::open(path)?;
-        // Nothing is changed in a database of another version.
-        let version: u32 = db.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        if ![0, SCHEMA_VERSION].contains(&version) {
-            let writer = match version > SCHEMA_VERSION {
-                true => "a newer",
-                false => "an older",
-            };
-            return Err(Error::Invalid(format!(
-                "{writer} version of Hearth wrote its database, in format {version}, and this one \
-                 reads only format {SCHEMA_VERSION}; use that version"
-            )));
-        }
+        let mut db = Connection::open(path)?;
+        // Nothing is changed in a database that cannot be read.
+        let format = schema::format_of(&db)?;
         db.execute_batch(SETTINGS)?;
         db.set_prepared_statement_cache_capacity(128);
-        if version == 0 {
-            db.execute_batch(&format!(
-                "BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
-            ))?;
-        }
+        schema::upgrade(&mut db, format)?;
         db.execute_batch(super::stamps::WATCH)?;
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         std::thread::Builder::new()

@@ -1,0 +1,113 @@
+//! The database's tables, and bringing an older database up to date.
+//!
+//! A new database is made as the oldest format was, and then takes the same steps as an old one.
+//! So there is one description of each table, and every start of a new server tests the steps.
+
+use rusqlite::Connection;
+
+use crate::Error;
+
+/// Each format with its steps from the one before, in order. A step is one file about one subject.
+/// The steps of a format that has been released never change.
+const FORMATS: &[(u32, &[&str])] = &[
+    (6, &[include_str!("6.sql")]),
+    (
+        7,
+        &[
+            // What each member may read.
+            include_str!("7-reading.sql"),
+        ],
+    ),
+];
+const OLDEST: u32 = FORMATS[0].0;
+const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;
+
+/// The database's format, or 0 if it is empty. One that cannot be read is refused.
+pub(super) fn format_of(db: &Connection) -> Result<u32, Error> {
+    let writer = match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        format @ (0 | OLDEST..=NEWEST) => return Ok(format),
+        format @ ..OLDEST => {
+            format!("an older version of Hearth wrote its database, in format {format}")
+        }
+        format => format!("a newer version of Hearth wrote its database, in format {format}"),
+    };
+    Err(Error::Invalid(format!(
+        "{writer}, and this one reads only formats {OLDEST} to {NEWEST}; use that version"
+    )))
+}
+
+/// Takes a database from the format `from` to the newest, wholly or not at all.
+pub(super) fn upgrade(db: &mut Connection, from: u32) -> Result<(), Error> {
+    if from == NEWEST {
+        return Ok(());
+    }
+    let change = db.transaction()?;
+    for (_, steps) in FORMATS.iter().filter(|(format, _)| *format > from) {
+        steps.iter().try_for_each(|sql| change.execute_batch(sql))?;
+    }
+    change.pragma_update(None, "user_version", NEWEST)?;
+    Ok(change.commit()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::rows;
+
+    /// A copy of the database that release 0.1.0 wrote.
+    fn released() -> (tempfile::TempDir, Connection) {
+        let stored = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../hearth/tests/stored/0.1.0/home/home.db"
+        );
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("home.db");
+        std::fs::copy(stored, &path).unwrap();
+        (folder, Connection::open(path).unwrap())
+    }
+
+    fn texts(db: &Connection, sql: &str) -> Vec<String> {
+        rows(db, sql, [], |row| Ok(row.get(0)?)).unwrap()
+    }
+
+    fn tables(db: &Connection) -> Vec<String> {
+        texts(
+            db,
+            "SELECT sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY name",
+        )
+    }
+
+    #[test]
+    fn a_released_database_gets_the_tables_of_a_new_one_and_keeps_its_edits() {
+        let (_folder, mut old) = released();
+        let edits = "SELECT hex(run) FROM edits ORDER BY place";
+        let before = texts(&old, edits);
+        assert_eq!(format_of(&old), Ok(6));
+        upgrade(&mut old, 6).unwrap();
+
+        let mut new = Connection::open_in_memory().unwrap();
+        upgrade(&mut new, 0).unwrap();
+        assert_eq!((format_of(&old), format_of(&new)), (Ok(NEWEST), Ok(NEWEST)));
+        assert_eq!(tables(&old), tables(&new));
+        assert!(!before.is_empty());
+        assert_eq!(texts(&old, edits), before);
+    }
+
+    #[test]
+    fn an_upgrade_that_fails_changes_nothing() {
+        let (_folder, mut old) = released();
+        old.execute_batch("DROP TABLE memberships").unwrap();
+        let before = tables(&old);
+        assert!(upgrade(&mut old, 6).is_err());
+        assert_eq!((format_of(&old), tables(&old)), (Ok(6), before));
+    }
+
+    #[test]
+    fn a_format_that_is_too_old_or_too_new_is_refused() {
+        let db = Connection::open_in_memory().unwrap();
+        for (format, writer) in [(OLDEST - 1, "an older"), (NEWEST + 1, "a newer")] {
+            db.pragma_update(None, "user_version", format).unwrap();
+            assert!(format_of(&db).unwrap_err().to_string().starts_with(writer));
+        }
+    }
+}
