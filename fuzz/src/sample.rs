@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use hearth_core::log::frame::Outgoing;
-use hearth_core::rules::{MemoryLedger, admit};
+use hearth_core::rules::{MemoryLedger, Terms, admit};
 use hearth_core::*;
 
 pub struct Sample {
@@ -31,7 +31,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         };
         let draft = device.draft(group, &edit).unwrap();
         runs.push(device.seal(group, [&draft].into_iter()));
-        let Ok(answers) = admit(&mut ledger, &Run::open(runs.last().unwrap()).unwrap(), 1);
+        let Ok(answers) = admit(&mut ledger, &Run::open(runs.last().unwrap()).unwrap(), Terms::at(1));
         assert!(matches!(answers[..], [Answer::Saved(_)]), "{answers:?}");
         draft.id
     };

@@ -1,7 +1,7 @@
 //! What clients and servers send each other. The quick codecs must also agree with `serde`.
 
 use hearth_client::{Client, Config, Following, Output, Start, View};
-use hearth_core::rules::admit;
+use hearth_core::rules::{Terms, admit};
 use hearth_core::wire::call::GetPages;
 use hearth_core::wire::*;
 use hearth_core::*;
@@ -18,8 +18,8 @@ pub const RUNS: Target = Target {
         }
         // Signatures aside, this is what any member can put in front of the rules.
         let mut ledger = SAMPLE.ledger.clone();
-        let Ok(first) = admit(&mut ledger, &open, 2);
-        let Ok(again) = admit(&mut ledger, &open, 3);
+        let Ok(first) = admit(&mut ledger, &open, Terms::at(2));
+        let Ok(again) = admit(&mut ledger, &open, Terms::at(3));
         assert!(
             first
                 .iter()

@@ -3,7 +3,7 @@
 use data_encoding::HEXLOWER;
 use hearth_core::log::frame::Outgoing;
 use hearth_core::proof::{LogTree, state, state_root};
-use hearth_core::rules::{MemoryLedger, admit};
+use hearth_core::rules::{MemoryLedger, Terms, admit};
 use hearth_core::wire::{ClientMessage, Pass, Probe};
 use hearth_core::*;
 use serde_json::{Value, json};
@@ -92,7 +92,7 @@ fn vectors() -> Value {
     ]
     .map(|(group, drafts)| {
         let run = device.seal(group, drafts.iter());
-        let Ok(answers) = admit(&mut ledger, &Run::open(&run).unwrap(), TIME_MS);
+        let Ok(answers) = admit(&mut ledger, &Run::open(&run).unwrap(), Terms::at(TIME_MS));
         let edits: Vec<_> = drafts
             .iter()
             .map(|draft| json!({"id": hex(&draft.id.0), "bytes": hex(&draft.bytes)}))
@@ -128,6 +128,7 @@ fn vectors() -> Value {
         log_root: log.root(),
         state_root,
         rules: 1,
+        upgrades: Default::default(),
     };
 
     json!({

@@ -1,4 +1,4 @@
-//! Refusing what another version of this program wrote.
+//! Refusing what a newer version of this program wrote.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use hearth_replica::NodeId;
 use parking_lot::Mutex;
 
-/// The format of data folders and backups.
-pub(crate) const FORMAT: u32 = 1;
+/// The format of data folders and backups. Whatever format 1 holds is read as it is.
+pub(crate) const FORMAT: u32 = 2;
 /// A data folder has an empty file of this name and its format. A name cannot lose a bit unseen, as
 /// a file's content can.
 const MARK: &str = "format-";
@@ -17,23 +17,18 @@ const MARK: &str = "format-";
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) fn check(format: u32) -> Result<()> {
-    let writer = if format > FORMAT {
-        "a newer"
-    } else {
-        "an older"
-    };
     ensure!(
-        format == FORMAT,
-        "{writer} version of Hearth wrote it, in format {format}, and this one reads only format \
-         {FORMAT}; use that version"
+        format <= FORMAT,
+        "a newer version of Hearth wrote it, in format {format}, and this one reads only formats \
+         up to {FORMAT}; use that version"
     );
     Ok(())
 }
 
-/// Refuses a data folder of another format, which would pass for damaged and be erased. One with
-/// no mark gets this format's.
+/// Refuses a data folder of a newer format, which would pass for damaged and be erased. Any other
+/// gets this format's mark, so that an older program refuses it from then on.
 pub(crate) fn claim(folder: &Path) -> Result<()> {
-    let mut is_marked = false;
+    let mut marks = Vec::new();
     for item in fs::read_dir(folder)? {
         let name = item?.file_name();
         if let Some(format) = name
@@ -41,11 +36,15 @@ pub(crate) fn claim(folder: &Path) -> Result<()> {
             .and_then(|it| it.strip_prefix(MARK)?.parse().ok())
         {
             check(format)?;
-            is_marked = true;
+            marks.push(folder.join(name));
         }
     }
-    if !is_marked {
-        File::create(folder.join(format!("{MARK}{FORMAT}")))?;
+    let mark = folder.join(format!("{MARK}{FORMAT}"));
+    if marks.is_empty() {
+        File::create(&mark)?;
+    }
+    for older in marks.iter().filter(|it| **it != mark) {
+        fs::rename(older, &mark)?;
     }
     // An earlier run may have made this name, or a folder's, and been killed before its sync.
     Ok(File::open(folder)?.sync_all()?)

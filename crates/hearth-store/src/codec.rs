@@ -103,6 +103,13 @@ pub(crate) fn encode_into(out: &mut Vec<u8>, row: &impl serde::Serialize) {
     postcard::to_io(row, out).expect("rows hold only sized sequences");
 }
 
+/// Reads the first row in `bytes`, and returns what follows it.
+pub(crate) fn decode_first<T: serde::de::DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, &[u8]), Error> {
+    postcard::take_from_bytes(bytes).map_err(|_| CUT_SHORT)
+}
+
 /// Reads what [`encode`] wrote.
 pub(crate) fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     postcard::from_bytes(bytes).map_err(|_| CUT_SHORT)

@@ -218,7 +218,7 @@ impl Checker {
         let checkpoint = checkpoint.map_err(|invalid| Failure::at(1, invalid))?;
         let audits = depth == Depth::Audit;
         Ok(Self {
-            rules: audits.then(|| Rules::new(checkpoint.rules)).transpose()?,
+            rules: audits.then(|| Rules::new(&checkpoint)).transpose()?,
             opener: Opener {
                 host: heading.host,
                 checkpoint,

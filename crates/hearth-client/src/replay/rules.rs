@@ -1,4 +1,4 @@
-//! Deciding each saved edit again, at the time that it was admitted.
+//! Deciding each saved edit again, at the time and under the rules that admitted it.
 //!
 //! The log has no trace of rejected edits. They can only ever count against a later edit, so an
 //! edit that the group saved is saved without them too, and with the same effect.
@@ -6,27 +6,34 @@
 use std::convert::Infallible;
 
 use hearth_core::rules::{
-    Author, Barred, Decided, Ledger, MemoryLedger, RULES_VERSION, Tombstone, admit,
+    Author, Barred, Decided, Ledger, MemoryLedger, RULES_VERSION, Terms, Tombstone, Upgrades, admit,
 };
-use hearth_core::{Answer, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
+use hearth_core::{Answer, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
 use super::Failure;
 
 /// A ledger that keeps only what the rules read: no log, and no timelines.
 pub(super) struct Rules {
+    upgrades: Upgrades,
     tables: MemoryLedger,
     last: Option<Entry>,
     discarded: Page,
 }
 
 impl Rules {
-    pub(super) fn new(version: u16) -> Result<Self, Failure> {
-        if version != RULES_VERSION {
+    pub(super) fn new(checkpoint: &Checkpoint) -> Result<Self, Failure> {
+        let version = checkpoint.rules;
+        if version > RULES_VERSION {
             let why =
                 format!("it follows version {version} of the rules, which this program lacks");
             return Err(Failure::at(1, why));
         }
+        if !checkpoint.upgrades.fits(checkpoint.seq, version) {
+            let why = "its checkpoint does not say which rules decided each entry";
+            return Err(Failure::at(checkpoint.seq, why));
+        }
         Ok(Self {
+            upgrades: checkpoint.upgrades.clone(),
             tables: MemoryLedger::default(),
             last: None,
             discarded: Page::Count(0),
@@ -41,7 +48,11 @@ impl Rules {
             if (self.last.as_ref()).is_some_and(|last| entry.time_ms < last.time_ms) {
                 return Err(Failure::at(entry.seq, "it is older than the one before it"));
             }
-            let Ok(answers) = admit(self, edit, entry.time_ms);
+            let terms = Terms {
+                rules: self.upgrades.rules_at(entry.seq),
+                now_ms: entry.time_ms,
+            };
+            let Ok(answers) = admit(self, edit, terms);
             let why = match answers[0] {
                 Answer::Saved(_) if self.last.as_ref() == Some(entry) => continue,
                 Answer::Saved(seq) if seq < entry.seq => format!("it repeats entry {seq}"),

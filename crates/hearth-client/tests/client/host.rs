@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, HashMap};
 use hearth_core::log::frame::{Outgoing, follows};
 use hearth_core::proof::state::{self, Leaf, Nodes, Place};
 use hearth_core::proof::{LogTree, newest_pages, sign_view};
-use hearth_core::rules::{Decided, Ledger, Made, MemoryLedger, RULES_VERSION, admit};
+use hearth_core::rules::{
+    Decided, Ledger, Made, MemoryLedger, RULES_VERSION, Terms, Upgrades, admit,
+};
 use hearth_core::wire::call::{
     self, Bodies, Body, EncodedPage, GetPages, GetView, Log, Pages, PlacedBody,
 };
@@ -54,6 +56,9 @@ pub(crate) struct Host {
     /// The ledger at the last checkpoint.
     pub(crate) flushed: MemoryLedger,
     written: u64,
+    /// The version of the rules that decides from now on.
+    pub(crate) rules: u16,
+    pub(crate) upgrades: Upgrades,
 }
 
 #[derive(Default)]
@@ -81,12 +86,22 @@ impl Host {
             bodies: HashMap::new(),
             flushed: MemoryLedger::default(),
             written: 0,
+            rules: RULES_VERSION,
+            upgrades: Upgrades::default(),
         }
     }
 
     /// "owner" has founded a group with two channels, and "ann" and "bob" have joined.
     pub(crate) fn new() -> Self {
-        let mut host = Self::empty();
+        Self::under(RULES_VERSION)
+    }
+
+    /// The same, under some version of the rules.
+    pub(crate) fn under(rules: u16) -> Self {
+        let mut host = Self {
+            rules,
+            ..Self::empty()
+        };
         host.group = host.write("owner", founding()).founded_group();
         for name in ["general", "random"] {
             let channel = host.write("owner", Action::CreateChannel { name: name.into() });
@@ -106,7 +121,11 @@ impl Host {
         for body in &submission.bodies {
             self.bodies.insert(Cid::of(&body.bytes), body.bytes.clone());
         }
-        let Ok(answers) = admit(&mut self.ledger, &run, 1000 + self.written);
+        let (rules, now_ms, head) = (self.rules, 1000 + self.written, self.head());
+        let Ok(answers) = admit(&mut self.ledger, &run, Terms { rules, now_ms });
+        if self.head() > head {
+            self.upgrades.note(head + 1, rules);
+        }
         (self.evidence).resize(self.head() as usize, submission.run.clone());
         answers
     }
@@ -219,7 +238,8 @@ impl Host {
             seq: log.seq(),
             log_root: log.root(),
             state_root: state_root.unwrap(),
-            rules: RULES_VERSION,
+            rules: self.rules,
+            upgrades: self.upgrades.clone(),
         };
         let keys = asked_for(&self.flushed, &ask.keys, &ask.newest);
         let encoded = |key| EncodedPage {

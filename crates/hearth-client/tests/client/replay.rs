@@ -151,3 +151,28 @@ fn an_audit_finds_what_a_dishonest_host_put_in_its_log() {
         );
     }
 }
+
+#[test]
+fn an_audit_passes_across_a_change_of_rules_but_not_one_that_is_misstated() {
+    let mut host = Host::under(1);
+    host.post("ann", 0, "before");
+    let audit = |host: &mut Host| finding(&mut serve(host, |_| {}), Depth::Audit);
+    assert_eq!(audit(&mut host), "sound to 6");
+    host.rules = 2;
+    host.post("ann", 0, "after");
+    assert_eq!(host.upgrades.0, [7]);
+    assert_eq!(audit(&mut host), "sound to 7");
+
+    for (rules, upgrades) in [
+        (2, vec![]),
+        (2, vec![8]),
+        (2, vec![0]),
+        (1, vec![7]),
+        (0, vec![]),
+    ] {
+        (host.rules, host.upgrades.0) = (rules, upgrades);
+        assert!(audit(&mut host).contains("which rules decided"));
+    }
+    (host.rules, host.upgrades.0) = (3, vec![7, 7]);
+    assert!(audit(&mut host).contains("version 3 of the rules"));
+}

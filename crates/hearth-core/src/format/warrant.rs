@@ -113,6 +113,7 @@ mod tests {
             log_root: Hash([0; 32]),
             state_root: Hash([0; 32]),
             rules: 1,
+            upgrades: Default::default(),
         };
         let signed = Signed::new(&checkpoint, &SigningKey::issue(&host, 7, node.clone()));
         assert_eq!(signed.verify(host.public()), Ok(checkpoint.clone()));

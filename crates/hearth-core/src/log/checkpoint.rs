@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::rules::Upgrades;
 use crate::{GroupId, Hash, Seq, Signable};
 
 /// Lets a reader start without a replay, and check later that it has not drifted.
@@ -20,8 +21,11 @@ pub struct Checkpoint {
     pub log_root: Hash,
     /// The root of the pages after entry `seq`.
     pub state_root: Hash,
-    /// The version of the rules in force.
+    /// The version of the rules that decided entry `seq`.
     pub rules: u16,
+    /// Where the log changes its rules, so that an audit can decide each entry under its own.
+    #[serde(default, skip_serializing_if = "Upgrades::is_empty")]
+    pub upgrades: Upgrades,
 }
 
 impl Signable for Checkpoint {

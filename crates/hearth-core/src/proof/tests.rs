@@ -105,6 +105,7 @@ fn pages_that_were_altered_withheld_or_invented_are_refused() {
         log_root: log.root(),
         state_root: stored.update(state::empty_root(), leaves.collect()),
         rules: 1,
+        upgrades: Default::default(),
     };
     let page = |channel, posts: Option<u32>| EncodedPage {
         key: PageKey::Count(channel),

@@ -64,6 +64,9 @@ pub(super) struct Case<'a, L> {
     pub(super) ledger: &'a mut L,
     pub(super) signer: &'a Signer,
     pub(super) id: EditId,
+    /// The version of the rules that decides it.
+    #[expect(dead_code, reason = "versions 1 and 2 do not differ yet")]
+    pub(super) rules: u16,
     pub(super) now_ms: u64,
     /// The tombstone that this edit sets, whether it is saved or rejected.
     pub(super) bars: Option<Barred>,

@@ -13,33 +13,31 @@ mod memory;
 mod pins;
 mod posts;
 mod spans;
+mod terms;
 pub mod verdict;
 mod withdraw;
 
 use self::decide::{Case, Halt};
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memory::MemoryLedger;
+pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 use crate::{
     Answer, Class, Did, Edit, EditId, Effect, Entry, OpenRun, PageKey, PublicKey, Retry, Standing,
     Wait,
 };
-
-/// The version of the rules in this module.
-pub const RULES_VERSION: u16 = 1;
 
 /// How long an edit that waits for another is told to stay away.
 const WAITING_DELAY_MS: u32 = 50;
 /// How long a stranger is told to stay away while there is no room for their rejection.
 const STRANGER_DELAY_MS: u32 = 1000;
 
-/// Answers each edit of a genuine run, in order, and stores what follows from it. `now_ms` is the
-/// running maximum of the times that leaders stamped.
+/// Answers each edit of a genuine run, in order, and stores what follows from it.
 ///
 /// The edits that got [`Answer::Saved`] with a number above the earlier head are the new entries.
 pub fn admit<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
-    now_ms: u64,
+    terms: Terms,
 ) -> Result<Vec<Answer>, L::Error> {
     let (did, key) = (run.run.author, run.run.key);
     let known = ledger.author(&did)?;
@@ -50,7 +48,7 @@ pub fn admit<L: Ledger>(
     };
     let mut answers = Vec::with_capacity(run.edits.len());
     for (id, edit) in &run.edits {
-        answers.push(admit_edit(ledger, &mut signer, *id, edit, now_ms)?);
+        answers.push(admit_edit(ledger, &mut signer, *id, edit, terms)?);
     }
     if signer.known != known {
         ledger.put_author(did, signer.known);
@@ -82,7 +80,7 @@ fn admit_edit<L: Ledger>(
     signer: &mut Signer,
     id: EditId,
     edit: &Edit,
-    now_ms: u64,
+    terms: Terms,
 ) -> Result<Answer, L::Error> {
     // An id fixes its edit's author, time and action. So an edit that the author's spans would
     // cover if it had a verdict, and do not, has none. Withdrawals overtake the backlog and would
@@ -97,10 +95,12 @@ fn admit_edit<L: Ledger>(
         return Ok(decided.verdict().into());
     }
 
+    let Terms { rules, now_ms } = terms;
     let mut case = Case {
         ledger,
         signer,
         id,
+        rules,
         now_ms,
         bars: None,
         paces: None,

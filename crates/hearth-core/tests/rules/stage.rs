@@ -169,7 +169,7 @@ impl Stage {
     pub(crate) fn send(&mut self, written: &Written) -> Answer {
         let run = Run::open(&written.run).unwrap();
         run.verify().unwrap();
-        let Ok(answers) = admit(&mut self.ledger, &run, self.now_ms);
+        let Ok(answers) = admit(&mut self.ledger, &run, rules::Terms::at(self.now_ms));
         answers[0]
     }
 

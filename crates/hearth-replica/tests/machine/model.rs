@@ -49,7 +49,7 @@ impl Model {
         let admit = |run: &Blob| {
             let run = Run::open(run).unwrap();
             let ledger = self.groups.entry(run.group).or_default();
-            rules::admit(ledger, &run, self.now_ms).unwrap()
+            rules::admit(ledger, &run, rules::Terms::at(self.now_ms)).unwrap()
         };
         let answers = runs.iter().map(admit).collect();
         let command = Command::encode(time_ms, u16::MAX, true, runs.iter().map(|run| &run[..]));

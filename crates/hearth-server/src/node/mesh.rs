@@ -27,7 +27,7 @@ use crate::api::{self, Service};
 use crate::{Config, credentials};
 
 /// Names the protocol and its version.
-const GREETING: [u8; 7] = *b"hearth\x01";
+const GREETING: [u8; 7] = *b"hearth\x02";
 /// In place of a lane: any node may open such a connection to any other, when it needs one.
 const READS: u8 = 2;
 /// In place of a lane: a node that has only a token.

@@ -81,7 +81,6 @@ impl Flush {
             layer: LayerWriter::new(space.draft(span)?, span, rows as u64),
             batch: Batch::default(),
             digest: before.digest,
-            rules: self.progress.rules,
         };
         let mut groups: Vec<_> = self.groups.iter().collect();
         groups.sort_unstable_by_key(|group| group.number);
@@ -174,7 +173,6 @@ struct Writer<'a> {
     layer: LayerWriter,
     batch: Batch,
     digest: Hash,
-    rules: u16,
 }
 
 impl Writer<'_> {
@@ -200,7 +198,9 @@ impl Writer<'_> {
                 return Err(Error::Damaged("an earlier flush is missing"));
             }
             row.state_root = self.pages(&mut stored, row.state_root, changes)?;
-            (row.log, row.devices, row.rules) = (group.log.clone(), group.devices, self.rules);
+            (row.log, row.devices) = (group.log.clone(), group.devices);
+            row.upgrades = group.upgrades.clone();
+            row.rules = row.upgrades.rules_at(row.log.seq());
             heads.put_encoded(keys::group(&group.id), &row);
         }
         for (did, barred, tombstone) in &changes.tombstones {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hearth_core::page::{PAGE_ROWS, Wrapper};
 use hearth_core::proof::LogTree;
-use hearth_core::rules::{Barred, Decided, Tombstone};
+use hearth_core::rules::{Barred, Decided, Tombstone, Upgrades};
 use hearth_core::{Did, EditId, GroupId, Page, PageKey, Seq};
 
 use super::cache::Cache;
@@ -65,6 +65,7 @@ pub(super) struct Group {
     pub(super) number: GroupNo,
     pub(super) log: LogTree,
     pub(super) devices: DeviceNo,
+    pub(super) upgrades: Upgrades,
     pub(super) pages: Cache<PageKey, Held>,
     pub(super) authors: Cache<Did, Slot<Box<AuthorRow>>>,
     pub(super) verdicts: Sheaves,
@@ -114,6 +115,7 @@ pub(super) struct FrozenGroup {
     pub(super) number: GroupNo,
     pub(super) log: LogTree,
     pub(super) devices: DeviceNo,
+    pub(super) upgrades: Upgrades,
     pub(super) verdicts: Arc<Sheaf>,
     pub(super) changes: Changes,
 }
@@ -134,6 +136,7 @@ impl Group {
             flushed_seq: row.log.seq(),
             log: row.log,
             devices: row.devices,
+            upgrades: row.upgrades,
             pages: Cache::default(),
             authors: Cache::default(),
             verdicts: Sheaves::default(),
@@ -206,6 +209,7 @@ impl Group {
             number: self.number,
             log: self.log.clone(),
             devices: self.devices,
+            upgrades: self.upgrades.clone(),
             verdicts: self.verdicts.close(),
             changes,
         }

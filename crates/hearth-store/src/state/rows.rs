@@ -1,7 +1,7 @@
 //! The rows that describe a shard, a group and an author.
 
 use hearth_core::proof::{LogTree, state};
-use hearth_core::rules::Author;
+use hearth_core::rules::{Author, Upgrades};
 use hearth_core::{Checkpoint, FORMAT_VERSION, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::keys::GroupNo;
 use crate::file::Extent;
 use crate::log::block::DeviceNo;
+use crate::{Error, codec};
 
 /// A shard as of one checkpoint. It is the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,9 +51,13 @@ pub(super) struct GroupRow {
     pub(super) number: GroupNo,
     pub(super) log: LogTree,
     pub(super) state_root: Hash,
+    /// The version of the rules that decided the last entry.
     pub(super) rules: u16,
     /// How many devices have been given a number.
     pub(super) devices: DeviceNo,
+    /// Rows of format 1 end before this, so [`GroupRow::decode`] reads it apart.
+    #[serde(skip_deserializing)]
+    pub(super) upgrades: Upgrades,
 }
 
 impl GroupRow {
@@ -64,7 +69,17 @@ impl GroupRow {
             state_root: state::empty_root(),
             rules: 0,
             devices: 0,
+            upgrades: Upgrades::default(),
         }
+    }
+
+    /// Reads a row of any format.
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let (mut row, rest): (Self, _) = codec::decode_first(bytes)?;
+        if !rest.is_empty() {
+            row.upgrades = codec::decode(rest)?;
+        }
+        Ok(row)
     }
 
     pub(super) fn checkpoint(&self, group: GroupId, epoch: u32) -> Checkpoint {
@@ -76,6 +91,7 @@ impl GroupRow {
             log_root: self.log.root(),
             state_root: self.state_root,
             rules: self.rules,
+            upgrades: self.upgrades.clone(),
         }
     }
 }

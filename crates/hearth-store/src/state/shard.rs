@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
-use hearth_core::{Answer, GroupId, OpenRun, rules};
+use hearth_core::rules::{self, Terms};
+use hearth_core::{Answer, GroupId, OpenRun};
 use parking_lot::Mutex;
 
 use super::desk::Desk;
@@ -162,7 +163,11 @@ impl Live {
                 )))
             }
         };
-        let (was_founded, young_bytes) = (group.log.seq() > 0, group.young_bytes);
+        let (head, young_bytes) = (group.log.seq(), group.young_bytes);
+        let terms = Terms {
+            rules: progress.rules,
+            now_ms: progress.now_ms,
+        };
         let first = entries.entries().len();
         entries.reserve(run.edits.len());
         let mut desk = Desk {
@@ -171,15 +176,16 @@ impl Live {
             admission,
             entries,
         };
-        let answers = rules::admit(&mut desk, run, progress.now_ms)?;
+        let answers = rules::admit(&mut desk, run, terms)?;
         if desk.entries.entries().len() > first {
             desk.keep_evidence(run, first)?;
+            group.upgrades.note(head + 1, terms.rules);
         }
         if group.log.seq() == 0 {
             self.groups.remove(&run.group);
             return Ok(answers);
         }
-        progress.groups += u32::from(!was_founded);
+        progress.groups += u32::from(head == 0);
         if group.has_changes() && group.changed_in <= self.freezes {
             group.changed_in = self.freezes + 1;
             self.changed.push(run.group);

@@ -210,7 +210,7 @@ impl Space {
     /// A group's head, if it has been flushed.
     pub(super) fn group(&self, rows: &Rows, id: &GroupId) -> Result<Option<GroupRow>, Error> {
         let row = rows.get(&keys::group(id), &mut Recent::default())?;
-        row.map(|row| codec::decode(&row)).transpose()
+        row.map(|row| GroupRow::decode(&row)).transpose()
     }
 }
 

@@ -86,7 +86,11 @@ impl World {
         let group = Some(self.group).filter(|_| drafts[0].id != self.founding);
         let run = Run::open(&by.seal(group, drafts.iter().copied())).unwrap();
         self.now_us += 1000;
-        let Ok(answers) = rules::admit(&mut self.ledger, &run, self.now_us as u64 / 1000);
+        let Ok(answers) = rules::admit(
+            &mut self.ledger,
+            &run,
+            rules::Terms::at(self.now_us as u64 / 1000),
+        );
         let verdicts: Vec<_> = answers.into_iter().map(|answer| answer.verdict()).collect();
         // Only the attempt that is decided is recorded, which leaves a rejection no slack.
         for (draft, verdict) in drafts.iter().zip(&verdicts) {
