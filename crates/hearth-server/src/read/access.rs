@@ -1,8 +1,9 @@
 //! Who may read a group: anyone if it is public, and else its current members, by a key that they
 //! have not revoked.
 
-use hearth_core::PageKey;
+use hearth_core::wire::call::Verdicts;
 use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{PageKey, Verdict};
 use hearth_replica::machine::GroupReader;
 
 use super::Asker;
@@ -39,6 +40,20 @@ pub(super) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
                  revoked; join the group, or use another device",
             )),
         },
+    }
+}
+
+/// Anyone can sign a run and ask for its verdicts. Unless they may read the group, the reply's
+/// number is the highest that those verdicts give, or it would show how busy a private group is.
+pub(super) fn withhold_head(group: &GroupReader, asker: &Asker, found: &mut Verdicts) {
+    // A stale list of members may name someone who has since been banned.
+    let asker = if found.stale { &Asker::Anyone } else { asker };
+    if check(group, asker, found.stale).is_err() {
+        let numbers = found.verdicts.iter().filter_map(|it| match it.verdict {
+            Verdict::Saved(seq) => Some(seq),
+            Verdict::Rejected(_) => None,
+        });
+        found.seq = numbers.max().unwrap_or(0);
     }
 }
 

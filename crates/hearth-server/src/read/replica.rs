@@ -210,8 +210,13 @@ impl Replica {
                 epoch: replica.epoch(),
                 stale,
             };
-            let reply = answerer.answer(&call)?;
+            let mut reply = answerer.answer(&call)?;
             judge()?;
+            if let Reply::GetVerdicts(found) = &mut reply
+                && !call.needs_access()
+            {
+                access::withhold_head(group, &asker, found);
+            }
             Ok((call, reply, asker))
         });
         let (call, mut reply, asker) = build.await?;

@@ -9,7 +9,9 @@ use hearth_core::{Action, GroupId, Page, PageKey, Run, Verdict};
 use serde_json::json;
 
 use crate::feeds::founded;
-use crate::support::{Group, eventually, http};
+use crate::support::{
+    Member, {Group, eventually, http},
+};
 
 pub(crate) fn newest(group: Group) -> GetPosts {
     GetPosts {
@@ -206,6 +208,29 @@ async fn whoever_holds_a_signed_run_may_ask_for_its_verdict() {
     assert_eq!(by_id.error, ProblemCode::AuthRequired);
     let forged = ask(vec![], vec![crate::support::forged(&run).run]).await;
     assert_eq!(forged.unwrap_err().error, ProblemCode::InvalidRequest);
+}
+
+#[tokio::test]
+async fn showing_a_run_does_not_tell_a_private_groups_head() {
+    let (_cluster, mut client, owner, group) = founded(1).await;
+    client.close(&owner, group).await;
+    let (stranger, saved) = (Member::new(), owner.posts(group, 3));
+    assert_eq!(client.save(&saved).await, [4, 5, 6]);
+    let unsent = &stranger.posts(group, 1)[0];
+    for (run, asker, seq) in [
+        (unsent, None, 0),
+        (unsent, Some(&stranger), 0),
+        (&saved[0], Some(&stranger), 4),
+        (unsent, Some(&owner), 6),
+    ] {
+        let get = GetVerdicts {
+            group: group.id,
+            ids: Vec::new(),
+            runs: vec![run.run.clone()],
+            signed: false,
+        };
+        assert_eq!(client.call(get, asker).await.unwrap().seq, seq);
+    }
 }
 
 #[tokio::test]
