@@ -51,6 +51,18 @@ impl Volume {
         self.mount()
     }
 
+    /// How often `text` is in the raw image, freed blocks included, once all writes have reached it.
+    pub fn copies_of(&self, text: &str) -> Result<usize> {
+        self.sync()?;
+        Ok(memchr::memmem::find_iter(&fs::read(&self.image)?, text).count())
+    }
+
+    /// Has every write so far reach the image.
+    pub fn sync(&self) -> Result<()> {
+        run_to_end(Command::new("sync").arg("-f").arg(&self.mount_point))?;
+        Ok(())
+    }
+
     fn mount(&self) -> Result<()> {
         let options = ["-t", "ext4", "-o", "loop,noinit_itable"];
         run_to_end(
