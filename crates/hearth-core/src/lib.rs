@@ -11,6 +11,7 @@ pub mod log;
 pub mod page;
 pub mod proof;
 pub mod rules;
+pub mod text;
 pub mod wire;
 
 pub use format::attachment::Attachment;

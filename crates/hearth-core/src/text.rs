@@ -1,0 +1,261 @@
+//! Which texts read the same.
+//!
+//! A text is stored and shown as it was written. Only comparisons go through this module: [`key`]
+//! for names, reactions and mentions, and the looser [`fold`] for search.
+//!
+//! [`key`] is part of the rules, so every build must give the same one for every character, even
+//! one that Unicode has yet to assign. The Unicode data is therefore pinned in `Cargo.toml`, and a
+//! test holds a hash of all keys. Data that changes that hash needs a new version of the rules.
+
+use std::borrow::Cow;
+
+use icu_casemap::CaseMapperBorrowed;
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
+use icu_properties::props::{
+    DefaultIgnorableCodePoint, ExtendedPictographic, GeneralCategory, Script, WhiteSpace,
+};
+use icu_properties::{CodePointMapData, CodePointSetData};
+
+const JOINER: char = '\u{200d}';
+const EMOJI_STYLE: char = '\u{fe0f}';
+/// The flags of regions, such as Wales, are this one followed by invisible tags.
+const FLAG: char = '🏴';
+
+/// What two texts share if they read the same: Unicode's compatibility caseless form, without
+/// invisible characters, with plain quotes, hyphens and single spaces. Accents count, and so does all
+/// that makes one emoji look unlike another.
+pub fn key(text: &str) -> Cow<'_, str> {
+    // Most reactions are one emoji of this plane, which has no letter case.
+    let mut chars = text.chars();
+    if let (Some(only @ '\u{1f300}'..), None | Some(EMOJI_STYLE), None) =
+        (chars.next(), chars.next(), chars.next())
+        && is_picture(only)
+    {
+        return text[..only.len_utf8()].into();
+    }
+    let mut key = String::with_capacity(text.len());
+    for c in caseless(text).chars() {
+        match c {
+            _ if CodePointSetData::new::<WhiteSpace>().contains(c) || c == '\u{2800}' => {
+                if !key.is_empty() && !key.ends_with(' ') {
+                    key.push(' ');
+                }
+            }
+            '‘' | '’' | '‛' | 'ʼ' => key.push('\''),
+            '“' | '”' | '‟' => key.push('"'),
+            '‐'..='–' | '−' => key.push('-'),
+            // What is left of the Turkish İ.
+            '\u{307}' if key.ends_with('i') => {}
+            c => key.push(c),
+        }
+    }
+    let nfc = ComposingNormalizerBorrowed::new_nfc();
+    nfc.normalize(key.trim_end_matches(' ')).into_owned().into()
+}
+
+/// Whether two texts have the same [`key`].
+pub fn same(a: &str, b: &str) -> bool {
+    a == b || key(a) == key(b)
+}
+
+/// Whether a text shows nothing: it holds only spaces and invisible characters.
+pub fn is_blank(text: &str) -> bool {
+    !text.chars().any(|c| {
+        let is_space = CodePointSetData::new::<WhiteSpace>().contains(c) || c == '\u{2800}';
+        !(is_space || c.is_control() || is_invisible(c))
+    })
+}
+
+/// The [`key`] without the accents and vowel points that people leave out when they search. Marks
+/// that spell a word, as in Devanagari, Thai or kana, stay. No rule depends on this.
+pub fn fold(text: &str) -> String {
+    let mut folded = String::with_capacity(text.len());
+    let key = key(text);
+    for c in DecomposingNormalizerBorrowed::new_nfd().normalize_iter(key.chars()) {
+        match c {
+            'ı' => folded.push('i'),
+            'ø' => folded.push('o'),
+            'ł' => folded.push('l'),
+            'đ' => folded.push('d'),
+            'ħ' => folded.push('h'),
+            'æ' => folded.push_str("ae"),
+            'œ' => folded.push_str("oe"),
+            c if is_accent(c) => {}
+            c => folded.push(c),
+        }
+    }
+    let nfc = ComposingNormalizerBorrowed::new_nfc();
+    nfc.normalize(&folded).into_owned()
+}
+
+/// The item with exactly this name, or else the first whose name reads the same. Version 1 of the
+/// rules allowed both side by side.
+pub fn find<T>(
+    items: impl IntoIterator<Item = T>,
+    name: &str,
+    name_of: impl Fn(&T) -> &str,
+) -> Option<T> {
+    let (mut exact, mut others) = (None, Vec::new());
+    for item in items {
+        if name_of(&item) == name {
+            exact = Some(item);
+            break;
+        }
+        others.push(item);
+    }
+    exact.or_else(|| {
+        let wanted = key(name);
+        others.into_iter().find(|it| key(name_of(it)) == wanted)
+    })
+}
+
+/// The visible text, decomposed and without case. Emoji are left whole, or ‼ would become "!!".
+fn caseless(text: &str) -> String {
+    let nfkd = DecomposingNormalizerBorrowed::new_nfkd();
+    let letters = |text: &str| {
+        let text = DecomposingNormalizerBorrowed::new_nfd().normalize(text);
+        let once = CaseMapperBorrowed::new().fold_string(&text);
+        let once = nfkd.normalize(&once);
+        let twice = CaseMapperBorrowed::new().fold_string(&once);
+        nfkd.normalize(&twice).into_owned()
+    };
+    let (mut done, mut run) = (String::with_capacity(text.len()), String::new());
+    let (mut in_flag, mut joins) = (false, false);
+    for c in text.chars() {
+        let is_tag = in_flag && matches!(c, '\u{e0020}'..='\u{e007f}');
+        if is_picture(c) || is_tag {
+            done.push_str(&letters(&std::mem::take(&mut run)));
+            done.extend(joins.then_some(JOINER));
+            done.push(c);
+            (in_flag, joins) = (c == FLAG || is_tag, false);
+        } else if c == JOINER {
+            // Only a skin tone can stand between an emoji and its joiner.
+            let is_tone = |c| matches!(c, '🏻'..='🏿');
+            joins = !done.is_empty() && run.chars().all(is_tone);
+        } else if !is_invisible(c) {
+            run.push(c);
+            (in_flag, joins) = (false, false);
+        }
+    }
+    done + &letters(&run)
+}
+
+fn is_picture(c: char) -> bool {
+    CodePointSetData::new::<ExtendedPictographic>().contains(c)
+}
+
+fn is_invisible(c: char) -> bool {
+    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
+}
+
+fn is_accent(c: char) -> bool {
+    const ARABIC_STRETCH: char = '\u{640}';
+    let is_mark =
+        CodePointMapData::<GeneralCategory>::new().get(c) == GeneralCategory::NonspacingMark;
+    let is_optional = matches!(
+        CodePointMapData::<Script>::new().get(c),
+        Script::Inherited | Script::Arabic | Script::Hebrew | Script::Syriac | Script::Cyrillic
+    );
+    let voices_kana = matches!(c, '\u{3099}' | '\u{309a}');
+    c == ARABIC_STRETCH || is_mark && is_optional && !voices_kana
+}
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest, Sha256};
+
+    use super::*;
+    use crate::Hash;
+
+    const ENGLAND: &str = "🏴\u{e0067}\u{e0062}\u{e0065}\u{e006e}\u{e0067}\u{e007f}";
+    const WALES: &str = "🏴\u{e0067}\u{e0062}\u{e0077}\u{e006c}\u{e0073}\u{e007f}";
+
+    #[test]
+    fn texts_that_read_the_same_share_a_key() {
+        for (a, b) in [
+            ("café", "CAFE\u{301}"),
+            ("Straße", "STRASSE"),
+            ("οδός", "ΟΔΌΣ"),
+            ("İzmir", "izmir"),
+            ("한글", "\u{1112}\u{1161}\u{11ab}\u{1100}\u{1173}\u{11af}"),
+            ("ガス", "ｶﾞｽ"),
+            ("\u{958}", "\u{915}\u{93c}"),
+            ("Việt", "Vie\u{302}\u{323}t"),
+            ("ﬁre ＯＫ 𝐀", "fire ok a"),
+            ("gen\u{200b}er\u{200d}al\u{3164}", "general"),
+            ("Ada’s\u{a0} wheel", "ada's wheel"),
+            ("👍", "👍\u{fe0f}"),
+            ("👍", "\u{200b}👍\u{200d}"),
+            ("❤", "❤\u{fe0f}"),
+            ("1\u{20e3}", "1\u{fe0f}\u{20e3}"),
+            ("🏳\u{200d}🌈", "🏳\u{fe0f}\u{200d}🌈"),
+        ] {
+            assert_eq!(key(a), key(b));
+            assert_eq!(fold(a), fold(b));
+        }
+    }
+
+    #[test]
+    fn texts_that_read_differently_do_not() {
+        for (a, b) in [
+            ("año", "ano"),
+            ("a b", "ab"),
+            ("👍", "👍🏽"),
+            ("👩\u{200d}🔬", "👩🔬"),
+            ("👩🏽\u{200d}🔬", "👩🏽🔬"),
+            ("ℹ\u{fe0f}", "i"),
+            ("1\u{fe0f}\u{20e3}", "1"),
+            (ENGLAND, WALES),
+        ] {
+            assert_ne!(key(a), key(b));
+        }
+    }
+
+    #[test]
+    fn folding_drops_accents_but_not_the_marks_that_spell() {
+        for (text, typed) in [
+            ("Crème", "creme"),
+            ("Łódź", "lodz"),
+            ("ısı", "isi"),
+            ("ёж", "еж"),
+            ("كَتَبَ", "كتب"),
+            ("שָׁלוֹם", "שלום"),
+        ] {
+            assert_eq!(fold(text), fold(typed));
+        }
+        for (a, b) in [("ガス", "カス"), ("कुल", "कल"), ("ข้าว", "ขาว")]
+        {
+            assert_ne!(fold(a), fold(b));
+        }
+    }
+
+    #[test]
+    fn only_spaces_and_invisible_characters_are_blank() {
+        assert!(is_blank("") && is_blank(" \n\u{feff}\u{200b}\u{3164}\u{2800}\0"));
+        assert!(!is_blank(" . ") && !is_blank("👍"));
+    }
+
+    #[test]
+    fn an_exact_name_is_found_before_one_that_reads_the_same() {
+        let found = |name| find(["News", "news"], name, |it| it);
+        assert_eq!(
+            [found("news"), found("NEWS"), found("new")],
+            [Some("news"), Some("News"), None]
+        );
+    }
+
+    /// If this fails, replicas built with and without the change would give different verdicts.
+    #[test]
+    fn the_keys_of_version_2_of_the_rules_never_change() {
+        let mut hasher = Sha256::new();
+        for c in '\0'..=char::MAX {
+            // Alone, and between two accents that it may be sorted or composed with.
+            hasher.update(&*key(c.encode_utf8(&mut [0; 4])));
+            hasher.update(&*key(&format!("a\u{301}{c}\u{323}")));
+        }
+        assert_eq!(
+            Hash(hasher.finalize().into()).to_string(),
+            "d6bn2eghzsssuym52ovwlnsaq246dp273xcoq2pjdr4ip2qygvha"
+        );
+    }
+}
