@@ -79,6 +79,7 @@ methods! {
     "list-peers" ListPeers -> PeerList,
     "sync-peers" SyncPeers -> PeerList,
     "write" Write -> Written,
+    "write" WriteOnce -> Written,
     "resend" Resend -> Written,
     "retract-all" RetractAll -> Retracting,
     "settle" Settle -> Outbox,

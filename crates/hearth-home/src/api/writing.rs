@@ -16,7 +16,21 @@ pub struct Write {
     pub change: Change,
 }
 
+/// A [`Write`] that is safe to repeat when its reply is lost. It is the same method.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteOnce {
+    /// The group, as in a [`Write`].
+    pub group: Option<String>,
+    /// What to do.
+    pub change: Change,
+    /// A random text. If an edit was made for it already, that is the reply, and no other is made.
+    pub once: Option<String>,
+}
+
 /// What a member wants, in their own terms. The server finds the ids that the edit must name.
+///
+/// `replaces` is the version that the member saw. If it is given, and there is a newer one, the
+/// change is refused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
@@ -29,6 +43,7 @@ pub enum Change {
         about: Option<String>,
         public: Option<bool>,
         open: Option<bool>,
+        replaces: Option<EditId>,
     },
     /// Makes another member the owner.
     HandOver { member: Did },
@@ -55,7 +70,11 @@ pub enum Change {
     /// Opens a channel.
     CreateChannel { name: String },
     /// Renames a channel.
-    RenameChannel { channel: String, name: String },
+    RenameChannel {
+        channel: String,
+        name: String,
+        replaces: Option<EditId>,
+    },
     /// Closes a channel for good.
     CloseChannel { channel: String },
     /// Changes the given limits of a channel. Zero ends slow mode.
@@ -72,6 +91,7 @@ pub enum Change {
         name: Option<String>,
         rank: Option<u16>,
         permissions: Option<Vec<Permission>>,
+        replaces: Option<EditId>,
     },
     /// Gives a role, or takes it away.
     AssignRole { role: String, member: Did, on: bool },
@@ -181,9 +201,11 @@ pub struct EditState {
     pub why: Option<String>,
     /// `reason` or `why`, as a sentence.
     pub message: Option<String>,
+    /// The edit that was sent in its place, if it is rejected.
+    pub resent: Option<EditId>,
 }
 
-/// Sends a rejected edit again, as a new one.
+/// Sends a rejected edit again, as a new one. That is refused once such an edit is pending or saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Resend {
     /// The rejected edit.

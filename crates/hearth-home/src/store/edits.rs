@@ -19,6 +19,11 @@ pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server do
 /// A withdrawal that is rejected for want of membership holds all the same.
 const HOLDING: [Reason; 2] = [Reason::NotMember, Reason::NothingToRetract];
 
+/// The edit that was [sent in place](super::resends) of a failed one.
+const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
+    SELECT min(again.id) FROM edits AS again INDEXED BY edits_by_nonce
+    WHERE again.nonce = substr(edits.id, -8) AND again.author = edits.author) END AS resent";
+
 /// What became of an edit. Only a verdict is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -55,6 +60,8 @@ pub(crate) struct Stored {
     /// The edit in a signed run of its own, which anyone can carry.
     pub(crate) run: Blob,
     pub(crate) fate: Fate,
+    /// The edit that was sent in its place, if it failed.
+    pub(crate) resent: Option<EditId>,
 }
 
 impl Stored {
@@ -73,6 +80,7 @@ impl Stored {
             edit,
             run,
             fate,
+            resent: None,
         })
     }
 
@@ -146,6 +154,8 @@ impl Stored {
                 | Action::CreateChannel { .. }
                 | Action::RenameChannel { .. }
                 | Action::CloseChannel { .. }
+                | Action::LimitChannel { .. }
+                | Action::SetDoor { .. }
                 | Action::CreateRole { .. }
                 | Action::ChangeRole { .. }
         )
@@ -155,8 +165,8 @@ impl Stored {
 /// Adds an edit, and returns whether it is new. One that is here already only learns its fate,
 /// as hearsay.
 pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
-    let sql = "INSERT OR IGNORE INTO edits (id, author, grp, run, post, shapes, withdraws)
-               VALUES (?, ?, ?, ?, ?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO edits (id, author, grp, run, post, shapes, withdraws, nonce)
+               VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
     let withdraws = stored.edit.action.class() == Class::Withdrawal;
     let post = stored.uri().map(|uri| uri.post.0);
     let (id, author, run) = (stored.id(), stored.author.as_str(), &stored.run[..]);
@@ -168,6 +178,7 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
         post,
         stored.shapes(),
         withdraws,
+        (!withdraws).then_some(stored.edit.nonce.0),
     );
     let added = execute(db, sql, params)? > 0;
     set_fate(db, id, &stored.fate, !added)?;
@@ -364,8 +375,14 @@ pub(super) fn select(
     rest: &str,
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
-    let sql = format!("SELECT run, seq, reason, cause, refusal FROM edits {rest}");
-    rows(db, &sql, params, stored)
+    let sql = format!("SELECT run, seq, reason, cause, refusal, {RESENT} FROM edits {rest}");
+    rows(db, &sql, params, |row| {
+        let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
+        Ok(Stored {
+            resent,
+            ..stored(row)?
+        })
+    })
 }
 
 fn stored(row: &Row) -> Result<Stored, Error> {

@@ -10,6 +10,7 @@ pub(crate) mod members;
 pub(crate) mod parcels;
 pub(crate) mod peers;
 pub(crate) mod records;
+pub(crate) mod resends;
 mod schema;
 pub(crate) mod settings;
 mod slots;

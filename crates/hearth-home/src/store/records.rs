@@ -7,7 +7,7 @@ use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Record};
 use rusqlite::Connection;
 
-use super::{execute, rows, slots};
+use super::{execute, resends, rows, slots};
 use crate::Error;
 
 /// Stores a record or a part, unless it is here already or its post is retracted.
@@ -67,8 +67,18 @@ pub(crate) fn parts(db: &Connection, group: GroupId, record: &Body) -> Result<Ve
         .collect())
 }
 
-/// Erases every version of a post, with its attachments, for good.
+/// Erases every version of a post, with its attachments, for good. So go the copies of it that were
+/// rejected before it was sent again.
 pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
+    let mut next = Some(*uri);
+    while let Some(uri) = next {
+        erase(db, group, &uri)?;
+        next = resends::copied_by(db, &uri)?;
+    }
+    Ok(())
+}
+
+fn erase(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO tombstones VALUES (?, ?, ?)";
     execute(db, sql, key(group, uri))?;
     let sql = "DELETE FROM records WHERE post = ? AND owner = ? AND grp = ? RETURNING slot, size";

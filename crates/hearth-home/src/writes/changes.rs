@@ -2,32 +2,53 @@
 //!
 //! No rule is checked here: whether the member may do it is for the group to decide.
 
-use hearth_client::View;
 use hearth_client::peer::Card;
+use hearth_client::{View, Writing};
 use hearth_core::page::Core;
-use hearth_core::{Action, GroupId, PostUri, Profile, Record, RoleSpec, Salt};
+use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt};
 
 use super::invite::InviteCode;
 use super::outlook::{channel_in, role_in};
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{Change, EditState, Write, Written};
+use crate::api::{Change, EditState, WriteOnce, Written};
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::peers::card_channel;
+use crate::store::resends;
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
 
 impl Home {
-    pub(crate) async fn write(&self, member: &Member, request: Write) -> Result<Written, Error> {
+    pub(crate) async fn write(
+        &self,
+        member: &Member,
+        request: WriteOnce,
+    ) -> Result<Written, Error> {
         let _turn = member.turn.lock().await;
-        let Write { group, change } = request;
+        let WriteOnce {
+            group,
+            change,
+            once,
+        } = request;
+        let (did, nonce) = (member.did, once.as_deref().map(resends::nonce_for));
+        if let Some(nonce) = nonce {
+            let made = self
+                .db
+                .read(move |db| resends::with_nonce(db, &did, nonce))
+                .await?;
+            if !made.is_empty() {
+                return Ok(self.states(&made).edits.into());
+            }
+        }
         let (mut secret, mut invitation) = (None, None);
         let group = match (&change, group) {
-            (Change::Found { profile }, _) => return self.found(member, profile.clone()).await,
+            (Change::Found { profile }, _) => {
+                return self.found(member, profile.clone(), nonce).await;
+            }
             (Change::Join {}, Some(text)) if let Some(code) = InviteCode::parse(&text) => {
                 invitation = Some(code.invitation(&member.did));
                 code.group
@@ -36,7 +57,7 @@ impl Home {
             (_, None) => self.group_meant(member, &change).await?,
         };
         let plain = |action| (writing(action), Vec::new());
-        let composed = match change {
+        let (asked, parts) = match change {
             Change::Post {
                 channel,
                 text,
@@ -87,6 +108,7 @@ impl Home {
             }
             change => plain(self.action(member, group, change).await?),
         };
+        let composed = (Writing { nonce, ..asked }, parts);
         let edits = self.submit(member, group, composed).await?;
         let invite = edits[0].id;
         let code = secret.map(|secret| InviteCode {
@@ -125,7 +147,12 @@ impl Home {
         core.is_some_and(|core| core.door.approval)
     }
 
-    pub(super) async fn found(&self, member: &Member, profile: Profile) -> Result<Written, Error> {
+    pub(super) async fn found(
+        &self,
+        member: &Member,
+        profile: Profile,
+        nonce: Option<Nonce>,
+    ) -> Result<Written, Error> {
         let deadline = tokio::time::Instant::now() + REFRESH_PATIENCE;
         let host = self
             .until(deadline, |link| link.host_key())
@@ -139,7 +166,10 @@ impl Home {
         let founding = self.prepare(
             &member.device,
             None,
-            writing(Action::Found { host, profile }),
+            Writing {
+                nonce,
+                ..writing(Action::Found { host, profile })
+            },
         )?;
         let (group, name) = (founding.stored.group, FIRST_CHANNEL.into());
         let channel = self.prepare(
@@ -184,6 +214,7 @@ impl Home {
                 about,
                 public,
                 open,
+                replaces,
             } => {
                 let Core {
                     profile: old,
@@ -196,17 +227,20 @@ impl Home {
                     public: public.unwrap_or(old.public),
                     open: open.unwrap_or(old.open),
                 };
-                let replaces = profile_version
-                    .expect("an outlook is of a founded group")
-                    .id;
+                let newest = profile_version.expect("an outlook is of a founded group");
+                let replaces = unchanged("profile", replaces, newest.id)?;
                 Action::SetProfile { replaces, profile }
             }
-            Change::RenameChannel { channel, name } => {
+            Change::RenameChannel {
+                channel,
+                name,
+                replaces,
+            } => {
                 let core = core().await?;
                 let old = channel_in(&core, &channel)?;
                 Action::RenameChannel {
                     channel: old.id,
-                    replaces: old.version.id,
+                    replaces: unchanged("channel", replaces, old.version.id)?,
                     name,
                 }
             }
@@ -218,6 +252,7 @@ impl Home {
                 name,
                 rank,
                 permissions,
+                replaces,
             } => {
                 let old = role_in(&core().await?, &role)?.clone();
                 let spec = RoleSpec {
@@ -227,7 +262,7 @@ impl Home {
                 };
                 Action::ChangeRole {
                     role: old.id,
-                    replaces: old.version.id,
+                    replaces: unchanged("role", replaces, old.version.id)?,
                     spec,
                 }
             }
@@ -310,5 +345,15 @@ impl Home {
     /// The host's time, this long from now.
     fn in_ms(&self, lasts_ms: u64) -> u64 {
         self.link.lock().host_time_ms().saturating_add(lasts_ms)
+    }
+}
+
+/// The newest version of something, unless the member decided on seeing another.
+fn unchanged(what: &str, seen: Option<EditId>, newest: EditId) -> Result<EditId, Error> {
+    match seen {
+        Some(seen) if seen != newest => Err(Error::Invalid(format!(
+            "the {what} has changed since it was shown to you; look at it, and save again"
+        ))),
+        _ => Ok(newest),
     }
 }

@@ -24,7 +24,7 @@ use crate::api::EditState;
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{members, records, uploads};
+use crate::store::{members, records, resends, uploads};
 
 /// Pending edits of all members together. Past it, only withdrawals are accepted.
 const PENDING_EDITS: usize = 1_000_000;
@@ -96,7 +96,11 @@ impl Prepared {
                 since: 0,
             },
         )?;
-        edits::put(db, stored)
+        let added = edits::put(db, stored)?;
+        if added && stored.edit.action.class() != Class::Withdrawal {
+            resends::tie(db, stored)?;
+        }
+        Ok(added)
     }
 }
 

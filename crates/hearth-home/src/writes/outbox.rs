@@ -104,6 +104,7 @@ impl Link {
             cause: None,
             why: None,
             message: None,
+            resent: stored.resent,
         };
         match &stored.fate {
             Fate::Decided(Verdict::Saved(_)) => state.status = Status::Saved,

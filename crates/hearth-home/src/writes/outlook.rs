@@ -95,6 +95,25 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
         Action::CloseChannel { channel } => Effect::CloseChannel {
             channel: core.channel(&channel)?.0,
         },
+        Action::LimitChannel {
+            channel,
+            read_only,
+            slow,
+        } => {
+            let (channel, old) = core.channel(&channel)?;
+            Effect::LimitChannel {
+                channel,
+                read_only: read_only.unwrap_or(old.read_only.is_some()),
+                slow: slow.unwrap_or(old.slow),
+            }
+        }
+        Action::SetDoor {
+            approval,
+            joins_per_minute,
+        } => Effect::Door {
+            approval: approval.unwrap_or(core.door.approval),
+            joins_per_minute: joins_per_minute.unwrap_or(core.door.joins_per_minute),
+        },
         Action::CreateRole { spec } if core.role(&id).is_none() => Effect::Role {
             role: core.roles.len().try_into().ok()?,
             spec,

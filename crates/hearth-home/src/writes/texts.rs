@@ -15,7 +15,7 @@ use crate::api::{File, Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::{groups, records};
+use crate::store::{groups, records, resends};
 use crate::views::CONFIRM_PATIENCE;
 
 impl Home {
@@ -28,11 +28,19 @@ impl Home {
                 "this edit is saved or still pending; only a rejected one can be sent again".into(),
             ));
         }
+        let stored = self.db.read(move |db| resends::latest(db, stored)).await?;
+        if stored.stands() {
+            return Err(Error::Invalid(format!(
+                "this edit was sent again already, as {}; see `hearth outbox`",
+                stored.id()
+            )));
+        }
+        let nonce = Some(resends::nonce_after(stored.id()));
         let (group, again) = (stored.group, stored.clone());
         let matter = self.db.read(move |db| Matter::of(db, &again)).await?;
         let matter = matter.ok_or_else(retracted);
         let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
-        let composed = match stored.edit.action {
+        let (again, parts) = match stored.edit.action {
             Action::Post {
                 channel, parent, ..
             } => {
@@ -53,7 +61,7 @@ impl Home {
                 };
                 self.revision(member, group, uri, matter?.text).await?
             }
-            Action::Found { profile, .. } => return self.found(member, profile).await,
+            Action::Found { profile, .. } => return self.found(member, profile, nonce).await,
             Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
                 return Err(Error::Invalid(
                     "this kind of edit cannot be sent again; repeat its command instead".into(),
@@ -62,9 +70,8 @@ impl Home {
             Action::Join { .. } if needs_approval => (writing(Action::RequestJoin {}), Vec::new()),
             action => (writing(action), Vec::new()),
         };
-        let edits = self.submit(member, group, composed).await?;
-        self.dismiss(member, request.edit).await?;
-        Ok(edits.into())
+        let composed = (Writing { nonce, ..again }, parts);
+        Ok(self.submit(member, group, composed).await?.into())
     }
 
     /// What a revision keeps of a post that another device wrote, and has the parts of.

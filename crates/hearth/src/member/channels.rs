@@ -57,7 +57,14 @@ impl Command {
                 group,
                 channel,
                 name,
-            } => session.write(group, Change::RenameChannel { channel, name }),
+            } => session.write(
+                group,
+                Change::RenameChannel {
+                    channel,
+                    name,
+                    replaces: None,
+                },
+            ),
             Self::Limit {
                 group,
                 channel,

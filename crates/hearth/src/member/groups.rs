@@ -165,6 +165,7 @@ impl Group {
                     about,
                     public,
                     open,
+                    replaces: None,
                 },
             ),
             Self::Door {

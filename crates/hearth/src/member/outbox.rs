@@ -244,5 +244,8 @@ pub(super) fn describe(edit: &EditState) -> String {
     if let Some(cause) = edit.cause {
         text += &format!(" See entry {cause}.");
     }
+    if let Some(again) = edit.resent {
+        text += &format!(" It was sent again as {again}.");
+    }
     text
 }

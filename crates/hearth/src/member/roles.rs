@@ -94,6 +94,7 @@ impl Command {
                     name,
                     rank,
                     permissions,
+                    replaces: None,
                 },
             ),
             Self::List { group } => {

@@ -24,6 +24,7 @@ mod pairing;
 mod private;
 mod published;
 mod reads;
+mod resending;
 mod running;
 mod scale;
 mod status_page;

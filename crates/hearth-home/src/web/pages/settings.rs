@@ -37,6 +37,7 @@ fn profile(group: &Group) -> Markup {
         about: Some(String::new()),
         public: None,
         open: None,
+        replaces: group.core.profile_version.map(|it| it.id),
     };
     let fields = html! {
         (profile_fields("change/set_profile", profile))

@@ -82,7 +82,7 @@ fn change_channel(group: &Group, it: &Channel) -> Markup {
         }
     };
     html! {
-        (call(Change::RenameChannel { channel: channel(), name: String::new() }).form("row fields", rename))
+        (call(Change::RenameChannel { channel: channel(), name: String::new(), replaces: Some(it.version.id) }).form("row fields", rename))
         (call(Change::LimitChannel { channel: channel(), read_only: None, slow_seconds: Some(0) }).form("stack", limits))
         div.row {
             (call(Change::CloseChannel { channel: channel() })
@@ -118,6 +118,7 @@ pub(super) fn role(group: &Group) -> Content {
                 name: Some(String::new()),
                 rank: Some(0),
                 permissions: Some(Vec::new()),
+                replaces: Some(old.version.id),
             };
             ("Change the role", "change/change_role", change)
         }

@@ -1,0 +1,78 @@
+//! Knowing that a request has been carried out already.
+//!
+//! An edit that is sent in place of a rejected one has the end of that one's id as its nonce. The
+//! tie is signed with the edit, so it reaches paired devices and exports with no field of its own.
+//! A write that may be repeated has a nonce that follows from its caller's key in the same way.
+
+use hearth_core::{Action, Did, EditId, Hash, Nonce, PostUri};
+use rusqlite::Connection;
+
+use super::edits::{self, Stored};
+use super::{execute, records};
+use crate::Error;
+
+/// The nonce of the edit that is sent in place of this one.
+pub(crate) fn nonce_after(rejected: EditId) -> Nonce {
+    Nonce(*rejected.0.last_chunk().expect("an id is longer"))
+}
+
+/// The nonce of the edit that is made for a caller's key.
+pub(crate) fn nonce_for(key: &str) -> Nonce {
+    let hash = Hash::of(&[b"hearth.once.1\0", key.as_bytes()]);
+    Nonce(*hash.0.first_chunk().expect("a hash is longer"))
+}
+
+/// The member's edits that have this nonce. Two devices that were apart may each have made one.
+pub(crate) fn with_nonce(
+    db: &Connection,
+    author: &Did,
+    nonce: Nonce,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY edits_by_nonce WHERE nonce = ? AND author = ? ORDER BY place";
+    edits::select(db, sql, (nonce.0, author.as_str()))
+}
+
+/// The last edit that was sent in place of this one, or else this one.
+pub(crate) fn latest(db: &Connection, mut stored: Stored) -> Result<Stored, Error> {
+    while let Some(id) = stored.resent
+        && let Some(again) = edits::get(db, id)?
+    {
+        stored = again;
+    }
+    Ok(stored)
+}
+
+/// The post that was rejected, and then sent again as this one.
+pub(super) fn copied_by(db: &Connection, uri: &PostUri) -> Result<Option<PostUri>, Error> {
+    let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws AND author = ?1
+               AND substr(id, -8) = (SELECT nonce FROM edits WHERE id = ?2 AND author = ?1)";
+    let found = edits::select(db, sql, (uri.owner.as_str(), uri.post.0))?;
+    Ok(found.iter().find(|it| is_post(it)).and_then(Stored::uri))
+}
+
+/// Ties an edit that has just been stored to the one that it replaces, and to any that replaces it.
+/// They can come from another device in either order, and after the retraction.
+pub(crate) fn tie(db: &Connection, stored: &Stored) -> Result<(), Error> {
+    let sql = "UPDATE edits INDEXED BY resendable_edits SET dismissed = 1
+               WHERE seq IS NULL AND NOT withdraws AND author = ? AND substr(id, -8) = ?";
+    let author = stored.author.as_str();
+    let replaces = execute(db, sql, (author, stored.edit.nonce.0))? > 0;
+    let nonce = nonce_after(stored.id());
+    let later = with_nonce(db, &stored.author, nonce)?;
+    if !later.is_empty() {
+        execute(db, sql, (author, nonce.0))?;
+    }
+    let tied = later.iter().chain(replaces.then_some(stored));
+    for post in tied.filter(|it| is_post(it)) {
+        if let Some(uri) = post.uri()
+            && records::is_retracted(db, post.group, &uri)?
+        {
+            records::retract(db, post.group, &uri)?;
+        }
+    }
+    Ok(())
+}
+
+fn is_post(stored: &Stored) -> bool {
+    matches!(stored.edit.action, Action::Post { .. })
+}

@@ -1,0 +1,114 @@
+//! Doing a thing once, however often it is asked for, and changing only the version that was seen.
+
+use hearth_home::api::{Change, Write, WriteOnce};
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, REJECTED, eventually};
+
+/// A post of `b`'s that is rejected, sent again and rejected, and sent again and saved.
+fn saved_at_last(a: &Cli, b: &Cli, group: &str, text: &str) -> [Value; 3] {
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    let first = b.expect(REJECTED, &["post", group, "general", text]);
+    let second = b.expect(REJECTED, &["resend", &first.text("id")]);
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    let third = b.ok(&["resend", &first.text("id")]);
+    [first, second, third]
+}
+
+#[test]
+fn a_rejected_post_is_sent_again_once_and_its_copies_are_erased_with_it() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, text) = (&a.found_with(&[&b]), "third time lucky");
+    let laptop = dev.add_home("laptop");
+    laptop.ok(&["pair", &b.ok(&["pair"]).text("code")]);
+    let [first, second, third] = saved_at_last(&a, &b, group, text);
+
+    let resent = [&second["id"], &third["id"], &Value::Null].map(Value::clone);
+    for device in [&b, &laptop] {
+        eventually("the device has all three", || {
+            let records = device.ok(&["records", "--group", group]);
+            records.column("records", "resent") == resent
+        });
+        for edit in [&first, &second] {
+            let refusal = device.fails(&["resend", &edit.text("id")]);
+            assert!(refusal.contains(&third.text("id")), "{refusal}");
+        }
+        assert!(device.run(&["outbox"]).out.contains("sent again as"));
+    }
+    assert_eq!(a.texts(group), [text]);
+
+    laptop.ok(&["retract", &third.text("uri")]);
+    for device in ["home-b", "laptop"] {
+        eventually("no copy is left", || {
+            dev.files_holding(device, text).is_empty()
+        });
+    }
+}
+
+#[test]
+fn an_old_export_brings_back_no_rejected_copy_of_a_retracted_post() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, text) = (&a.found_with(&[&b]), "only in the export");
+    let [.., saved] = saved_at_last(&a, &b, group, text);
+    let export = dev.dir().join("old.jsonl").display().to_string();
+    b.ok(&["export-records", &export]);
+
+    let laptop = dev.add_home("laptop");
+    let key = laptop.ok(&["device", "request"]).text("key");
+    let grant = b.ok(&["device", "grant", &key]).text("grant");
+    laptop.ok(&["device", "accept", &grant]);
+    laptop.ok(&["retract", &saved.text("uri"), "--group", group]);
+    laptop.ok(&["import-records", &export]);
+    let records = laptop.ok(&["records", "--group", group]);
+    assert!(records.column("records", "text").is_empty(), "{records}");
+}
+
+#[test]
+fn a_write_with_a_key_is_made_once_even_across_a_crash() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let post = |key: &str| {
+        let change = serde_json::json!({ "post": { "channel": "general", "text": "again" } });
+        let request = WriteOnce {
+            group: Some(group.clone()),
+            change: serde_json::from_value(change).unwrap(),
+            once: Some(key.into()),
+        };
+        a.api().call(&request).unwrap().edits[0].id
+    };
+    let first = post("one");
+    dev.kill("home-a");
+    dev.restart("home-a");
+    assert_eq!(post("one"), first);
+    assert_ne!(post("two"), first);
+    a.ok(&["flush"]);
+    assert_eq!(a.texts(group), ["again", "again"]);
+}
+
+#[test]
+fn a_change_to_a_version_that_is_gone_is_refused() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let version = |edit: Value| Some(edit.text("id").parse().unwrap());
+    let seen = version(a.ok(&["group", "set", group, "--public", "true"]));
+    let newest = version(a.ok(&["group", "set", group, "--public", "false"]));
+    let publish = |replaces| {
+        let change = Change::SetProfile {
+            name: None,
+            about: None,
+            public: Some(true),
+            open: None,
+            replaces,
+        };
+        let group = Some(group.clone());
+        a.api().call(&Write { group, change })
+    };
+    let refusal = publish(seen).unwrap_err().to_string();
+    assert!(refusal.contains("has changed"), "{refusal}");
+    assert_eq!(a.ok(&["group", "show", group])["public"], false);
+    publish(newest).unwrap();
+}
