@@ -34,9 +34,11 @@ function definition(method: string) {
 }
 
 /** Makes a call without checking its input. The client checks the reply's declared fields. */
-async function send(method: string, input: object) {
+async function send(method: string, input: object, headers: Record<string, string> = {}) {
   const [id, def] = [`example.hearth.${method}`, definition(method)];
-  const { data } = await (def.type === "query" ? xrpc.call(id, input) : xrpc.call(id, {}, input));
+  const { data } = await (def.type === "query"
+    ? xrpc.call(id, input, undefined, { headers })
+    : xrpc.call(id, {}, input));
   assertDeclared(lexicons, def.output?.schema as Schema, data, method);
   uncalled.delete(id);
   return data;
@@ -194,6 +196,10 @@ const { core } = await call("getGroup", { group });
 for (const list of [core.roles, core.invites, core.lists, core.hidden, core.door.requests]) {
   assert.equal(list.length, 1);
 }
+const authorization = `Bearer ${Buffer.from(encode(pass)).toString("base64url")}`;
+const own = await send("getOwnPosts", { group, cursor: 0 }, { authorization });
+assert(own.posts.length > 0, "getOwnPosts gave no posts");
+await assertFails("getOwnPosts", { group }, "AuthRequired");
 assert.deepEqual([...uncalled], []);
 
 // What a Lexicon forbids, the server refuses; and it fails only with the errors that are declared.

@@ -1,9 +1,10 @@
 //! Requests that get one reply. A variant's name is its XRPC method, under `example.hearth`.
 //!
-//! Every reply about a group states its number and whether it is stale.
+//! Every reply about a group states whether it is stale, and tells a reader its number.
 
 use serde::{Deserialize, Serialize};
 
+pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
 use crate::proof::ViewHeader;
@@ -117,13 +118,19 @@ calls! {
     GetParts -> Parts,
     /// Stored verdicts.
     GetVerdicts -> Verdicts,
+    /// The ids of the asker's own posts.
+    GetOwnPosts -> OwnPosts,
 }
 
 impl Call {
     /// Whether only a reader of the group may ask this. Whoever holds a signed run may ask for its
-    /// verdicts.
+    /// verdicts, and an author may ask for their own posts.
     pub fn needs_access(&self) -> bool {
-        !matches!(self, Self::GetVerdicts(get) if get.ids.is_empty() && !get.runs.is_empty())
+        match self {
+            Self::GetVerdicts(get) => !get.ids.is_empty() || get.runs.is_empty(),
+            Self::GetOwnPosts(_) => false,
+            _ => true,
+        }
     }
 }
 

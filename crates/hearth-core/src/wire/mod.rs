@@ -5,6 +5,7 @@
 
 pub mod call;
 mod message;
+mod own;
 mod pass;
 mod post;
 mod problem;

@@ -64,7 +64,7 @@ impl Home {
         {
             let mut search = pin!(timeout(SEARCH_PATIENCE, async {
                 for (group, traces) in &mut found {
-                    if self.search(member, *group, false, traces).await.is_ok() {
+                    if self.search_posts(member, *group, traces).await.is_ok() {
                         unsearched.retain(|other| other != group);
                     }
                 }

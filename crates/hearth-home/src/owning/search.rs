@@ -1,12 +1,13 @@
 //! Going through a group's log for what a member did from their other devices. The log holds no
-//! bodies, and the host signs each range of it.
+//! bodies, and the host signs each range of it. Where the member may no longer read the log, the host
+//! searches it for their posts, and signs what it finds.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use hearth_core::wire::call::{GetGroup, GetLog};
+use hearth_core::wire::call::{GetGroup, GetLog, GetOwnPosts, PostList};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Blob, Did, EditId, Effect, Entry, GroupId, Invalid, PublicKey, Run, Seq, cbor};
 
@@ -33,6 +34,55 @@ pub(super) struct Traces {
 }
 
 impl Home {
+    /// Adds a member's posts after the entry that `traces` have reached, whether or not they may
+    /// read the group. What it found until it failed or was dropped is sound.
+    pub(super) async fn search_posts(
+        &self,
+        member: &Member,
+        group: GroupId,
+        traces: &mut Traces,
+    ) -> Result<(), Problem> {
+        match self.search(member, group, false, traces).await {
+            Err(problem) if problem.error == ProblemCode::Forbidden => {}
+            searched => return searched,
+        }
+        loop {
+            let list = self.own_posts(member, group, traces.reached).await?;
+            for post in list.posts {
+                traces.posts.insert(post.id);
+                traces.retracted.extend(post.retracted.then_some(post.id));
+            }
+            traces.reached = traces.reached.max(list.last);
+            if !list.more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The host's signed list of a member's posts in one stretch of a log, which begins after entry
+    /// `cursor`. `NotFound` means that the group does not know the member or this device.
+    pub(crate) async fn own_posts(
+        &self,
+        member: &Member,
+        group: GroupId,
+        cursor: Seq,
+    ) -> Result<PostList, Problem> {
+        let request = GetOwnPosts { group, cursor };
+        let found = self
+            .call_within(LOG_PATIENCE, &member.device, request)
+            .await?;
+        let host = self.link.lock().host_key().expect("the host has answered");
+        let list = found.signed.verify(host)?;
+        let goes_on = list.after <= cursor && (list.last > cursor || !list.more);
+        if (list.group, list.author) != (group, member.did) || !goes_on {
+            return Err(Invalid::Mismatch("the range of a list of posts").into());
+        }
+        match found.stale {
+            true => Err(ProblemCode::Unavailable.because("the log may go on")),
+            false => Ok(list),
+        }
+    }
+
     /// Adds what a group's log shows of a member after the entry that `traces` have reached. Devices
     /// are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
     /// found until then, or until it is dropped, is sound.

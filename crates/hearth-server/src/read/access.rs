@@ -3,7 +3,7 @@
 
 use hearth_core::wire::call::Verdicts;
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{PageKey, Verdict};
+use hearth_core::{Did, PageKey, Seq, Standing, Verdict};
 use hearth_replica::machine::GroupReader;
 
 use super::Asker;
@@ -41,6 +41,32 @@ pub(super) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
             )),
         },
     }
+}
+
+/// Who `asker` is, and the last entry that can be a post of theirs. For someone who has gone, that
+/// is the entry which ended their membership, so they learn nothing of what came after it.
+///
+/// A stranger and a revoked key are told that there is no such group. So is everyone by a `stale`
+/// replica, which may lack a revocation.
+pub(super) fn check_author(
+    group: &GroupReader,
+    asker: &Asker,
+    stale: bool,
+) -> Result<(Did, Seq), Problem> {
+    let (Asker::Member(pass), false) = (asker, stale) else {
+        return Err(unknown_group(stale));
+    };
+    let is_revoked = group.is_revoked(&pass.author, pass.key);
+    let is_revoked = is_revoked.map_err(unreadable)?;
+    let number = group.member(&pass.author).map_err(unreadable)?;
+    let number = (number.filter(|_| !is_revoked)).ok_or_else(|| unknown_group(false))?;
+    let (head, pages) = (group.pages(&[PageKey::member(number)])).map_err(unreadable)?;
+    let member = pages[0].member(number);
+    let member = member.ok_or_else(|| unreadable("a member has no row"))?;
+    Ok(match member.standing {
+        Standing::Active => (pass.author, head),
+        _ => (pass.author, member.since),
+    })
 }
 
 /// Anyone can sign a run and ask for its verdicts. Unless they may read the group, the reply's

@@ -7,25 +7,28 @@ use std::sync::Arc;
 use hearth_core::page::{Core, Mark, PAGE_ROWS, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{
-    Bodies, Body, EditVerdict, GetLog, GetMembers, GetPages, GetPosts, GetVerdicts, GetView, Group,
-    Log, MemberView, Members, Pages, Parts, PlacedBody, Posts, Verdicts, View,
+    Bodies, Body, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts,
+    GetView, Group, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PlacedBody,
+    PostList, Posts, Verdicts, View,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
     Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Receipt, Run,
-    Seq, Signed, SigningKey,
+    Seq, Signed, SigningKey, limits,
 };
 use hearth_replica::ShardId;
 use hearth_replica::machine::GroupReader;
 
-use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES};
+use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES, SEARCHED_ENTRIES};
 use super::replica::unreadable;
+use super::{Asker, access};
 use crate::bodies::{self, Shown};
 
 /// One group on this node, about to be asked.
 pub(super) struct Answerer<'a> {
     pub(super) id: GroupId,
     pub(super) group: &'a GroupReader,
+    pub(super) asker: &'a Asker,
     pub(super) shard: ShardId,
     pub(super) bodies: &'a bodies::Bodies,
     pub(super) host: &'a SigningKey,
@@ -69,6 +72,7 @@ impl Answerer<'_> {
             Call::GetPages(get) => Reply::GetPages(self.pages(get)?.into()),
             Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
+            Call::GetOwnPosts(get) => Reply::GetOwnPosts(self.own_posts(get)?.into()),
             Call::ListGroups(_) => {
                 return Err(Invalid::Shape("this call is not about one group").into());
             }
@@ -282,6 +286,42 @@ impl Answerer<'_> {
             }
             limit = entries.entries().len() / 2;
         }
+    }
+
+    fn own_posts(&self, get: &GetOwnPosts) -> Result<OwnPosts, Problem> {
+        let (author, end) = access::check_author(self.group, self.asker, self.stale)?;
+        let after = get.cursor.min(end);
+        let stretch = after + 1..=end.min(after + SEARCHED_ENTRIES);
+        let (mut last, mut found) = self.group.posts_by(&author, stretch).map_err(unreadable)?;
+        if found.len() > limits::CALL_ITEMS {
+            found.truncate(limits::CALL_ITEMS);
+            last = found[limits::CALL_ITEMS - 1].0;
+        }
+        let mut keys: Vec<_> = found.iter().map(|&(.., at)| PageKey::marks(at)).collect();
+        keys.sort_unstable_by_key(|key| key.path());
+        keys.dedup();
+        let moment = self.moment(keys)?;
+        let posts = found.into_iter().map(|(_, id, at)| {
+            let mark = moment.page(PageKey::marks(at)).and_then(|it| it.mark(at));
+            let retracted = mark.is_some_and(|mark| mark.retracted.is_some());
+            OwnPost { id, retracted }
+        });
+        let list = PostList {
+            v: FORMAT_VERSION,
+            group: self.id,
+            epoch: self.epoch,
+            author,
+            after,
+            last,
+            more: last < end,
+            posts: posts.collect(),
+        };
+        Ok(OwnPosts {
+            stale: self.stale,
+            cursor: list.more.then_some(last),
+            signed: Signed::new(&list, self.host),
+            posts: list.posts,
+        })
     }
 
     fn verdicts(&self, get: &GetVerdicts) -> Result<Verdicts, Problem> {

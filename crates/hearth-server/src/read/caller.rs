@@ -135,6 +135,9 @@ impl Caller {
             return self.reads.source.call(call, &Asker::Anyone, line).await;
         };
         let asker = self.identify(pass)?;
+        if let (Call::GetOwnPosts(_), Asker::Anyone) = (&call, &asker) {
+            return Err(ProblemCode::AuthRequired.because("send the author's pass with this call"));
+        }
         self.check_route(&group)?;
         let needs_access = call.needs_access();
         let mut reply = self.reads.source.call(call, &asker, line).await?;

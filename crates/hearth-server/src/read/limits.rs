@@ -1,19 +1,21 @@
 //! What one call may ask for. It is checked where the call comes in, before any work is done.
 
 use hearth_core::wire::Call;
-use hearth_core::{ChannelNo, Invalid, PageKey, limits};
+use hearth_core::{ChannelNo, Invalid, PageKey, Seq, limits};
 
 /// Members or posts in a reply, if the call gives no limit.
 pub(super) const DEFAULT_ROWS: u32 = 50;
 /// Entries in one reply, whatever the call's limit.
 pub(super) const LOG_ENTRIES: u32 = 8192;
+/// Entries that one call searches for an author's posts.
+pub(super) const SEARCHED_ENTRIES: Seq = 64 << 10;
 /// Bytes of bodies or of evidence in one reply, which is cut short to fit.
 pub(super) const PAYLOAD_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 2;
 
 pub(super) fn check(call: &Call) -> Result<(), Invalid> {
     let rows = |limit: Option<u32>| limit.unwrap_or(DEFAULT_ROWS) as usize;
     let (what, count) = match call {
-        Call::GetGroup(_) | Call::GetLog(_) => return Ok(()),
+        Call::GetGroup(_) | Call::GetLog(_) | Call::GetOwnPosts(_) => return Ok(()),
         Call::GetMembers(get) => ("the number of members asked for", rows(get.limit)),
         Call::GetPosts(get) => ("the number of posts asked for", rows(get.limit)),
         Call::GetBodies(get) => ("the number of bodies asked for", get.refs.len()),

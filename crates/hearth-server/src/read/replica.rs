@@ -204,6 +204,7 @@ impl Replica {
             let answerer = Answerer {
                 id: replica.group,
                 group,
+                asker: &asker,
                 shard: replica.shard,
                 bodies: &replica.all.bodies,
                 host: &replica.all.node.signing_key(),

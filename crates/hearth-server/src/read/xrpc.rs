@@ -11,8 +11,8 @@ use axum::{Json, Router};
 use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
-    GetBodies, GetGroup, GetLog, GetMembers, GetPages, GetParts, GetPosts, GetVerdicts, GetView,
-    ListGroups, Method,
+    GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages, GetParts, GetPosts,
+    GetVerdicts, GetView, ListGroups, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -29,6 +29,7 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getMembers", get(query::<GetMembers>)),
         ("getPosts", get(query::<GetPosts>)),
         ("getLog", get(query::<GetLog>)),
+        ("getOwnPosts", get(query::<GetOwnPosts>)),
         ("getView", post(procedure::<GetView>)),
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),

@@ -15,17 +15,17 @@ use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
-struct Paths {
-    cluster: Cluster,
+pub(crate) struct Paths {
+    pub(crate) cluster: Cluster,
     _relays: [Relay; 2],
-    addresses: [SocketAddr; 3],
-    writer: Client,
-    owner: Member,
-    group: Group,
+    pub(crate) addresses: [SocketAddr; 3],
+    pub(crate) writer: Client,
+    pub(crate) owner: Member,
+    pub(crate) group: Group,
 }
 
 impl Paths {
-    async fn public() -> Self {
+    pub(crate) async fn public() -> Self {
         let (cluster, writer, owner, group) = founded(4).await;
         let (holders, others) = cluster.holders(group).await;
         let (replica, other) = (cluster.address(holders[0]), cluster.address(others[0]));
@@ -41,7 +41,7 @@ impl Paths {
         }
     }
 
-    async fn private() -> Self {
+    pub(crate) async fn private() -> Self {
         let mut paths = Self::public().await;
         paths.writer.close(&paths.owner, paths.group).await;
         paths
@@ -372,4 +372,11 @@ async fn only_members_get_an_attachment_and_only_by_the_post_that_pins_it() {
             .await;
         assert_eq!(found.unwrap().parts, []);
     }
+}
+
+/// One new member by their root key, and by a device that it granted.
+pub(crate) fn two_devices() -> [Member; 2] {
+    let [root, key] = [(); 2].map(|()| SecretKey::from_seed(&rand::random()));
+    let granted = Device::granted(&root, key);
+    [Device::root(root), granted].map(|device| Member { device })
 }

@@ -14,6 +14,7 @@ mod joining;
 mod limits;
 mod loss;
 mod overload;
+mod own_posts;
 mod reader;
 mod relay;
 mod support;

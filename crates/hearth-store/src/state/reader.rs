@@ -11,8 +11,8 @@ use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, Made};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
-    Standing,
+    Blob, ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Page, PageKey, PostAt,
+    PublicKey, Seq, Standing,
 };
 
 use super::group::{Group, Held};
@@ -163,6 +163,40 @@ impl GroupReader {
             Ok(active && !revoked && stored.tombstone(did, &barred)?.is_none())
         })?;
         Ok((seq, is_member == Some(true)))
+    }
+
+    /// Whether `did` has revoked `key` in this group.
+    pub fn is_revoked(&self, did: &Did, key: PublicKey) -> Result<bool, Error> {
+        let barred = Barred::Key(key);
+        let held = |group: &Group| group.tombstones.peek(&(*did, barred)).is_some();
+        let (_, revoked) = self.read(held, |stored, _, held| {
+            Ok(held.unwrap_or(false) || stored.tombstone(did, &barred)?.is_some())
+        })?;
+        Ok(revoked == Some(true))
+    }
+
+    /// The number up to which `range` was searched, and the posts that `author` made in it until
+    /// then. The search stops after a few megabytes of the log.
+    pub fn posts_by(
+        &self,
+        author: &Did,
+        range: RangeInclusive<Seq>,
+    ) -> Result<(Seq, Vec<(Seq, EditId, PostAt)>), Error> {
+        let (mut reached, mut posts) = (range.start().saturating_sub(1), Vec::new());
+        self.blocks(&range, |stored, blocks| {
+            for block in blocks {
+                let take = |entry: Entry| match entry.effect {
+                    Effect::Post(post) if entry.author == *author => {
+                        posts.push((entry.seq, entry.id, post.at));
+                    }
+                    _ => {}
+                };
+                block.entries(stored, |seq| range.contains(&seq), take)?;
+                reached = block.last.min(*range.end());
+            }
+            Ok(())
+        })?;
+        Ok((reached, posts))
     }
 
     /// The head, and up to `limit` entries after `after`: fewer if they pass a few megabytes.

@@ -1,0 +1,63 @@
+//! The call by which an author finds their own posts, even in a group that they may no longer read.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Did, EditId, GroupId, Seq, Signable, Signed};
+
+/// Asks for the posts of the member whose pass comes with the call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetOwnPosts {
+    /// The group.
+    pub group: GroupId,
+    /// The `cursor` of the last reply. Entries up to this number are not searched.
+    #[serde(default)]
+    pub cursor: Seq,
+}
+
+/// The author's posts in one stretch of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnPosts {
+    /// Whether the server could not confirm that it is current.
+    pub stale: bool,
+    /// The posts, oldest first. There may be none, and yet a cursor.
+    pub posts: Vec<OwnPost>,
+    /// Where to go on, unless this is the end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<Seq>,
+    /// The same, under the host's signature.
+    pub signed: Signed<PostList>,
+}
+
+/// One post of the asker's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnPost {
+    /// The edit that made it.
+    pub id: EditId,
+    /// Whether it is retracted by now.
+    pub retracted: bool,
+}
+
+/// The host's statement of all that one author posted in a stretch of a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostList {
+    /// The format version.
+    pub v: u8,
+    /// The group.
+    pub group: GroupId,
+    /// The epoch in which the list holds.
+    pub epoch: u32,
+    /// Whose posts they are.
+    pub author: Did,
+    /// The stretch begins after this entry.
+    pub after: Seq,
+    /// It ends with this one.
+    pub last: Seq,
+    /// Whether the author may have posts after it.
+    pub more: bool,
+    /// The posts, oldest first.
+    pub posts: Vec<OwnPost>,
+}
+
+impl Signable for PostList {
+    const LABEL: &'static [u8] = b"hearth.posts.1\0";
+}
