@@ -38,6 +38,14 @@ pub const FORMAT_VERSION: u8 = 1;
 
 /// An entry's place in its group's log. The first is 1, and 0 means "before any entry".
 pub type Seq = u64;
+/// An entry's place in its group's whole history, in which a new epoch may give a number again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The epoch.
+    pub epoch: u32,
+    /// The entry's number in it.
+    pub seq: Seq,
+}
 /// A channel's place in its group, in order of creation from 0.
 pub type ChannelNo = u16;
 /// A role's place in its group, in order of creation from 0.

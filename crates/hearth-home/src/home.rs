@@ -59,8 +59,8 @@ impl Home {
         if db.read(records::any_uncached).await? {
             link.client().hold_uncached();
         }
-        for membership in db.read(groups::memberships).await? {
-            link.restore(membership);
+        for (membership, admitted) in db.read(groups::memberships).await? {
+            link.restore(membership, admitted);
         }
         for group in link.group_ids() {
             let saved = db.read(move |db| groups::view(db, group)).await?;

@@ -128,7 +128,16 @@ impl<S: Site> Access<'_, S> {
         {
             self.ask_host(&[group]).await;
         }
-        self.last_known(group)
+        // The view may be shared, and go on after the member here is shut out. So no more is given
+        // than it held while they could still read it.
+        let held = self
+            .site
+            .with(|client, _| client.view(group).map(View::seq));
+        match self.last_known(group) {
+            _ if !self.site.reads(group) => Clearance::Outsider,
+            Clearance::Reader(Seq::MAX) => Clearance::Reader(held.unwrap_or(0)),
+            clearance => clearance,
+        }
     }
 
     /// Whether the member's own queued edits may go to a peer who has this clearance.

@@ -70,6 +70,10 @@ pub trait Site: Sync {
     fn device(&self) -> &Device;
     /// The groups that the member may see a view of.
     fn groups(&self) -> Vec<GroupId>;
+    /// Whether this is one of those, which may change during a session.
+    fn reads(&self, group: GroupId) -> bool {
+        self.groups().contains(&group)
+    }
     /// Lends the server's client and cargo. Any event that follows must reach [`Cargo::observe`]
     /// before they are lent again.
     fn with<T>(&self, work: impl FnOnce(&mut Client, &mut Cargo) -> T) -> T;

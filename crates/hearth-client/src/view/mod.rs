@@ -14,8 +14,8 @@ use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::wire::call::PlacedBody;
 use hearth_core::{
-    Blob, ChannelNo, Did, Effect, FrameHeader, GroupId, Hash, Page, PageKey, PostAt, PublicKey,
-    Seq, Signed, limits,
+    Blob, ChannelNo, Did, Effect, FrameHeader, GroupId, Hash, Page, PageKey, Place, PostAt,
+    PublicKey, Seq, Signed, limits,
 };
 
 pub(crate) use self::bodies::Bodies;
@@ -36,6 +36,8 @@ pub struct View {
     /// The header of the newest frame, which proves that the host had these entries.
     pub(crate) seen: Option<Signed<FrameHeader>>,
     pub(crate) seq: Seq,
+    /// Where it last began anew. It has applied every entry after this one.
+    began: Seq,
     /// The channels that are followed; all, if `None`.
     pub(crate) channels: Option<Vec<ChannelNo>>,
     /// Absent once a channel has been left out.
@@ -54,6 +56,7 @@ impl View {
             epoch: None,
             seen: None,
             seq: 0,
+            began: 0,
             channels: None,
             history: Some(History::default()),
             pages: Pages::default(),
@@ -70,6 +73,17 @@ impl View {
     /// The epoch that the view's number belongs to, once it has any entry.
     pub fn epoch(&self) -> Option<u32> {
         self.epoch
+    }
+
+    /// The place of [`View::seq`], once the view has any entry.
+    pub fn place(&self) -> Option<Place> {
+        let (epoch, seq) = (self.epoch?, self.seq);
+        Some(Place { epoch, seq })
+    }
+
+    /// Whether `place` is of the view's epoch, and the view has skipped no entry after it.
+    pub fn is_unbroken_since(&self, place: Option<Place>) -> bool {
+        place.is_some_and(|place| Some(place.epoch) == self.epoch && place.seq >= self.began)
     }
 
     /// The root of the log up to [`View::seq`], unless a channel has been left out.
@@ -141,7 +155,7 @@ impl View {
     /// Forgets all that is held, but not the number.
     pub(crate) fn clear(&mut self) {
         (self.pages, self.bodies) = (Pages::at(self.seq), Bodies::default());
-        (self.history, self.recent) = (None, Recent::default());
+        (self.history, self.recent, self.began) = (None, Recent::default(), self.seq);
     }
 
     /// Begins anew from these pages.

@@ -8,12 +8,12 @@ use hearth_client::peer::Cargo;
 use hearth_client::{Applied, Client, Event};
 use hearth_core::wire::Want;
 use hearth_core::{
-    Answer, Did, EditId, Effect, GroupId, PostUri, Reason, Rejection, Seq, Standing, Verdict, Wait,
-    limits,
+    Answer, Did, EditId, Effect, GroupId, Place, PostUri, Reason, Rejection, Seq, Standing,
+    Verdict, Wait, limits,
 };
 use tokio::time::Instant;
 
-use super::{Certainty, Link, News, Note};
+use super::{Link, News, Note};
 use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
 use crate::store::records;
@@ -24,7 +24,7 @@ const SKEW_SLACK_MS: u64 = 10_000;
 /// What an event calls for that cannot be done while the link is locked.
 enum Chore {
     Supply(Want),
-    /// Checks one doubtful member of a group, or all of them.
+    /// Asks about one member who awaits admission to a group, or all of them.
     CheckStandings(GroupId, Option<Did>),
 }
 
@@ -150,7 +150,7 @@ impl Link {
                 for (id, answer) in answers {
                     self.answered(group, author, id, answer);
                 }
-                if self.seat(group, &author)?.certainty == Certainty::Doubtful {
+                if self.awaits_admission(group, &author) {
                     return Some(Chore::CheckStandings(group, Some(author)));
                 }
             }
@@ -175,12 +175,12 @@ impl Link {
                 last,
                 entries,
                 ..
-            } => self.advanced(group, last, entries),
-            Event::Reset { group, seq, .. } => {
+            } => return self.advanced(group, last, entries),
+            Event::Reset { group, .. } => {
                 self.files.forget(group);
                 let epoch = self.client().view(group)?.epoch();
                 self.learn_epoch(epoch);
-                self.followed(group)?.reset(seq);
+                self.followed(group)?.reset();
                 self.warm(group);
                 return Some(Chore::CheckStandings(group, None));
             }
@@ -194,6 +194,7 @@ impl Link {
                 let followed = self.followed(group)?;
                 followed.problem = None;
                 followed.tell(News::Changed);
+                return Some(Chore::CheckStandings(group, None));
             }
             Event::Stale { group } => self.followed(group)?.tell(News::Changed),
             Event::Current { group, ticket } => self.followed(group)?.current = ticket,
@@ -255,26 +256,24 @@ impl Link {
             },
             _ => return,
         };
-        // An old join that is answered only now says nothing of the entries since.
-        let passed = self
-            .client()
-            .view(group)
-            .is_some_and(|view| view.seq() > since);
-        let seat = self.keep_seat(group, author);
-        if passed && seat.since < since && standing == Standing::Active {
-            seat.certainty = Certainty::Doubtful;
-        }
         self.learn_standing(group, author, standing, since);
     }
 
-    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) {
+    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) -> Option<Chore> {
+        let epoch = self.client().view(group).and_then(|view| view.epoch());
+        let (epoch, mut door_moved) = (epoch.unwrap_or_default(), false);
         for Applied { entry, .. } in &entries {
-            let author = entry.author;
+            let (author, seq) = (entry.author, entry.seq);
             self.files.observe(group, entry);
             match entry.effect {
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {
-                    self.learn_standing(group, did, to, entry.seq);
+                    self.learn_standing(group, did, to, seq);
+                    match to {
+                        Standing::Active => door_moved = true,
+                        _ => self.shut_out_at(group, did, Place { epoch, seq }),
+                    }
                 }
+                Effect::Found { .. } | Effect::Profile { .. } => door_moved = true,
                 Effect::Retract { post, .. } if self.is_home_of(&author) => {
                     let uri = PostUri {
                         owner: author,
@@ -286,6 +285,7 @@ impl Link {
                     self.notes.push(Note::Revoked(author, key));
                     if self.devices[&author].key.public() == key {
                         self.refuse(group, author);
+                        self.shut_out_at(group, author, Place { epoch, seq });
                     }
                 }
                 Effect::RevokeKey { key } => self.notes.push(Note::PeerRevoked(author, key)),
@@ -303,5 +303,6 @@ impl Link {
             followed.tell(News::Entries(entries.into(), last));
         }
         self.warm(group);
+        door_moved.then_some(Chore::CheckStandings(group, None))
     }
 }

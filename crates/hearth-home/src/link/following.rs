@@ -2,7 +2,7 @@
 //!
 //! A private group is followed with the pass of one member here. When the host refuses that pass
 //! another's is tried, and when none is left the view is erased, with every body in it. Since the
-//! view is shared, each member's own standing decides whether they are shown it.
+//! view is shared, the [door](super::door) decides who is shown it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,9 +10,10 @@ use std::sync::Arc;
 use hearth_client::peer::warm_members;
 use hearth_client::{Applied, Following, Start, View};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{ChannelNo, Device, Did, GroupId, Seq, Standing};
+use hearth_core::{ChannelNo, Did, GroupId, Place, Seq, Standing};
 use tokio::sync::broadcast;
 
+use super::door::Admission;
 use super::{Link, Note};
 use crate::store::groups::Membership;
 
@@ -38,25 +39,13 @@ pub(crate) enum News {
     Changed,
 }
 
-/// How sure the server is of a member's standing.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Certainty {
-    /// The host confirmed it, and the view has seen every entry since.
-    Checked,
-    /// It is the last that was heard, and the view shows nothing newer.
-    #[default]
-    Assumed,
-    /// The view is past entries that were not seen for this member, and one may have been a ban.
-    Doubtful,
-}
-
 /// One member's tie to a group.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Seat {
     pub(crate) standing: Option<Standing>,
     /// The entry that set the standing.
     pub(crate) since: Seq,
-    pub(crate) certainty: Certainty,
+    pub(super) admission: Admission,
     /// Whether the host refused this member's pass.
     pub(crate) refused: bool,
     /// Whether it is on disk. One that is not lasts only for a read that may yet fail.
@@ -95,16 +84,8 @@ impl Followed {
         self.news.take_if(|listeners| listeners.send(news).is_err());
     }
 
-    /// The view began anew at the entry `seq`.
-    pub(super) fn reset(&mut self, seq: Seq) {
-        for (did, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.since < seq) {
-            let vouched = self.reader == Some(*did) || seat.standing != Some(Standing::Active);
-            seat.certainty = if vouched {
-                Certainty::Assumed
-            } else {
-                Certainty::Doubtful
-            };
-        }
+    /// The view began anew.
+    pub(super) fn reset(&mut self) {
         (self.unsaved, self.reshaped) = (true, true);
         (self.warming, self.problem) = (true, None);
         self.tell(News::Changed);
@@ -169,35 +150,10 @@ impl Link {
             .collect()
     }
 
-    /// The group's view, if there is one and `member` may see it.
-    pub(crate) fn view_for(&mut self, group: GroupId, member: &Did) -> Option<&View> {
-        let seat = *self.seat(group, member)?;
-        let view = self.client().view(group)?;
-        let inside = seat.standing == Some(Standing::Active)
-            && !seat.refused
-            && seat.certainty != Certainty::Doubtful;
-        (view.core()?.profile.public || inside).then_some(view)
-    }
-
-    /// The members who are not shown a private group until their standing is checked.
-    pub(crate) fn doubtful(&mut self, group: GroupId) -> Vec<Device> {
-        let core = self.client().view(group).and_then(View::core);
-        let private = core.is_none_or(|core| !core.profile.public);
-        let seats = self
-            .groups
-            .get(&group)
-            .filter(|_| private)
-            .into_iter()
-            .flat_map(|it| &it.seats);
-        let doubtful = seats.filter(|(_, seat)| seat.certainty == Certainty::Doubtful);
-        doubtful
-            .filter_map(|(did, _)| self.devices.get(did).cloned())
-            .collect()
-    }
-
     /// Takes up a membership from the disk.
-    pub(crate) fn restore(&mut self, membership: Membership) {
+    pub(crate) fn restore(&mut self, membership: Membership, admitted: Option<Place>) {
         let seat = Seat {
+            admission: Admission::stored(admitted),
             standing: membership.standing,
             since: membership.since,
             kept: true,
@@ -251,6 +207,7 @@ impl Link {
         }
         if to != Standing::Active {
             self.note_last_channels(group, member);
+            self.shut_out(group, member);
         }
         let seat = self.keep_seat(group, member);
         (seat.standing, seat.since, seat.refused) = (Some(to), since, false);
@@ -326,6 +283,10 @@ impl Link {
             && client.view(group).and_then(View::core).is_none()
         {
             (followed.reader, followed.unsaved, followed.reshaped) = (None, true, true);
+            // Only the other server says which entries that view has skipped.
+            for member in Vec::from_iter(followed.seats.keys().copied()) {
+                self.shut_out(group, member);
+            }
             self.follow(group, Some(view));
         }
     }
@@ -355,6 +316,7 @@ impl Link {
     /// The host does not take a member's pass.
     pub(crate) fn refuse(&mut self, group: GroupId, member: Did) {
         self.note_last_channels(group, member);
+        self.shut_out(group, member);
         if let Some(seat) = self.seat(group, &member) {
             seat.refused = true;
         }

@@ -4,6 +4,7 @@
 //! takes its events (`events`), and another writes what must last to disk (`saving`). Requests lock
 //! the link for a moment, and wait on [`Home::until`] for what they asked of it.
 
+mod door;
 mod epoch;
 mod errands;
 mod events;
@@ -23,7 +24,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::errands::Errands;
-pub(crate) use self::following::{Certainty, Followed, News, Seat, VIEW_BODY_BYTES};
+pub(crate) use self::following::{Followed, News, Seat, VIEW_BODY_BYTES};
 pub(crate) use self::saving::Note;
 use crate::Error;
 use crate::home::{Home, now_us};

@@ -12,7 +12,7 @@ use std::time::Duration;
 use hearth_client::peer::Parcel;
 use hearth_core::page::Channel;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, EditId, GroupId, PostUri, PublicKey, Reason, Verdict};
+use hearth_core::{Action, Did, EditId, GroupId, Place, PostUri, PublicKey, Reason, Verdict};
 use rusqlite::Connection;
 
 use super::Link;
@@ -35,6 +35,8 @@ pub(crate) enum Note {
     NewEpoch,
     Settled(EditId, Fate),
     Membership(Membership),
+    /// Where the host admitted a member to a group, or that this has ended.
+    Admission(GroupId, Did, Option<Place>),
     /// A member has no more to do with a group.
     Forgotten(GroupId, Did),
     /// A member loses sight of a group that has these channels.
@@ -159,6 +161,9 @@ impl Batch {
                 }
                 Note::Settled(id, fate) => settle(db, *id, fate)?,
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
+                Note::Admission(group, member, place) => {
+                    groups::put_admission(db, *group, member, *place)?;
+                }
                 Note::Forgotten(group, member) => groups::drop_membership(db, *group, member)?,
                 Note::LastChannels(group, member, channels) => {
                     groups::put_last_channels(db, *group, member, channels)?;

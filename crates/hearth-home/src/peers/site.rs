@@ -33,6 +33,11 @@ impl Site for Resident {
         self.home.link.lock().visible(&self.member.did)
     }
 
+    fn reads(&self, group: GroupId) -> bool {
+        let mut link = self.home.link.lock();
+        link.view_for(group, &self.member.did).is_some()
+    }
+
     fn with<T>(&self, work: impl FnOnce(&mut Client, &mut Cargo) -> T) -> T {
         self.home.lend(work)
     }

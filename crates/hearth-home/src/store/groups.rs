@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use hearth_core::page::Channel;
-use hearth_core::{Did, GroupId, Seq, Standing, cbor};
+use hearth_core::{Did, GroupId, Place, Seq, Standing, cbor};
 use rusqlite::{Connection, Row};
 
 use super::{damaged, did, execute, rows, slots};
@@ -20,9 +20,27 @@ pub(crate) struct Membership {
     pub(crate) since: Seq,
 }
 
-/// Every membership of every member.
-pub(crate) fn memberships(db: &Connection) -> Result<Vec<Membership>, Error> {
-    rows(db, "SELECT * FROM memberships", [], membership)
+/// Every membership of every member, and where the host admitted them.
+pub(crate) fn memberships(db: &Connection) -> Result<Vec<(Membership, Option<Place>)>, Error> {
+    rows(db, "SELECT * FROM memberships", [], |row| {
+        let epoch: Option<u32> = row.get("admitted_epoch")?;
+        let admitted = epoch.zip(row.get("admitted_seq")?);
+        let admitted = admitted.map(|(epoch, seq)| Place { epoch, seq });
+        Ok((membership(row)?, admitted))
+    })
+}
+
+/// Stores where the host admitted a member, or that this has ended.
+pub(crate) fn put_admission(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+    place: Option<Place>,
+) -> Result<(), Error> {
+    let sql =
+        "UPDATE memberships SET admitted_epoch = ?, admitted_seq = ? WHERE grp = ? AND member = ?";
+    let (epoch, seq) = place.map(|place| (place.epoch, place.seq)).unzip();
+    execute(db, sql, (epoch, seq, group.0, member.as_str())).map(drop)
 }
 
 /// Stores a membership, unless a later standing is known.

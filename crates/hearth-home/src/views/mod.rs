@@ -13,22 +13,20 @@ mod locate;
 mod moderation;
 pub(crate) mod names;
 mod posts;
+mod standing;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use hearth_client::View;
 use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::GetMembers;
-use hearth_core::{Device, Did, GroupId, PageKey};
+use hearth_core::{Did, GroupId, PageKey};
 use tokio::time::Instant;
 
 pub(crate) use self::posts::text_of;
 use crate::Error;
 use crate::api::AsOf;
 use crate::home::Home;
-use crate::link::{Certainty, Link, Seat};
+use crate::link::Link;
 use crate::members::Member;
 
 /// How long a read waits for its confirmation. It outlasts an election.
@@ -116,49 +114,6 @@ impl Home {
         Ok(visit)
     }
 
-    /// Settles doubts about standing, so that those members can read offline.
-    pub(crate) async fn check_standings(self: Arc<Self>, group: GroupId, only: Option<Did>) {
-        const CALLS_AT_ONCE: usize = 16;
-        let mut doubtful = self.link.lock().doubtful(group);
-        doubtful.retain(|device| only.is_none_or(|only| only == device.author));
-        let check = |device| self.check_standing(device, group);
-        stream::iter(&doubtful)
-            .for_each_concurrent(CALLS_AT_ONCE, check)
-            .await;
-    }
-
-    /// Asks where a member stands, if the view may have missed a change: it began from a
-    /// checkpoint, or the member is new to this server.
-    async fn check_standing(&self, device: &Device, group: GroupId) {
-        let did = device.author;
-        let known = |seat: &mut Seat| seat.certainty == Certainty::Checked && !seat.refused;
-        if self.link.lock().seat(group, &did).is_none_or(known) {
-            return;
-        }
-        let request = GetMembers {
-            group,
-            did: Some(did),
-            key: None,
-            from: 0,
-            limit: Some(1),
-        };
-        let reply = self.call(device, request).await;
-        let mut link = self.link.lock();
-        let Some(seat) = link.seat(group, &did) else {
-            return;
-        };
-        match reply {
-            Ok(reply) if !reply.stale => {
-                (seat.certainty, seat.refused) = (Certainty::Checked, false);
-                if let Some(found) = reply.members.iter().find(|found| found.did == did) {
-                    link.learn_standing(group, did, found.standing, found.since);
-                }
-            }
-            Err(problem) if problem.error == ProblemCode::Forbidden => link.refuse(group, did),
-            _ => {}
-        }
-    }
-
     /// Why a visit shows nothing.
     pub(crate) fn unseen(&self, visit: Visit) -> Error {
         why_unseen(&mut self.link.lock(), visit.group, &visit.member.did)
@@ -183,8 +138,7 @@ impl Home {
 
 /// Why a member has no view of a group.
 fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
-    let seat = link.seat(group, did);
-    let doubtful = seat.is_some_and(|seat| seat.certainty == Certainty::Doubtful && !seat.refused);
+    let doubtful = link.awaits_admission(group, did);
     let held = !doubtful && link.client().view(group).and_then(View::core).is_some();
     let problem = link
         .followed(group)
@@ -200,9 +154,14 @@ fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
         _ => {
             let said = problem.map(|problem| problem.message);
             let why = link.trouble().map(|(_, why)| why.into()).or(said);
+            let lack = match doubtful {
+                true => format!(
+                    "needs the host's word that you are still in the group {group}, and cannot get it"
+                ),
+                false => format!("has no copy of the group {group}, and cannot get one"),
+            };
             Error::Unavailable(format!(
-                "this personal server has no copy of the group {group}, and cannot get one now \
-                 ({}); try again when `hearth status` says connected",
+                "this personal server {lack} now ({}); try again when `hearth status` says connected",
                 why.unwrap_or("the host did not answer".into())
             ))
         }

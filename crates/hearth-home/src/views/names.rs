@@ -40,7 +40,10 @@ impl Home {
         for members in members.chunks(NAME_PAGES) {
             let complete = |link: &mut Link| held_names(link, visit.group, members).1.then_some(());
             self.until(deadline, complete).await;
-            names.extend(held_names(&mut self.link.lock(), visit.group, members).0);
+            let mut link = self.link.lock();
+            if visit.view(&mut link).is_ok() {
+                names.extend(held_names(&mut link, visit.group, members).0);
+            }
         }
         names
     }

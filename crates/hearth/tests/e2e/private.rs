@@ -1,6 +1,9 @@
 //! Private groups.
 
-use crate::harness::{Dev, Fields, eventually};
+use rusqlite::Connection;
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, eventually};
 
 #[test]
 fn only_those_who_were_invited_read_a_private_group() {
@@ -99,4 +102,95 @@ fn a_reader_loses_a_group_that_turns_private_while_they_are_away() {
         dev.files_holding("home-b", text).is_empty()
     });
     assert!(b.fails(&["read", group]).contains("private"));
+}
+
+/// Checks that no reading command shows `outsider` the group's name or `text`.
+#[track_caller]
+fn check_shut_out(outsider: &Cli, group: &str, text: &str) {
+    for args in [&["read"][..], &["members"], &["pins"], &["group", "show"]] {
+        let ran = outsider.run(&[args, &[group]].concat());
+        assert!(
+            ran.code == 1 && !ran.out.contains(text),
+            "{args:?}: {ran:?}"
+        );
+    }
+    assert!(!outsider.run(&["group", "list"]).out.contains("Back room"));
+}
+
+/// `shut_out` acts while the shared server is off, and the view that is loaded later begins past that.
+fn a_housemate_opens_nothing_after(shut_out: impl Fn(&mut Dev, &Cli, &str, &Value)) {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let c = b.housemate("c");
+    let group = &a.found_private_with(&[&b]);
+    let who = b.ok(&["whoami"]);
+    shut_out(&mut dev, &a, group, &who);
+    assert!(b.fails(&["read", group]).contains("private"));
+
+    c.ok(&["join", group]);
+    let text = "said behind a closed door";
+    a.post(group, text);
+    assert_eq!(c.texts(group), [text]);
+    dev.go_offline("home-b");
+    assert_eq!(c.stale_texts(group), [text]);
+    check_shut_out(&b, group, text);
+    dev.go_online("home-b");
+    assert_eq!(c.texts(group), [text]);
+    check_shut_out(&b, group, text);
+}
+
+#[test]
+fn a_member_who_was_banned_unseen_reads_nothing_by_way_of_a_housemate() {
+    a_housemate_opens_nothing_after(|dev, owner, group, who| {
+        dev.kill("home-b");
+        owner.ok(&["ban", group, &who.text("did")]);
+        dev.restart("home-b");
+    });
+}
+
+#[test]
+fn a_device_that_was_revoked_unseen_reads_nothing_by_way_of_a_housemate() {
+    a_housemate_opens_nothing_after(|dev, _, group, who| {
+        let phrase = dev.members().1.ok(&["key", "phrase"]).text("phrase");
+        dev.kill("home-b");
+        let other = dev.add_home("other").typing(&phrase);
+        other.ok(&["account", "recover"]);
+        other.texts(group);
+        other.ok(&["device", "revoke", &who.text("device")]);
+        dev.restart("home-b");
+    });
+}
+
+#[test]
+fn a_view_that_began_anew_past_a_ban_is_not_shown_on_the_strength_of_an_old_admission() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let c = b.housemate("c");
+    let group = &a.found_private_with(&[&b, &c]);
+    let banned = b.did();
+    dev.kill("home-b");
+    dev.back_up("home-b");
+    a.ok(&["ban", group, &banned]);
+    let text = "said behind a closed door";
+    a.post(group, text);
+
+    // The view jumps, and the server dies before the host has said anything of either member.
+    let database = |folder: &str| Connection::open(dev.dir().join(folder).join("home.db")).unwrap();
+    let (db, old) = (database("home-b"), database("home-b.backup"));
+    db.execute("DELETE FROM views", []).unwrap();
+    dev.restart("home-b");
+    assert_eq!(c.texts(group), [text]);
+    dev.kill("home-b");
+    let restore = format!(
+        "ATTACH '{}' AS old; DELETE FROM memberships; INSERT INTO memberships SELECT * FROM old.memberships",
+        old.path().unwrap()
+    );
+    db.execute_batch(&restore).unwrap();
+
+    dev.restart_offline("home-b");
+    check_shut_out(&b, group, text);
+    assert!(c.fails(&["read", group]).contains("the host's word"));
+    dev.go_online("home-b");
+    assert_eq!(c.texts(group), [text]);
+    check_shut_out(&b, group, text);
 }
