@@ -117,6 +117,28 @@ fn a_shard_with_a_file_cut_short_or_an_old_layer_missing_is_set_aside_at_the_sta
 }
 
 #[test]
+fn files_that_cannot_be_used_are_set_aside_and_strange_ones_are_left_alone() {
+    let strange = ["5-1.blocks.bak", "5-1-0-2.old.layer", "05-9.blocks"];
+    let (mut model, node) = flushed();
+    strange.iter().for_each(|name| drop(node.disk.create(name)));
+    node.disk.sync().unwrap();
+    let node = node.crash(0);
+    model.check(&node.machine);
+    assert!(strange.iter().all(|name| node.disk.open(name).is_ok()));
+
+    for has_second_log in [false, true] {
+        let (_, node) = flushed();
+        let layers = node.files(".layer").len();
+        match has_second_log {
+            true => drop(node.disk.create("5-9.blocks")),
+            false => node.disk.remove(&node.files(".blocks")[0]).unwrap(),
+        }
+        node.disk.sync().unwrap();
+        assert_eq!(node.crash(0).files(".layer.damaged").len(), layers);
+    }
+}
+
+#[test]
 fn a_page_that_was_lost_is_never_proven_untouched() {
     let (model, node) = flushed();
     // Each group's first row of pages, its core, gets another key under a true checksum.

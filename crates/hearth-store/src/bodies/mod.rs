@@ -9,12 +9,14 @@ mod debts;
 mod index;
 mod segment;
 mod shelf;
+mod spent;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 
@@ -26,6 +28,7 @@ use crate::disk::Disk;
 pub struct BodyCache {
     disk: Arc<dyn Disk>,
     limit_bytes: u64,
+    is_tended: AtomicBool,
     shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
 }
 
@@ -35,6 +38,7 @@ impl BodyCache {
         Self {
             disk,
             limit_bytes,
+            is_tended: AtomicBool::new(false),
             shelves: RwLock::default(),
         }
     }
@@ -57,6 +61,9 @@ impl BodyCache {
     /// files of the largest shelf. Call it often, on a thread that may block, and again at once if
     /// it gives `true`: after a start, each call reads one more old file of each shelf.
     pub fn tend(&self) -> io::Result<bool> {
+        if !self.is_tended.swap(true, Relaxed) {
+            self.open_spent_shelves()?;
+        }
         let shelves: Vec<_> = self.shelves.read().values().cloned().collect();
         let mut has_more = false;
         for shelf in &shelves {
@@ -66,7 +73,22 @@ impl BodyCache {
             let largest = shelves.iter().max_by_key(|shelf| shelf.size_bytes());
             largest.expect("a size needs a shelf").evict()?;
         }
+        for shelf in &shelves {
+            has_more |= shelf.destroy_spent()?;
+        }
         Ok(has_more)
+    }
+
+    /// A shard may have left the node just before it stopped, and then nobody asks for its shelf.
+    fn open_spent_shelves(&self) -> io::Result<()> {
+        for name in self.disk.folders()? {
+            let Ok(shard) = name.parse() else { continue };
+            let files = self.disk.folder(&name)?.list()?;
+            if files.iter().any(|it| spent::number_of(it).is_some()) {
+                self.shelf(ShardId(shard))?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -40,6 +40,12 @@ impl Place {
     }
 }
 
+/// The number of the file called `name`, if it is one of these.
+pub(super) fn number_of(name: &str) -> Option<u32> {
+    let number: u32 = name.parse().ok()?;
+    (number.to_string() == name).then_some(number)
+}
+
 /// Appends a record to `out`, and returns its length.
 pub(super) fn write(out: &mut Vec<u8>, post: &EditId, body: &[u8]) -> usize {
     let (start, len) = (out.len(), BODY_START + body.len());

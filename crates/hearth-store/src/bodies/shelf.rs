@@ -2,7 +2,8 @@
 //!
 //! Safety: every body in a file is either in the index, or queued to be zeroed, or in a file that
 //! is still to be read, whose records are then checked against all erasures since the start and
-//! the [`debts`] of earlier starts. So once `settle` returns, no file holds a body that was erased
+//! the [`debts`] of earlier starts. A file that was given up is [`spent`]. So once
+//! `settle` returns, no file holds a body that was erased
 //! before it was called. `put` and `erase` touch only memory. All disk writes happen under the
 //! `files` lock, in order, so a record is always written before it is zeroed.
 
@@ -15,9 +16,9 @@ use foldhash::HashSet;
 use hearth_core::EditId;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::debts;
 use super::index::Index;
 use super::segment::{self, LENGTH_BYTES, Place, SEGMENT_BYTES};
+use super::{debts, spent};
 use crate::disk::{Disk, File};
 
 /// Past this many unwritten bytes, new bodies are dropped.
@@ -35,6 +36,8 @@ pub struct Shelf {
     state: Mutex<State>,
     /// Held while writing to the disk. It guards the files whose erasures are not yet synced.
     files: Mutex<BTreeSet<u32>>,
+    /// Held while a spent file is destroyed, which no checkpoint need wait for.
+    destroying: Mutex<()>,
 }
 
 /// A moment in a shelf's erasures. Take one *before* checking a post's state, so that a body which
@@ -53,6 +56,8 @@ struct State {
     erased: Vec<Place>,
     /// Files from before the start that are not indexed yet, oldest first.
     unread: Vec<u32>,
+    /// Files that wait to be [destroyed](spent).
+    spent: Vec<u32>,
     /// The keys erased while there are unread files.
     erased_unread: HashSet<u64>,
     /// Those of them that are not yet in the file of debts, and whether there may be such a file.
@@ -93,25 +98,28 @@ impl Shelf {
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let mut state = State::default();
         for name in disk.list()? {
-            // Numbers start again long before they could overflow a place.
-            match name
-                .parse()
-                .ok()
-                .filter(|&number: &u32| number < Place::SEGMENTS / 2 && name == number.to_string())
-            {
-                Some(number) => state.unread.push(number),
-                None if name == debts::NAME => {
+            match (segment::number_of(&name), spent::number_of(&name)) {
+                // Numbers start again long before they could overflow a place.
+                (Some(number), _) if number < Place::SEGMENTS / 2 => state.unread.push(number),
+                (_, Some(number)) if number < Place::SEGMENTS / 2 => state.spent.push(number),
+                (None, None) if name == debts::NAME => {
                     (state.erased_unread, state.has_debts) = (debts::read(&*disk)?, true);
                 }
-                None => disk.remove(&name)?,
+                (None, None) => tracing::warn!(
+                    name,
+                    "a file among the cached bodies is not this node's; no retraction reaches it"
+                ),
+                _ => spent::destroy(&*disk, &name)?,
             }
         }
         state.unread.sort_unstable();
-        state.newest = state.unread.last().map_or(0, |last| last + 1);
+        let last = state.unread.iter().chain(&state.spent).max();
+        state.newest = last.map_or(0, |last| last + 1);
         Ok(Self {
             disk,
             state: Mutex::new(state),
             files: Mutex::default(),
+            destroying: Mutex::default(),
         })
     }
 
@@ -218,7 +226,9 @@ impl Shelf {
     /// Takes every body that was erased so far out of the files, durably.
     pub fn settle(&self) -> io::Result<()> {
         while self.read_newest_unread(&mut self.files.lock())? {}
-        self.sync_erasures(&mut self.files.lock())
+        self.sync_erasures(&mut self.files.lock())?;
+        while self.destroy_spent()? {}
+        Ok(())
     }
 
     fn sync_erasures(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
@@ -237,7 +247,7 @@ impl Shelf {
         Ok(())
     }
 
-    /// Erases everything, durably. A shard calls this before it skips part of its log, because
+    /// Gives up every body, durably. A shard calls this before it skips part of its log, because
     /// that part may hold retractions.
     pub fn discard(&self) -> io::Result<()> {
         let mut unsynced = self.files.lock();
@@ -246,14 +256,17 @@ impl Shelf {
         *state = State {
             newest: state.newest + 1,
             erasures: state.erasures + 1,
+            spent: mem::take(&mut state.spent),
             ..State::default()
         };
         drop(state);
-        self.disk
-            .list()?
-            .iter()
-            .try_for_each(|name| self.disk.remove(name))?;
-        self.disk.sync()
+        let names = self.disk.list()?;
+        for number in names.iter().filter_map(|name| segment::number_of(name)) {
+            self.give_up(number)?;
+        }
+        self.disk.sync()?;
+        self.disk.remove(debts::NAME).ok();
+        Ok(())
     }
 
     /// What it counts for against the cache's limit.
@@ -279,6 +292,15 @@ impl Shelf {
         // A checkpoint may be waiting, and the next call may follow at once.
         MutexGuard::unlock_fair(unsynced);
         Ok(has_read)
+    }
+
+    /// Destroys one of the files that were given up, and says whether there was one.
+    pub(super) fn destroy_spent(&self) -> io::Result<bool> {
+        let _turn = self.destroying.lock();
+        let Some(number) = self.state.lock().spent.pop() else {
+            return Ok(false);
+        };
+        spent::destroy(&*self.disk, &spent::name(number)).map(|()| true)
     }
 
     /// Drops the oldest file.
@@ -323,7 +345,9 @@ impl Shelf {
     fn read_old(&self, number: u32) -> io::Result<()> {
         let file: Arc<dyn File> = self.disk.open(&number.to_string())?.into();
         let (live, sound) = walk(number, &*file)?;
-        if (sound as u64) < file.size_bytes()? {
+        let unsound = sound as u64..file.size_bytes()?;
+        if !unsound.is_empty() {
+            spent::zero(&*file, unsound)?;
             file.truncate(sound as u64)?;
         }
         let segment = Segment {
@@ -374,7 +398,7 @@ impl Shelf {
         work(segment.expect("only a holder of the files lock removes"))
     }
 
-    /// Removes a file, durably, and its records from the index.
+    /// Gives up a file, durably, and takes its records from the index.
     fn remove(&self, number: u32) -> io::Result<()> {
         let mut state = self.state.lock();
         let segment = state.segments.remove(&number).unwrap_or_default();
@@ -395,10 +419,18 @@ impl Shelf {
             }
             _ => self.state.lock().index.remove_segment(number),
         }
-        match self.disk.remove(&number.to_string()) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => self.disk.sync(),
+        self.give_up(number)?;
+        self.disk.sync()
+    }
+
+    /// Has a file destroyed in its turn, or at once if it cannot be renamed.
+    fn give_up(&self, number: u32) -> io::Result<()> {
+        let name = number.to_string();
+        if self.disk.rename(&name, &spent::name(number)).is_err() {
+            return spent::destroy(&*self.disk, &name);
         }
+        self.state.lock().spent.push(number);
+        Ok(())
     }
 
     fn file(&self, number: u32) -> Option<Arc<dyn File>> {

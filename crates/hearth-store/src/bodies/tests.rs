@@ -147,6 +147,46 @@ fn the_oldest_bodies_go_when_the_cache_is_full() {
 }
 
 #[test]
+fn a_file_is_overwritten_before_it_is_removed_or_cut_even_across_a_restart() {
+    for way in ["evicted", "discarded", "damaged"] {
+        let disk = MemoryDisk::default();
+        let (cache, shelf) = open(&disk, u64::MAX);
+        shelf.put(&post(1), b"a regret");
+        cache.tend().unwrap();
+        // An open file shows what its blocks hold when they are freed.
+        let file = disk.open("0/0").unwrap();
+        match way {
+            "evicted" => shelf.evict().unwrap(),
+            "discarded" => shelf.discard().unwrap(),
+            _ => file.write_at(0, &[0xff; 4]).unwrap(),
+        }
+        std::mem::forget(cache);
+
+        let cache = BodyCache::new(Arc::new(disk.clone()), u64::MAX);
+        if way == "damaged" {
+            cache.shelf(ShardId(0)).unwrap();
+        }
+        while cache.tend().unwrap() {}
+        let mut bytes = vec![0; file.size_bytes().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        assert!(
+            !holds(&bytes, b"a regret") && raw(&disk).is_empty(),
+            "{way}"
+        );
+    }
+}
+
+#[test]
+fn a_file_that_is_not_the_caches_own_is_left_alone() {
+    let disk = MemoryDisk::default();
+    disk.folder("0").unwrap().create("notes.txt").unwrap();
+    let (_cache, shelf) = open(&disk, u64::MAX);
+    shelf.discard().unwrap();
+    shelf.settle().unwrap();
+    assert_eq!(disk.paths(), ["0/notes.txt"]);
+}
+
+#[test]
 fn short_bodies_go_sooner_so_that_the_index_stays_small() {
     let (cache, shelf) = open(&MemoryDisk::default(), 1 << 20);
     (0..10_000).for_each(|number| shelf.put(&post(number), b"short"));

@@ -169,6 +169,15 @@ impl Disk for MemoryDisk {
         Ok(names.map(str::to_owned).collect())
     }
 
+    fn folders(&self) -> io::Result<Vec<String>> {
+        let (paths, inside) = (self.paths(), self.path(""));
+        let folder = |path: &String| Some(path.strip_prefix(&inside)?.split_once('/')?.0.into());
+        let mut names: Vec<String> = paths.iter().filter_map(folder).collect();
+        names.sort();
+        names.dedup();
+        Ok(names)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         let mut device = self.device.lock();
         device.begin_change()?;

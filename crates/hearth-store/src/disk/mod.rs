@@ -19,8 +19,11 @@ pub use real::RealDisk;
 pub trait Disk: Send + Sync {
     /// The folder called `name` inside this one, which is made, durably, if it is missing.
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
-    /// The names of the files in this folder, sorted.
+    /// The names of the files in this folder, sorted. A link counts as what it leads to, and as a
+    /// file if it leads nowhere.
     fn list(&self) -> io::Result<Vec<String>>;
+    /// The same for the folders in it.
+    fn folders(&self) -> io::Result<Vec<String>>;
     /// Makes a new, empty file, in place of any that has this name.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens an existing file for reading and writing.

@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -28,8 +28,30 @@ impl RealDisk {
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn File>> {
-        let file = options.read(true).write(true).open(self.path.join(name))?;
-        Ok(Box::new(file))
+        let path = self.path.join(name);
+        match options.read(true).write(true).open(&path) {
+            Ok(file) => Ok(Box::new(file)),
+            // Such a file is not lost, so it must not pass for missing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
+                Err(io::Error::other(format!(
+                    "{} is a link that leads nowhere; bring back its file, or remove it",
+                    path.display()
+                )))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn names(&self, is_wanted: impl Fn(&Path) -> bool) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for item in fs::read_dir(&self.path)? {
+            let item = item?;
+            if is_wanted(&item.path()) {
+                names.extend(item.file_name().into_string().ok());
+            }
+        }
+        names.sort();
+        Ok(names)
     }
 }
 
@@ -39,15 +61,11 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for item in fs::read_dir(&self.path)? {
-            let item = item?;
-            if item.file_type()?.is_file() {
-                names.extend(item.file_name().into_string().ok());
-            }
-        }
-        names.sort();
-        Ok(names)
+        self.names(|path| !path.is_dir())
+    }
+
+    fn folders(&self) -> io::Result<Vec<String>> {
+        self.names(Path::is_dir)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

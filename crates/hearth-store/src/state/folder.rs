@@ -5,6 +5,7 @@
 //! | `SHARD-SPACE.blocks` | The groups' logs. A space is a shard's copy only while this exists. |
 //! | `SHARD-SPACE-AFTER-INDEX.layer` | The rows that changed between two checkpoints |
 //! | `SHARD-SPACE-AFTER-INDEX.draft` | A layer that is being written |
+//! | `SHARD-SPACE.erased` | The log of a space whose files are being removed |
 //! | `SHARD.part`, `SHARD-AFTER-INDEX-CHECKSUM.part` | What has come of a snapshot's log and layers |
 //! | any of them, with `.damaged` added | A copy that could not be opened, kept for the operator |
 
@@ -19,6 +20,7 @@ use crate::layers::Span;
 pub(super) const LOG: &str = "blocks";
 pub(super) const LAYER: &str = "layer";
 pub(super) const DRAFT: &str = "draft";
+pub(super) const ERASED: &str = "erased";
 pub(super) const PART: &str = "part";
 pub(super) const DAMAGED: &str = "damaged";
 
@@ -33,17 +35,33 @@ pub(super) struct Name {
 impl Name {
     /// The folder's files, but for any that are not the store's.
     pub(super) fn list(disk: &dyn Disk) -> io::Result<Vec<Self>> {
-        let parse = |text: String| {
-            let numbers = text.split_once('.')?.0.split('-').map(|it| it.parse().ok());
-            let mut numbers: Vec<u64> = numbers.collect::<Option<_>>()?;
-            let shard = ShardId(numbers.remove(0).try_into().ok()?);
-            Some(Self {
-                text,
-                shard,
-                numbers,
-            })
+        Ok(disk.list()?.into_iter().filter_map(Self::parse).collect())
+    }
+
+    /// Takes only a name that the store could have given, since it removes files by their names.
+    fn parse(text: String) -> Option<Self> {
+        let (numbers, kinds) = text.split_once('.')?;
+        let number = |digits: &str| {
+            digits
+                .parse()
+                .ok()
+                .filter(|it: &u64| it.to_string() == digits)
         };
-        Ok(disk.list()?.into_iter().filter_map(parse).collect())
+        let mut numbers: Vec<u64> = numbers.split('-').map(number).collect::<Option<_>>()?;
+        let shard = ShardId(numbers.remove(0).try_into().ok()?);
+        let kind = match kinds.split_once('.') {
+            Some((kind, DAMAGED)) => kind,
+            _ => kinds,
+        };
+        let is_ours = matches!(
+            (kind, numbers.len()),
+            (LOG | ERASED, 1) | (LAYER | DRAFT, 3) | (PART, 0 | 3)
+        );
+        is_ours.then_some(Self {
+            text,
+            shard,
+            numbers,
+        })
     }
 
     pub(super) fn kind(&self) -> &str {
@@ -56,8 +74,8 @@ impl Name {
         (*number).try_into().ok()
     }
 
-    pub(super) fn is_in(&self, space: SpaceNo) -> bool {
-        self.space() == Some(space) && self.kind() != DAMAGED
+    pub(super) fn is_in(&self, shard: ShardId, space: SpaceNo) -> bool {
+        (self.shard, self.space()) == (shard, Some(space)) && self.kind() != DAMAGED
     }
 
     /// Its span, if it is a layer.
@@ -94,6 +112,18 @@ pub(super) fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     }
+}
+
+/// Removes a space's files. It is gone for good once its log is renamed, and that name stays to
+/// the last, to tell what a crash leaves from a copy that has lost its log.
+pub(super) fn erase(disk: &dyn Disk, shard: ShardId, space: SpaceNo) -> io::Result<()> {
+    let (log, erased) = (log(shard, space), format!("{}-{space}.{ERASED}", shard.0));
+    // There may be no log yet, or no room for a name.
+    disk.rename(&log, &erased).or_else(|_| remove(disk, &log))?;
+    disk.sync()?;
+    remove_all(disk, |name| name.is_in(shard, space) && name.text != erased)?;
+    disk.sync()?;
+    remove(disk, &erased)
 }
 
 /// Removes the files that `unwanted` picks.

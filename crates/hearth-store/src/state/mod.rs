@@ -18,6 +18,7 @@ mod keys;
 mod merges;
 mod proven;
 mod reader;
+mod recovery;
 mod rows;
 mod scrub;
 mod shard;

@@ -88,7 +88,7 @@ impl Space {
     pub(super) fn recover(&self, log: &str, names: &[Name]) -> Result<Head, Error> {
         const MISSING: Error = Error::Damaged("a layer of rows is missing");
         let disk = &*self.commons.disk;
-        let names = names.iter().filter(|name| name.is_in(self.number));
+        let names = (names.iter()).filter(|name| name.is_in(self.shard, self.number));
         let mut names: Vec<_> = names.filter(|name| name.text != log).collect();
         names.sort_by_key(|name| name.span().map(|it| (it.after, u64::MAX - it.index)));
         let (mut rows, mut index, mut left_over) = (Rows::default(), 0, Vec::new());
@@ -185,12 +185,9 @@ impl Space {
         Ok(())
     }
 
-    /// Removes the space's files. It is gone for good once its log is.
+    /// Removes the space's files.
     pub(super) fn erase(&self) -> std::io::Result<()> {
-        let disk = &*self.commons.disk;
-        folder::remove(disk, &folder::log(self.shard, self.number))?;
-        disk.sync()?;
-        folder::remove_all(disk, |name| name.is_in(self.number))
+        folder::erase(&*self.commons.disk, self.shard, self.number)
     }
 
     pub(super) fn name(&self, span: Span, kind: &str) -> String {

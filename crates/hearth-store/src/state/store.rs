@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::folder::{self, Name};
+use super::folder::Name;
+use super::recovery;
 use super::rows::Head;
 use super::shard::Shard;
 use super::space::{Commons, Space};
@@ -33,30 +34,7 @@ impl Store {
             next_space: AtomicU32::new(names.last().and_then(Name::space).unwrap_or(0) + 1),
             commons: Arc::new(Commons::new(disk.clone())),
         };
-        let logs = names.iter().filter(|name| name.kind() == folder::LOG);
-        let newest: BTreeMap<_, _> = logs
-            .filter_map(|log| Some((log.shard, (log.space()?, &log.text))))
-            .collect();
-        let is_left_over = |name: &Name| {
-            let in_use = newest.get(&name.shard).is_some_and(|it| name.is_in(it.0));
-            !in_use && [folder::LOG, folder::LAYER, folder::DRAFT].contains(&name.kind())
-        };
-        folder::remove_all(&*disk, is_left_over)?;
-
-        let mut shards = BTreeMap::new();
-        for (&id, &(number, log)) in &newest {
-            let space = Space::new(id, number, &store.commons);
-            match space.recover(log, &names) {
-                Ok(head) => drop(shards.insert(id, Shard::new(space, head))),
-                Err(Error::Damaged(why)) => {
-                    tracing::error!(shard = %id, why, "a shard's files were set aside as damaged; it will be rebuilt from peers");
-                    for name in names.iter().filter(|name| name.is_in(number)) {
-                        disk.rename(&name.text, &format!("{}.{}", name.text, folder::DAMAGED))?;
-                    }
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        let shards = recovery::recover(&store.commons, &names)?;
         Ok((store, shards))
     }
 

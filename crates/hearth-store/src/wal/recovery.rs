@@ -178,7 +178,8 @@ pub(super) fn set_aside(disk: &dyn Disk) -> Result<(), Error> {
 /// Removes the files that [`set_aside`] kept.
 pub(super) fn remove_set_aside(disk: &dyn Disk) -> Result<(), Error> {
     for name in disk.list()? {
-        if name.starts_with(SET_ASIDE_PREFIX) {
+        let was = name.strip_prefix(SET_ASIDE_PREFIX);
+        if was.is_some_and(|was| was == mark::NAME || Segment::number_of(was).is_some()) {
             disk.remove(&name)?;
         }
     }
