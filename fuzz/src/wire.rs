@@ -61,6 +61,7 @@ fn hello() -> ServerMessage {
         warrant: None,
         revoked: Vec::new(),
         node: None,
+        pieces: false,
     })
 }
 

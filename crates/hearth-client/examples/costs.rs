@@ -56,6 +56,7 @@ fn connected(config: Config) -> (Client, Socket) {
         warrant: None,
         revoked: Vec::new(),
         node: None,
+        pieces: false,
     };
     client.receive(socket, &ServerMessage::Hello(hello).encode());
     (client, socket)
@@ -84,6 +85,9 @@ fn write(run_edits: usize, queued: u64) -> f64 {
         }
         while let Some(Output::Send { message, .. }) = client.poll_output(true) {
             std::hint::black_box(message.encode());
+            if let ClientMessage::Ping(beat) = &message {
+                client.receive(socket, &ServerMessage::Pong(beat.clone()).encode());
+            }
             let ClientMessage::Submit(submit) = message else {
                 continue;
             };

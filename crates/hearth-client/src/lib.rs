@@ -57,6 +57,7 @@ pub mod peer;
 pub mod replay;
 mod session;
 mod signers;
+mod uplink;
 mod view;
 
 pub use self::client::Client;
@@ -64,6 +65,9 @@ pub use self::config::Config;
 pub use self::event::{Applied, Event, Reload};
 pub use self::follow::{Following, Start, Status, Window};
 pub use self::link::{Output, Socket};
-pub use self::net::{Address, Connection, Dial, Network, Stream, Tcp, Watched, WebSocket, now_ms};
+pub use self::net::{
+    Address, Connection, Dial, Network, Stream, Tcp, Watched, WebSocket, addresses_of,
+    first_to_answer, now_ms,
+};
 pub use self::outbox::{Queued, Writing};
 pub use self::view::View;

@@ -107,6 +107,8 @@ struct Current {
     pinged_ms: Option<u64>,
     /// The last progress, or the moment that progress fell due if that is later.
     stalled_ms: u64,
+    /// When bytes that were sent by then last arrived. What is awaited may have been behind them.
+    leaving_ms: u64,
     /// Whether the server has got anything done.
     proven: bool,
     /// Whether it sent something wrong.
@@ -231,6 +233,7 @@ impl Link {
             quiet_ms: now_ms,
             pinged_ms: None,
             stalled_ms: now_ms,
+            leaving_ms: now_ms,
             proven: false,
             faulty: false,
             cut_off: false,
@@ -285,6 +288,13 @@ impl Link {
             } else {
                 self.strikes.min(STRIKES_WORKING)
             };
+        }
+    }
+
+    /// What was sent until `sent_ms` has reached the server in use.
+    pub(crate) fn arrived(&mut self, now_ms: u64, sent_ms: u64) {
+        if let Some(current) = self.current.as_mut().filter(|it| sent_ms <= it.stalled_ms) {
+            current.leaving_ms = now_ms;
         }
     }
 
@@ -388,7 +398,8 @@ impl Link {
         // A new connection to the only server would get no more done than this one.
         let stalled_ms = (current.owed >= Owed::Progress && self.servers > 1).then(|| {
             let hunting = self.strikes > 0 && !current.proven && current.owed == Owed::Majority;
-            current.stalled_ms + patience(if hunting { STALL_AGAIN_MS } else { STALL_MS })
+            current.stalled_ms.max(current.leaving_ms)
+                + patience(if hunting { STALL_AGAIN_MS } else { STALL_MS })
         });
         let all = [silent_ms, faulty_ms, stalled_ms].into_iter().flatten();
         all.min().unwrap_or(u64::MAX)

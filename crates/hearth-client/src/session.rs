@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use crate::link::Link;
 use crate::outbox::Outbox;
 use crate::signers::Signers;
+use crate::uplink::Uplink;
 use crate::{Config, Event};
 
 /// How long a call may go unanswered.
@@ -31,8 +32,8 @@ pub(crate) struct Session {
     pub(crate) hello: Option<Hello>,
     pub(crate) link: Link,
     pub(crate) outbox: Outbox,
-    /// Messages for the server in use.
-    pub(crate) messages: VecDeque<ClientMessage>,
+    /// What goes to the server in use.
+    pub(crate) uplink: Uplink,
     pub(crate) events: VecDeque<Event>,
     /// Unanswered calls by token, so oldest first, each with the time that it fails.
     pub(crate) calls: BTreeMap<u64, (u64, Asker)>,
@@ -51,7 +52,7 @@ impl Session {
             hello: None,
             link: Link::new(servers, config.first_server.unwrap_or(drawn)),
             outbox: Outbox::new(config),
-            messages: VecDeque::new(),
+            uplink: Uplink::new(false),
             events: VecDeque::new(),
             calls: BTreeMap::new(),
             rng,
@@ -73,7 +74,7 @@ impl Session {
     /// Sends a message, if there is a connection.
     pub(crate) fn send(&mut self, message: ClientMessage) {
         if self.hello.is_some() {
-            self.messages.push_back(message);
+            self.uplink.queue(message);
         }
     }
 
@@ -108,7 +109,7 @@ impl Session {
 
     /// Starts on a new connection, or on none.
     pub(crate) fn switch(&mut self, hello: Option<Hello>) {
-        self.messages.clear();
+        self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
         match &hello {
             Some(hello) => {
                 self.host = Some(hello.host);

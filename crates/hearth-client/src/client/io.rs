@@ -33,15 +33,13 @@ impl Client {
         self.session.events.pop_front()
     }
 
-    /// The next thing to do with the sockets. Runs are sealed only if the socket `has_room`.
+    /// The next thing to do with the sockets. Runs are sealed only if the socket `has_room`, and
+    /// only as fast as the server's pongs show that they arrive.
     pub fn poll_output(&mut self, has_room: bool) -> Option<Output> {
         self.expire();
         let session = &mut self.session;
         if let Some(socket) = session.link.socket() {
-            let message = session.messages.pop_front().or_else(|| {
-                let submit = has_room.then(|| session.outbox.poll_submit(session.now_ms));
-                submit.flatten().map(ClientMessage::Submit)
-            });
+            let message = (session.uplink).poll(session.now_ms, has_room, &mut session.outbox);
             if let Some(message) = message {
                 return Some(Output::Send { socket, message });
             }
@@ -52,7 +50,7 @@ impl Client {
             (0, 0) if self.watches => Owed::Watch,
             (0, 0) => Owed::Nothing,
         };
-        let owed = owed.max(session.outbox.owed());
+        let owed = owed.max(session.uplink.owed(&session.outbox));
         session.link.watch(session.now_ms, owed, &mut session.rng);
         session.link.poll_output()
     }
@@ -192,7 +190,12 @@ impl Client {
             }
             ServerMessage::Reply(response) => self.reply(response.token, response.reply),
             ServerMessage::Servers(servers) => self.directions = Some(Box::new(servers)),
-            ServerMessage::Pong(_) => session.link.ponged(session.now_ms),
+            ServerMessage::Pong(beat) => {
+                if let Some(sent_ms) = session.uplink.ponged(session.now_ms, beat.token) {
+                    session.link.arrived(session.now_ms, sent_ms);
+                }
+                session.link.ponged(session.now_ms);
+            }
             ServerMessage::CutOff(_) => session.link.cut_off(),
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}

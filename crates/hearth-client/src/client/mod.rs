@@ -6,10 +6,9 @@ mod peer;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::wire::call::Body;
-use hearth_core::wire::{Call, ClientMessage, Hold, Submission, Supply};
+use hearth_core::wire::{Call, ClientMessage, Hold, Submission};
 use hearth_core::{
     Blob, ChannelNo, Device, Did, EditId, GroupId, Invalid, Nonce, PageKey, PostUri, PublicKey,
-    limits,
 };
 use rand::Rng;
 
@@ -17,9 +16,6 @@ use crate::follow::Follower;
 use crate::link::Owed;
 use crate::session::Session;
 use crate::{Config, Following, Queued, Status, View, Window, Writing};
-
-/// What a body costs in a `#supply` beyond its bytes, at most.
-const BODY_WRAPPING_BYTES: usize = 256;
 
 /// One connection's worth of client: an outbox, followers and calls. It has no socket and no clock.
 /// Everything works offline, and catches up when there is a connection.
@@ -273,13 +269,10 @@ impl Client {
     }
 
     /// Answers a [`Want`](crate::Event::Want), with as many of the bodies as fit in a message.
-    pub fn supply(&mut self, token: u64, mut bodies: Vec<Body>) {
-        let mut bytes = BODY_WRAPPING_BYTES;
-        bodies.retain(|body| {
-            bytes += body.bytes.len() + BODY_WRAPPING_BYTES;
-            bytes <= limits::CLIENT_MESSAGE_BYTES
-        });
-        (self.session).send(ClientMessage::Supply(Supply { token, bodies }));
+    pub fn supply(&mut self, token: u64, bodies: Vec<Body>) {
+        if self.is_connected() {
+            self.session.outbox.supply(token, bodies);
+        }
     }
 
     fn nonce(&mut self, writing: &Writing) -> Nonce {

@@ -4,12 +4,14 @@ mod address;
 mod connection;
 mod network;
 pub(crate) mod peer;
+mod race;
 
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::address::Address;
 pub use self::connection::Connection;
 pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
+pub use self::race::{addresses_of, first_to_answer};
 
 /// Milliseconds on a clock that never falls and counts time asleep, so that a laptop's views are
 /// stale when it wakes.

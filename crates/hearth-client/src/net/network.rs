@@ -15,7 +15,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
-use super::Address;
+use super::{Address, addresses_of, first_to_answer};
 
 /// The most servers that are learned from a host.
 const LEARNED: usize = 256;
@@ -29,6 +29,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub trait Dial: Send + Sync {
     /// Connects to `address`.
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+
+    /// The addresses to dial for `address`, best first. The first to complete its handshake is used.
+    fn resolve(&self, address: &Address) -> BoxFuture<'static, io::Result<Vec<Address>>> {
+        Box::pin(std::future::ready(Ok(vec![address.clone()])))
+    }
 }
 
 /// Plain TCP.
@@ -41,14 +46,8 @@ pub struct Tcp {
 impl Tcp {
     /// Connects to the first of the host's addresses that answers.
     pub async fn connect(self, address: &Address) -> io::Result<TcpStream> {
-        let mut result = Err(io::Error::other("the name has no address"));
-        for peer in tokio::net::lookup_host((&*address.host, address.port)).await? {
-            result = self.connect_to(peer).await;
-            if result.is_ok() {
-                break;
-            }
-        }
-        result
+        let peers = addresses_of((&*address.host, address.port)).await?;
+        first_to_answer(peers.into_iter().map(|peer| self.connect_to(peer))).await
     }
 
     async fn connect_to(self, peer: SocketAddr) -> io::Result<TcpStream> {
@@ -68,6 +67,15 @@ impl Dial for Tcp {
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let (tcp, address) = (*self, address.clone());
         Box::pin(async move { Ok(Box::new(tcp.connect(&address).await?) as _) })
+    }
+
+    fn resolve(&self, address: &Address) -> BoxFuture<'static, io::Result<Vec<Address>>> {
+        let name = (address.host.clone(), address.port);
+        Box::pin(async {
+            Ok(Vec::from_iter(
+                addresses_of(name).await?.into_iter().map(Into::into),
+            ))
+        })
     }
 }
 
@@ -146,12 +154,17 @@ impl Network {
 
     /// Opens a WebSocket to `address`.
     pub async fn open(&self, address: &Address) -> io::Result<WebSocket> {
+        let places = self.dialer.resolve(address).await?;
+        first_to_answer(places.into_iter().map(|place| self.open_at(address, place))).await
+    }
+
+    async fn open_at(&self, address: &Address, place: Address) -> io::Result<WebSocket> {
         static SYSTEM: LazyLock<TlsConnector> = LazyLock::new(|| {
             let mut roots = RootCertStore::empty();
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             connector(roots)
         });
-        let mut stream = self.dialer.dial(address).await?;
+        let mut stream = self.dialer.dial(&place).await?;
         if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
             let tls = self.tls.as_ref().map_or_else(|| &*SYSTEM, |(_, tls)| tls);

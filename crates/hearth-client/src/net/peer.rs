@@ -24,6 +24,7 @@ use tokio_rustls::rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::first_to_answer;
 use crate::peer::Line;
 
 /// How long one message may take to come or go.
@@ -73,26 +74,18 @@ impl Tls {
         })
     }
 
-    /// Connects to the first of `addresses` that accepts.
+    /// Connects to the first of `addresses` that completes a handshake.
     pub async fn dial(&self, addresses: Vec<SocketAddr>) -> io::Result<TlsLine> {
-        let mut failure = io::Error::other("the name has no address");
-        for address in addresses {
-            match timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await {
-                Ok(Ok(stream)) => {
-                    stream.set_nodelay(true)?;
-                    let stream = self.connector.connect(address.ip().into(), stream).await?;
-                    let secret =
-                        stream
-                            .get_ref()
-                            .1
-                            .export_keying_material([0; 32], EXPORTER_LABEL, None);
-                    return TlsLine::new(stream.into(), secret);
-                }
-                Ok(Err(error)) => failure = error,
-                Err(late) => failure = late.into(),
-            }
-        }
-        Err(failure)
+        first_to_answer(addresses.into_iter().map(|address| self.dial_one(address))).await
+    }
+
+    async fn dial_one(&self, address: SocketAddr) -> io::Result<TlsLine> {
+        let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
+        stream.set_nodelay(true)?;
+        let stream = self.connector.connect(address.ip().into(), stream).await?;
+        let (_, tls) = stream.get_ref();
+        let secret = tls.export_keying_material([0; 32], EXPORTER_LABEL, None);
+        TlsLine::new(stream.into(), secret)
     }
 
     /// Answers a connection.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use hearth_core::wire::{Answered, Outcome, Submit};
+use hearth_core::wire::{Answered, Outcome, Submission, Submit};
 use hearth_core::{Answer, EditId, Retry, Wait, limits};
 
 use super::edit::{State, Topic};
@@ -11,9 +11,10 @@ use super::lane::{Kind, LaneKey};
 use super::{LIVE_MS, Outbox, QueueId};
 use crate::Event;
 use crate::link::Owed;
+use crate::uplink::Urgency;
 
 /// A message takes no further run once it has this many bytes, so urgent ones never wait long.
-const MESSAGE_BYTES: usize = 64 << 10;
+pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
 /// How long a run may go unanswered. A working server answers sooner, even across a failover.
 const RESEND_MS: u64 = 60_000;
 /// The longest pause for an edit that waits for another, whose verdict may come by another way.
@@ -33,12 +34,18 @@ pub(super) struct Flight {
     backlog: bool,
 }
 
+/// The bytes of a run and its bodies.
+pub(crate) fn run_bytes(run: &Submission) -> usize {
+    run.run.len() + run.bodies.iter().map(|it| it.bytes.len()).sum::<usize>()
+}
+
 impl Outbox {
     /// A connection began. A live chain that has waited long becomes backlog, so that the member's
     /// next edit starts a new one.
     pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
         (self.offline_ms, self.credit) = (None, credit as usize);
         self.flights.clear();
+        self.supplies.clear();
         (self.unanswered, self.live_flights, self.cut_off) = ([0; 5], 0, false);
         let numbers: Vec<_> = self.lanes.keys().copied().collect();
         for number in numbers {
@@ -68,17 +75,22 @@ impl Outbox {
 
     pub(crate) fn disconnected(&mut self, now_ms: u64) {
         self.offline_ms.get_or_insert(now_ms);
+        self.supplies.clear();
     }
 
     pub(crate) fn set_credit(&mut self, credit: u32) {
         self.credit = credit as usize;
     }
 
-    pub(crate) fn owed(&self) -> Owed {
+    /// What the server owes, while `leaving_runs` live runs are sealed but not yet sent in full.
+    pub(crate) fn owed(&self, leaving_runs: usize) -> Owed {
+        let live = &self.ready[..Kind::Backlog as usize];
         if self.cut_off && self.pending > 0 {
             Owed::Majority
-        } else if self.live_flights > 0 {
+        } else if self.live_flights > leaving_runs {
             Owed::Progress
+        } else if leaving_runs > 0 || live.iter().any(|lanes| !lanes.is_empty()) {
+            Owed::Life
         } else if self.flights.is_empty() {
             Owed::Nothing
         } else {
@@ -118,17 +130,23 @@ impl Outbox {
         }
     }
 
-    /// The next runs to send: urgent kinds first, and within a kind each lane in turn.
+    /// The next runs of one urgency: its kinds in order, and within a kind each lane in turn. No
+    /// run is begun past `most_bytes`, and none is much longer unless one edit is.
     ///
     /// Every run costs a signature and every message a system call, on both sides. So a run is cut
     /// short only to fill plenty of room, and backlog waits for plenty before it begins a message.
-    pub(crate) fn poll_submit(&mut self, now_ms: u64) -> Option<Submit> {
+    pub(crate) fn poll_submit(
+        &mut self,
+        now_ms: u64,
+        urgency: Urgency,
+        most_bytes: usize,
+    ) -> Option<Submit> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
-        for kind in Kind::ALL {
+        for kind in Kind::ALL.into_iter().filter(|it| it.urgency() == urgency) {
             if kind == Kind::Backlog && !self.room(kind).1 {
                 break;
             }
-            while bytes < MESSAGE_BYTES
+            while bytes < MESSAGE_BYTES.min(most_bytes)
                 && let Some(number) = self.ready[kind as usize].pop_front()
             {
                 let (room, plenty) = self.room(kind);
@@ -146,9 +164,8 @@ impl Outbox {
                     continue;
                 }
                 self.serial += 1;
-                let (run, ordinals) = lane.seal(kind, self.serial, waiting.min(room));
-                bytes += run.run.len();
-                bytes += run.bodies.iter().map(|it| it.bytes.len()).sum::<usize>();
+                let (run, ordinals) = lane.seal(kind, self.serial, waiting.min(room), most_bytes);
+                bytes += run_bytes(&run);
                 self.live_flights += usize::from(!run.backlog);
                 self.unanswered[kind as usize] += ordinals.len();
                 self.sent += ordinals.len() as u64;

@@ -7,6 +7,7 @@ use hearth_core::wire::{AttachedBody, Submission};
 use hearth_core::{Action, Blob, Class, Device, Did, Edit, EditId, GroupId, PublicKey, limits};
 
 use super::edit::{Pending, State, Topic};
+use crate::uplink::Urgency;
 
 /// A run stops growing at this many bytes of edits, well within [`limits::RUN_BYTES`].
 const RUN_EDIT_BYTES: usize = limits::RUN_BYTES / 2;
@@ -34,6 +35,14 @@ impl Kind {
         Self::Hurried,
         Self::Backlog,
     ];
+
+    pub(super) fn urgency(self) -> Urgency {
+        match self {
+            Self::Withdrawal | Self::Moderation => Urgency::Urgent,
+            Self::Live | Self::Hurried => Urgency::Live,
+            Self::Backlog => Urgency::Bulk,
+        }
+    }
 
     pub(super) fn of(class: Class, backlog: bool) -> Self {
         match class {
@@ -240,12 +249,13 @@ impl Lane {
     }
 
     /// Seals the next ready edits of a queue that [has some](Queue::sendable). Returns their
-    /// ordinals too.
+    /// ordinals too. The first goes even if it is longer than `max_bytes`.
     pub(super) fn seal(
         &mut self,
         kind: Kind,
         token: u64,
         max_edits: usize,
+        max_bytes: usize,
     ) -> (Submission, Range<usize>) {
         let queue = &mut self.queues[kind as usize];
         let (places, run) = match &self.sealer {
@@ -255,12 +265,14 @@ impl Lane {
                 let founds = queue.edits[first].topic == Topic::Founding;
                 let (mut edit_bytes, mut body_bytes) = (0, 0);
                 let fits = |edit: &&Pending| {
+                    let is_first = edit_bytes == 0;
                     edit_bytes += edit.draft.bytes.len();
                     body_bytes += edit.body_bytes();
                     edit.state == State::Ready
                         && founds == (edit.topic == Topic::Founding)
                         && edit_bytes <= RUN_EDIT_BYTES
                         && body_bytes <= RUN_BODY_BYTES
+                        && (is_first || edit_bytes + body_bytes <= max_bytes)
                 };
                 let edits = queue.edits.range(first..).take(max_edits);
                 let places = first..first + edits.take_while(fits).count();

@@ -8,10 +8,11 @@
 mod edit;
 mod flight;
 mod lane;
+mod supplies;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hearth_core::wire::Submission;
+use hearth_core::wire::{Submission, Supply};
 use hearth_core::{
     Action, Device, Did, Draft, Edit, EditId, GroupId, Invalid, Nonce, PostUri, PublicKey, Run,
     cbor, limits,
@@ -20,7 +21,9 @@ use hearth_core::{
 use self::edit::{Pending, State, Topic, subject};
 pub use self::edit::{Queued, Writing};
 use self::flight::Flight;
+pub(crate) use self::flight::{MESSAGE_BYTES, run_bytes};
 use self::lane::{Kind, Lane, LaneKey, Sealer};
+pub(crate) use self::supplies::supply_bytes;
 use crate::Config;
 
 /// An edit that has waited this long is no longer live, nor a client without a connection online.
@@ -54,6 +57,8 @@ pub(crate) struct Outbox {
     retracting: BTreeSet<u64>,
     /// The subjects of the posts whose bodies are yet to be dropped.
     erasing: BTreeMap<(GroupId, Did), BTreeSet<u64>>,
+    /// Answers to the server in use, oldest first.
+    supplies: VecDeque<Supply>,
     /// Whether the server's last word was that it has no majority, or it let a run time out.
     cut_off: bool,
     /// When the connection was lost; `None` while there is one.
@@ -217,6 +222,7 @@ impl Outbox {
     /// Drops every queued body of a post, before anything more is sent. Retractions come by the
     /// thousand, so they share one [sweep](Outbox::sweep).
     pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
+        self.withhold(uri);
         if self.pending > 0 {
             let posts = self.erasing.entry((group, uri.owner)).or_default();
             posts.insert(subject((&uri.owner, &uri.post)));

@@ -9,5 +9,6 @@ mod outbox;
 mod random;
 mod replay;
 mod sockets;
+mod uplink;
 mod views;
 mod world;

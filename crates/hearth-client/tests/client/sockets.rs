@@ -2,12 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
-use hearth_client::{Address, Config, Connection, Dial, Network, Stream};
+use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp};
 use tokio::io::{DuplexStream, duplex};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::timeout;
 use tokio_websockets::{Message, ServerBuilder};
 
 /// Hands the far end of each stream to the test.
@@ -46,4 +49,35 @@ async fn a_server_that_pings_and_never_reads_is_left_before_pongs_pile_up() {
         unread += 1;
         assert!(unread < 2_000);
     }
+}
+
+/// One name for these addresses, over real TCP.
+struct Name(Vec<Address>);
+
+impl Dial for Name {
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        Tcp::default().dial(address)
+    }
+
+    fn resolve(&self, _: &Address) -> BoxFuture<'static, io::Result<Vec<Address>>> {
+        Box::pin(std::future::ready(Ok(self.0.clone())))
+    }
+}
+
+#[tokio::test]
+async fn a_silent_address_of_a_name_does_not_hide_the_others() {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // The kernel accepts for a frozen server, which then says nothing.
+    let (frozen, working) = (bind().await, bind().await);
+    let addresses = [&frozen, &working].map(|it| it.local_addr().unwrap().into());
+    tokio::spawn(async move {
+        let (stream, _) = working.accept().await.unwrap();
+        let (_, mut server) = ServerBuilder::new().accept(stream).await.unwrap();
+        server.send(Message::text("here")).await.unwrap();
+    });
+    let network = Network::new(Vec::new()).with_dialer(Arc::new(Name(addresses.into())));
+    let name = "ws://hearth.test:7700".parse().unwrap();
+    let opened = timeout(Duration::from_secs(60), network.open(&name)).await;
+    let greeting = opened.unwrap().unwrap().next().await.unwrap().unwrap();
+    assert_eq!(greeting.as_text(), Some("here"));
 }

@@ -25,7 +25,9 @@ pub(crate) enum Health {
 struct Line {
     server: usize,
     greeted: bool,
-    inbox: VecDeque<ClientMessage>,
+    /// Each message with the time that it arrives, in microseconds.
+    inbox: VecDeque<(u64, ClientMessage)>,
+    pieces: Vec<u8>,
     /// What is followed; `after` is the cursor.
     follow: Option<Follow>,
     /// The number of the last checkpoint sent.
@@ -43,9 +45,15 @@ pub(crate) struct World {
     pub(crate) credit: u32,
     /// How long a message takes to reach the client.
     pub(crate) delay_ms: u64,
+    /// What the client's uplink carries in a second. Its buffers have no bound.
+    pub(crate) uplink_bytes_s: Option<u64>,
+    /// When it has carried all that it was given, in microseconds.
+    uplink_free_us: u64,
+    /// Whether servers take `#piece`.
+    pub(crate) pieces: bool,
     pub(crate) meddler: Meddler,
     pub(crate) events: Vec<Event>,
-    /// All that the client has sent.
+    /// All that the client has sent. A message in pieces is here once, and whole.
     pub(crate) sent: Vec<ClientMessage>,
     pub(crate) dials: usize,
     lines: BTreeMap<Socket, Line>,
@@ -72,6 +80,9 @@ impl World {
             health: [Health::Up; 3],
             credit: 1000,
             delay_ms: 1,
+            uplink_bytes_s: None,
+            uplink_free_us: 0,
+            pieces: true,
             meddler: Box::new(|_| true),
             events: Vec::new(),
             sent: Vec::new(),
@@ -220,7 +231,15 @@ impl World {
     fn step(&mut self, limit_ms: u64) {
         self.exchange();
         let arrival_ms = self.on_the_way.front().map(|(at_ms, ..)| *at_ms);
-        let due = [arrival_ms, self.client.deadline_ms(), Some(limit_ms)];
+        let arrivals_us = self.lines.values().filter_map(|line| line.inbox.front());
+        let upward_ms = arrivals_us.map(|(at_us, _)| at_us.div_ceil(1000));
+        let upward_ms = upward_ms.filter(|at_ms| *at_ms > self.now_ms).min();
+        let due = [
+            arrival_ms,
+            upward_ms,
+            self.client.deadline_ms(),
+            Some(limit_ms),
+        ];
         let due_ms = due.into_iter().flatten().min().unwrap();
         self.now_ms = due_ms.max(self.now_ms + 1);
         self.client.set_time(self.now_ms);
@@ -243,18 +262,14 @@ impl World {
                         server,
                         greeted: false,
                         inbox: VecDeque::new(),
+                        pieces: Vec::new(),
                         follow: None,
                         checkpoint: 0,
                     };
                     self.lines.insert(socket, line);
                     self.dials += 1;
                 }
-                Output::Send { socket, message } => {
-                    assert!(message.encode().len() <= limits::CLIENT_MESSAGE_BYTES);
-                    self.sent.push(message.clone());
-                    let line = self.lines.get_mut(&socket).into_iter();
-                    line.for_each(|line| line.inbox.push_back(message.clone()));
-                }
+                Output::Send { socket, message } => self.carry(socket, message),
                 Output::Close { socket } => drop(self.lines.remove(&socket)),
             }
         }
@@ -276,6 +291,28 @@ impl World {
         (self.events).extend(std::iter::from_fn(|| self.client.poll_event()));
     }
 
+    fn carry(&mut self, socket: Socket, mut message: ClientMessage) {
+        let bytes = message.encode().len();
+        assert!(bytes <= limits::CLIENT_MESSAGE_BYTES);
+        let takes_us = self.uplink_bytes_s.map(|it| bytes as u64 * 1_000_000 / it);
+        self.uplink_free_us = self.uplink_free_us.max(self.now_ms * 1000) + takes_us.unwrap_or(0);
+        let mut line = self.lines.get_mut(&socket);
+        if let (ClientMessage::Piece(piece), Some(line)) = (&message, &mut line) {
+            assert!(self.pieces);
+            line.pieces.extend_from_slice(&piece.bytes);
+            if !piece.last {
+                return;
+            }
+            let whole = std::mem::take(&mut line.pieces);
+            assert!(whole.len() <= limits::CLIENT_MESSAGE_BYTES);
+            message = ClientMessage::decode(&whole).unwrap().unwrap();
+        }
+        self.sent.push(message.clone());
+        if let Some(line) = line {
+            line.inbox.push_back((self.uplink_free_us, message));
+        }
+    }
+
     fn serve(&mut self, line: &mut Line, health: Health) -> Vec<ServerMessage> {
         let (host, credit, mut said) = (&mut self.host, self.credit, Vec::new());
         if !std::mem::replace(&mut line.greeted, true) {
@@ -288,6 +325,7 @@ impl World {
                 warrant: None,
                 revoked: Vec::new(),
                 node: None,
+                pieces: self.pieces,
             }));
         }
         let retry = |why| {
@@ -298,7 +336,8 @@ impl World {
                 edit,
             })
         };
-        for message in line.inbox.drain(..) {
+        let now_us = self.now_ms * 1000;
+        while let Some((_, message)) = line.inbox.pop_front_if(|(at_us, _)| *at_us <= now_us) {
             match message {
                 ClientMessage::Submit(submit) => {
                     let runs = submit.runs.iter().map(|run| Answered {

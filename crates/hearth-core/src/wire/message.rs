@@ -77,6 +77,8 @@ messages! {
         Supply(Supply) = "#supply",
         /// Asks for a `#pong`, to tell a silent server from a slow group.
         Ping(Beat) = "#ping",
+        /// The next bytes of a long message. Whole messages may come between its pieces.
+        Piece(Piece) = "#piece",
         /// Shows the operator's pass. The sender is a relay or a node, which has checked the passes
         /// that it sends from then on.
         Vouch(Box<Pass>) = "#vouch",
@@ -147,6 +149,9 @@ pub struct Hello {
     /// The server's number in its cluster, if it is a node.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub node: Option<u16>,
+    /// Whether the server takes `#piece`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pieces: bool,
 }
 
 impl Hello {
@@ -342,6 +347,16 @@ pub struct Supply {
     pub token: u64,
     /// The bodies.
     pub bodies: Vec<Body>,
+}
+
+/// Part of an encoded message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The bytes that follow those of the piece before.
+    pub bytes: Blob,
+    /// Whether the message is now whole. It counts as sent at this point.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub last: bool,
 }
 
 /// Where a host's nodes take clients.

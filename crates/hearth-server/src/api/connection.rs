@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
+use super::pieces::Pieces;
 use super::places::Place;
 use super::plain::Plain;
 use super::{Outgoing, Part, Service};
@@ -57,6 +58,7 @@ struct Connection<S> {
     parts: Vec<Box<dyn Part>>,
     /// Absent on a link between nodes.
     place: Option<Arc<Place>>,
+    pieces: Pieces,
     unsent_pongs: usize,
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
@@ -73,6 +75,7 @@ where
         socket: ServerBuilder::new().limits(limits).serve(stream),
         parts: service.parts(),
         place,
+        pieces: Pieces::default(),
         unsent_pongs: 0,
         silences: 0,
         is_placed: false,
@@ -175,10 +178,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             } else if message.is_close() {
                 self.parts.clear();
             } else if message.is_binary() {
+                let read = self.pieces.read(message.as_payload());
                 if let Some(place) = &self.place {
-                    place.meter.finish(message.as_payload().len(), cx.waker());
+                    let size_bytes = message.as_payload().len();
+                    (place.meter).finish(size_bytes, self.pieces.held_bytes(), cx.waker());
                 }
-                match ClientMessage::decode(message.as_payload()) {
+                match read {
                     Ok(Some(message)) => self.receive(message)?,
                     Ok(None) => {}
                     Err(invalid) => return Err(End::Refused(invalid.into())),

@@ -93,6 +93,8 @@ pub(super) struct Meter {
 struct Reading {
     bytes: usize,
     last_read_bytes: usize,
+    /// What has come in pieces of another message.
+    pieces_bytes: usize,
     ticket: Option<u64>,
 }
 
@@ -113,14 +115,15 @@ impl Meter {
     }
 
     /// A message of this size is whole. What is left belongs to the next, and came with the last
-    /// read, so headers and the like do not add up.
-    pub(super) fn finish(&self, size_bytes: usize, waker: &Waker) {
+    /// read, so headers and the like do not add up. A message that comes in pieces keeps its ticket.
+    pub(super) fn finish(&self, size_bytes: usize, pieces_bytes: usize, waker: &Waker) {
         let reading = &mut *self.reading.lock();
         reading.bytes = reading
             .bytes
             .saturating_sub(size_bytes)
             .min(reading.last_read_bytes);
-        if let Some(ticket) = reading.ticket.take() {
+        reading.pieces_bytes = pieces_bytes;
+        if let Some(ticket) = reading.ticket.take_if(|_| pieces_bytes <= FREE_BYTES) {
             self.intake.release(ticket);
         }
         self.book(reading, waker);
@@ -128,13 +131,14 @@ impl Meter {
 
     /// A request has been answered.
     pub(super) fn clear(&self) {
-        self.finish(usize::MAX, Waker::noop());
+        self.finish(usize::MAX, 0, Waker::noop());
     }
 
     fn book(&self, reading: &mut Reading, waker: &Waker) {
-        if reading.bytes > FREE_BYTES {
+        let bytes = reading.bytes + reading.pieces_bytes;
+        if bytes > FREE_BYTES {
             let holder = Holder {
-                bytes: reading.bytes,
+                bytes,
                 is_evicted: self.is_evicted.clone(),
                 waker: waker.clone(),
             };

@@ -7,6 +7,7 @@ mod connection;
 mod intake;
 mod listener;
 mod outgoing;
+mod pieces;
 mod places;
 mod plain;
 pub mod xrpc;

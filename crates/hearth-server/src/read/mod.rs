@@ -72,6 +72,7 @@ impl Reads {
             warrant: self.passes.warrant(),
             revoked: self.passes.revoked(),
             node: None,
+            pieces: true,
         }
     }
 

@@ -58,6 +58,7 @@ impl Front {
             warrant: None,
             revoked: Vec::new(),
             node: None,
+            pieces: false,
         };
         Self {
             node,

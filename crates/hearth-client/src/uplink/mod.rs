@@ -1,0 +1,216 @@
+//! What is sent next, and when.
+//!
+//! Nothing can overtake what a socket has taken. So the queue stands here, where the most urgent
+//! message goes first, and the socket gets only a [window](Window) of bytes. A message that would
+//! fill much of that goes in pieces, and more urgent ones pass between them.
+
+mod window;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hearth_core::wire::{ClientMessage, Piece};
+use hearth_core::{Blob, limits};
+
+use self::window::Window;
+use crate::link::Owed;
+use crate::outbox::{MESSAGE_BYTES, Outbox};
+
+/// The kinds of message, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// Retractions, revocations and moderation.
+    Urgent,
+    /// Follows, probes, calls and offers.
+    Control,
+    /// Edits that a member waits for.
+    Live,
+    /// Backlog, and bodies that the server has asked for.
+    Bulk,
+}
+
+/// What is left of a message that goes in pieces.
+struct Long {
+    urgency: Urgency,
+    rest: Bytes,
+    /// How many of its runs a member waits for.
+    live_runs: usize,
+}
+
+/// The sending side of one connection.
+pub(crate) struct Uplink {
+    window: Window,
+    /// Whether the server takes `#piece`.
+    cuts: bool,
+    /// Control messages that wait for room.
+    control: VecDeque<ClientMessage>,
+    /// Only the first is under way. No message passes one that is at least as urgent.
+    long: VecDeque<Long>,
+    /// What is counted already, and goes next.
+    due: VecDeque<ClientMessage>,
+    /// What each urgency above bulk has sent since the window was last open. Each may send one stretch.
+    overdrawn_bytes: [usize; 3],
+    /// Whether bodies come before backlog next time. They take turns.
+    supplies_first: bool,
+}
+
+impl Uplink {
+    pub(crate) fn new(cuts: bool) -> Self {
+        Self {
+            window: Window::new(),
+            cuts,
+            control: VecDeque::new(),
+            long: VecDeque::new(),
+            due: VecDeque::new(),
+            overdrawn_bytes: [0; 3],
+            supplies_first: true,
+        }
+    }
+
+    pub(crate) fn queue(&mut self, message: ClientMessage) {
+        self.control.push_back(message);
+    }
+
+    /// Returns the time up to which all that was sent has arrived, if the pong shows that.
+    pub(crate) fn ponged(&mut self, now_ms: u64, token: u64) -> Option<u64> {
+        self.window.ponged(now_ms, token)
+    }
+
+    /// What the server owes for edits. It cannot answer those that have yet to reach it.
+    pub(crate) fn owed(&self, outbox: &Outbox) -> Owed {
+        let owed = outbox.owed(self.long.iter().map(|long| long.live_runs).sum());
+        match self.window.is_waiting() {
+            true => owed.max(Owed::Backlog),
+            false => owed,
+        }
+    }
+
+    /// The next message. Only control messages go to a socket that has no room.
+    pub(crate) fn poll(
+        &mut self,
+        now_ms: u64,
+        has_room: bool,
+        outbox: &mut Outbox,
+    ) -> Option<ClientMessage> {
+        while self.due.is_empty() {
+            let is_open = self.window.is_open(now_ms);
+            if is_open {
+                self.overdrawn_bytes = [0; 3];
+            }
+            let (urgency, bytes, message) = match self.choose(now_ms, is_open, has_room, outbox) {
+                Some((urgency, message)) => {
+                    let bytes = size_bytes(&message);
+                    if self.is_long(urgency, bytes) {
+                        self.long.push_back(Long::new(urgency, &message));
+                        continue;
+                    }
+                    (urgency, bytes, message)
+                }
+                None => self.cut(is_open, has_room)?,
+            };
+            if let Some(overdrawn_bytes) = self.overdrawn_bytes.get_mut(urgency as usize) {
+                *overdrawn_bytes += bytes;
+            }
+            let marks = self.window.sent(now_ms, bytes);
+            let [before, after] = marks.map(|mark| mark.map(ClientMessage::Ping));
+            if after.is_none() {
+                return Some(message);
+            }
+            (self.due).extend([before, Some(message), after].into_iter().flatten());
+        }
+        self.due.pop_front()
+    }
+
+    fn may_send(&self, urgency: Urgency, is_open: bool) -> bool {
+        let overdrawn = self.overdrawn_bytes.get(urgency as usize);
+        is_open || overdrawn.is_some_and(|bytes| *bytes < self.window.stretch_bytes())
+    }
+
+    /// A new message, if one may go. Control comes first while there is room for it, as a `#seen`
+    /// must reach a host that has lost entries before any write does.
+    fn choose(
+        &mut self,
+        now_ms: u64,
+        is_open: bool,
+        has_room: bool,
+        outbox: &mut Outbox,
+    ) -> Option<(Urgency, ClientMessage)> {
+        use Urgency::{Bulk, Control, Live, Urgent};
+        [Control, Urgent, Live, Bulk]
+            .into_iter()
+            .find_map(|urgency| {
+                let is_behind = self.long.iter().any(|long| long.urgency <= urgency);
+                if is_behind || !self.may_send(urgency, is_open) || !has_room && urgency != Control
+                {
+                    return None;
+                }
+                // Every run costs a signature, so runs stay long where pieces can be passed.
+                let most_bytes = match self.cuts && urgency != Urgent {
+                    true => self.window.bytes().max(MESSAGE_BYTES),
+                    false => self.window.stretch_bytes(),
+                };
+                let submit = |outbox: &mut Outbox| {
+                    let submit = outbox.poll_submit(now_ms, urgency, most_bytes);
+                    submit.map(ClientMessage::Submit)
+                };
+                let supply = |outbox: &mut Outbox| outbox.poll_supply().map(ClientMessage::Supply);
+                let message = match urgency {
+                    Control => self.control.pop_front(),
+                    Urgent | Live => submit(outbox),
+                    Bulk if self.supplies_first => supply(outbox).or_else(|| submit(outbox)),
+                    Bulk => submit(outbox).or_else(|| supply(outbox)),
+                }?;
+                if urgency == Bulk {
+                    self.supplies_first = matches!(message, ClientMessage::Submit(_));
+                }
+                Some((urgency, message))
+            })
+    }
+
+    /// An urgent message is sealed to fit a stretch, and must not wait for another's last piece
+    /// because of one long edit.
+    fn is_long(&self, urgency: Urgency, bytes: usize) -> bool {
+        let slack_bytes = usize::from(urgency == Urgency::Urgent) * limits::EDIT_BYTES;
+        self.cuts && bytes > 2 * self.window.stretch_bytes() + slack_bytes
+    }
+
+    /// The next piece, which is as urgent as whatever waits behind it.
+    fn cut(&mut self, is_open: bool, has_room: bool) -> Option<(Urgency, usize, ClientMessage)> {
+        let urgency = self.long.iter().map(|long| long.urgency).min()?;
+        if !has_room || !self.may_send(urgency, is_open) {
+            return None;
+        }
+        let rest = &mut self.long.front_mut()?.rest;
+        let size_bytes = rest.len().min(self.window.stretch_bytes());
+        let size_bytes = size_bytes.min(limits::CLIENT_MESSAGE_BYTES / 2);
+        let (bytes, last) = (Blob(rest.split_to(size_bytes)), rest.is_empty());
+        if last {
+            self.long.pop_front();
+        }
+        let piece = ClientMessage::Piece(Piece { bytes, last });
+        Some((urgency, size_bytes, piece))
+    }
+}
+
+impl Long {
+    fn new(urgency: Urgency, message: &ClientMessage) -> Self {
+        let live_runs = match message {
+            ClientMessage::Submit(submit) => submit.runs.iter().filter(|run| !run.backlog).count(),
+            _ => 0,
+        };
+        Self {
+            urgency,
+            rest: message.encode().into(),
+            live_runs,
+        }
+    }
+}
+
+/// About how long a message is. The long kinds are not encoded to find out.
+fn size_bytes(message: &ClientMessage) -> usize {
+    match message {
+        ClientMessage::Submit(submit) => submit.runs.iter().map(crate::outbox::run_bytes).sum(),
+        ClientMessage::Supply(supply) => crate::outbox::supply_bytes(&supply.bodies),
+        other => other.encode().len(),
+    }
+}
