@@ -6,9 +6,10 @@
 use std::convert::Infallible;
 
 use hearth_core::rules::{
-    Author, Barred, Decided, Ledger, MemoryLedger, RULES_VERSION, Terms, Tombstone, Upgrades, admit,
+    Author, Barred, Decided, Ledger, MemoKey, MemoryLedger, RULES_VERSION, Terms, Tombstone,
+    Upgrades, admit,
 };
-use hearth_core::{Answer, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
+use hearth_core::{Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
 use super::Failure;
 
@@ -90,6 +91,10 @@ impl Ledger for Rules {
         self.tables.tombstone(did, barred)
     }
 
+    fn memo(&mut self, key: MemoKey) -> Result<Option<Blob>, Infallible> {
+        self.tables.memo(key)
+    }
+
     fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Infallible> {
         if let PageKey::Timeline(..) = key {
             self.discarded = Page::empty(key);
@@ -104,6 +109,14 @@ impl Ledger for Rules {
 
     fn put_decided(&mut self, id: EditId, decided: Decided) {
         self.tables.put_decided(id, decided);
+    }
+
+    fn overrule(&mut self, id: EditId, decided: Decided) {
+        self.tables.overrule(id, decided);
+    }
+
+    fn put_memo(&mut self, key: MemoKey, row: Blob) {
+        self.tables.put_memo(key, row);
     }
 
     fn put_author(&mut self, did: Did, author: Author) {

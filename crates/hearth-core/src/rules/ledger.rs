@@ -1,15 +1,16 @@
 //! The state of one group, as the rules see it.
 //!
-//! Beside its pages, a group has three look-up tables that only replicas hold: verdicts, authors
-//! and tombstones. They are replicated like the pages, but they also record rejections, so they
+//! Beside its pages, a group has four look-up tables that only replicas hold: verdicts, authors,
+//! tombstones and memos. They are replicated like the pages, but they also record rejections, so they
 //! are not a function of the log and lie outside the state's root.
 
 use serde::{Deserialize, Serialize};
 
+use super::MemoKey;
 use super::spans::Spans;
 use crate::{
-    ChannelNo, Did, EditId, Entry, MemberNo, Page, PageKey, PostAt, PublicKey, Rejection, Seq,
-    Verdict, limits,
+    Blob, ChannelNo, Did, EditId, Entry, MemberNo, Page, PageKey, PostAt, PublicKey, Rejection,
+    Seq, Verdict, limits,
 };
 
 /// Storage for one group. Reads take `&mut self` so that they may fill a cache.
@@ -31,6 +32,8 @@ pub trait Ledger {
         author: &Did,
         barred: &Barred,
     ) -> Result<Option<Tombstone>, Self::Error>;
+    /// An encoded [`Memo`](super::Memo).
+    fn memo(&mut self, key: MemoKey) -> Result<Option<Blob>, Self::Error>;
 
     /// Whether one more rejection of someone who never joined may be stored, which counts it. If
     /// not, they are told to retry, so that strangers cannot fill the table of verdicts.
@@ -43,10 +46,14 @@ pub trait Ledger {
     fn append(&mut self, entry: Entry);
     /// Stores the verdict on an edit that had none.
     fn put_decided(&mut self, id: EditId, decided: Decided);
+    /// Replaces the rejection of an edit that is proved to have been saved in an earlier epoch.
+    fn overrule(&mut self, id: EditId, decided: Decided);
     /// Stores what is known of an author.
     fn put_author(&mut self, did: Did, author: Author);
     /// Stores a tombstone.
     fn put_tombstone(&mut self, author: Did, barred: Barred, tombstone: Tombstone);
+    /// Stores an encoded [`Memo`](super::Memo).
+    fn put_memo(&mut self, key: MemoKey, row: Blob);
 }
 
 /// A stored verdict. A post is named by its edit's id, so this also finds posts.

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 
 use foldhash::HashMap;
 
-use super::{Author, Barred, Decided, Ledger, Tombstone};
-use crate::{Did, EditId, Entry, Page, PageKey, Seq};
+use super::{Author, Barred, Decided, Ledger, MemoKey, Tombstone};
+use crate::{Blob, Did, EditId, Entry, Page, PageKey, Seq};
 
 /// A [`Ledger`] that keeps everything.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,7 @@ pub struct MemoryLedger {
     verdicts: HashMap<EditId, Decided>,
     authors: HashMap<Did, Author>,
     tombstones: HashMap<(Did, Barred), Tombstone>,
+    memos: HashMap<MemoKey, Blob>,
 }
 
 impl Ledger for MemoryLedger {
@@ -50,6 +51,10 @@ impl Ledger for MemoryLedger {
         Ok(self.tombstones.get(&(*author, *barred)).copied())
     }
 
+    fn memo(&mut self, key: MemoKey) -> Result<Option<Blob>, Infallible> {
+        Ok(self.memos.get(&key).cloned())
+    }
+
     fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Infallible> {
         Ok(self.pages.entry(key).or_insert_with(|| Page::empty(key)))
     }
@@ -61,6 +66,15 @@ impl Ledger for MemoryLedger {
     fn put_decided(&mut self, id: EditId, decided: Decided) {
         let old = self.verdicts.insert(id, decided);
         assert_eq!(old, None, "a verdict is final");
+    }
+
+    fn overrule(&mut self, id: EditId, decided: Decided) {
+        let old = self.verdicts.insert(id, decided);
+        assert!(matches!(old, Some(Decided::Rejected(_))));
+    }
+
+    fn put_memo(&mut self, key: MemoKey, row: Blob) {
+        self.memos.insert(key, row);
     }
 
     fn put_author(&mut self, did: Did, author: Author) {

@@ -9,6 +9,7 @@ mod door;
 mod ledger;
 mod manage;
 mod membership;
+mod memo;
 mod memory;
 mod pins;
 mod posts;
@@ -19,6 +20,7 @@ mod withdraw;
 
 use self::decide::{Case, Halt};
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
+pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 use crate::{

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use hearth_core::page::{Mark, Member, Reactor, Wrapper};
-use hearth_core::rules::{Author, Barred, Decided, Ledger, Tombstone};
-use hearth_core::{Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
+use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone};
+use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
 use super::cache::Cache;
 use super::group::{Group, Held, Slot};
@@ -22,6 +22,8 @@ const DEVICES: usize = 4;
 const CHANGE_BYTES: usize = 100;
 /// About how much a mark holds behind pointers. Counting would cost a cache miss for each.
 const MARK_HEAP_BYTES: usize = 48;
+/// How much a memo's encoding takes.
+const MEMO_HEAP_BYTES: usize = 256;
 
 /// A group while one run is admitted.
 pub(super) struct Desk<'a> {
@@ -174,6 +176,13 @@ impl Ledger for Desk<'_> {
         }
     }
 
+    fn memo(&mut self, key: MemoKey) -> Result<Option<Blob>, Error> {
+        match self.group.memos.peek(&key) {
+            Some(row) => Ok(Some(row.clone())),
+            None => self.space.stored(self.group.number).memo(key),
+        }
+    }
+
     fn has_room_for_stranger(&mut self) -> bool {
         let room = self.admission.strangers > 0;
         self.admission.strangers -= u16::from(room);
@@ -204,6 +213,17 @@ impl Ledger for Desk<'_> {
 
     fn put_decided(&mut self, id: EditId, decided: Decided) {
         self.group.verdicts.push(id, decided);
+    }
+
+    fn overrule(&mut self, id: EditId, decided: Decided) {
+        self.group.recalled.remove(&id);
+        self.group.verdicts.overrule(id, decided);
+    }
+
+    fn put_memo(&mut self, key: MemoKey, row: Blob) {
+        self.group.young_bytes += Cache::<MemoKey, Blob>::ROW_BYTES + MEMO_HEAP_BYTES;
+        self.group.memos.insert(key, row.clone());
+        self.group.changes.memos.push((key, row));
     }
 
     fn put_author(&mut self, did: Did, author: Author) {

@@ -207,6 +207,9 @@ impl Writer<'_> {
             let key = keys.tombstone(did, barred);
             self.batch.put_encoded(key, tombstone);
         }
+        for (key, row) in &changes.memos {
+            self.batch.put(keys.memo(*key), row);
+        }
         self.batch.drain_into(&mut self.layer)?;
 
         let mut digested = [&group.id.0[..], &row.log.root().0, &row.state_root.0].concat();

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use hearth_core::page::{PAGE_ROWS, Wrapper};
 use hearth_core::proof::LogTree;
-use hearth_core::rules::{Barred, Decided, Tombstone, Upgrades};
-use hearth_core::{Did, EditId, GroupId, Page, PageKey, Seq};
+use hearth_core::rules::{Barred, Decided, MemoKey, Tombstone, Upgrades};
+use hearth_core::{Blob, Did, EditId, GroupId, Page, PageKey, Seq};
 
 use super::cache::Cache;
 use super::desk::size_bytes;
@@ -72,6 +72,7 @@ pub(super) struct Group {
     /// Older verdicts that were read back.
     pub(super) recalled: Cache<EditId, Decided>,
     pub(super) tombstones: Cache<(Did, Barred), Tombstone>,
+    pub(super) memos: Cache<MemoKey, Blob>,
     /// Closed blocks that no stored flush holds, oldest first.
     pub(super) unflushed: VecDeque<Block>,
     pub(super) open: OpenBlock,
@@ -103,6 +104,7 @@ pub(super) struct Changes {
     pub(super) authors: Vec<(Did, usize)>,
     pub(super) author_rows: Vec<u8>,
     pub(super) tombstones: Vec<(Did, Barred, Tombstone)>,
+    pub(super) memos: Vec<(MemoKey, Blob)>,
     pub(super) devices: Vec<(DeviceNo, Arc<Device>)>,
     pub(super) blocks: Vec<Block>,
     /// Those of `pages` that can never change again.
@@ -125,7 +127,7 @@ impl FrozenGroup {
     pub(super) fn rows(&self) -> usize {
         let changes = &self.changes;
         let others = changes.authors.len() + changes.devices.len() + changes.blocks.len();
-        2 * changes.pages.len() + others + self.verdicts.len()
+        2 * changes.pages.len() + others + changes.memos.len() + self.verdicts.len()
     }
 }
 
@@ -142,6 +144,7 @@ impl Group {
             verdicts: Sheaves::default(),
             recalled: Cache::default(),
             tombstones: Cache::default(),
+            memos: Cache::default(),
             unflushed: VecDeque::new(),
             open: OpenBlock::default(),
             changes: Changes::default(),
@@ -167,7 +170,10 @@ impl Group {
     /// Takes what it lacks of what the newest flush holds. Returns about how much memory that takes.
     pub(super) fn take_in(&mut self, id: EditId, Recalled { decided, marks }: Recalled) -> usize {
         let mut grown_bytes = Cache::<EditId, Decided>::ROW_BYTES;
-        self.recalled.insert(id, decided);
+        // A rejection may have been overruled since that flush.
+        if let Decided::Saved { .. } = decided {
+            self.recalled.insert(id, decided);
+        }
         if let Some((key, page)) = marks.filter(|(key, _)| self.pages.peek(key).is_none()) {
             grown_bytes += size_bytes(&page);
             self.pages.insert(key, Held::Shared(page));
@@ -245,6 +251,7 @@ impl Group {
             self.authors.age(),
             self.recalled.age(),
             self.tombstones.age(),
+            self.memos.age(),
         ]);
         self.old_changed_in = self.changed_in;
         std::mem::take(&mut self.young_bytes) > 0 || self.changed_in > flushes

@@ -5,6 +5,7 @@
 //! | `a`, hash of a DID | an author |
 //! | `b`, last number | where a block of the log lies |
 //! | `d`, device | a device |
+//! | `m`, hash of a name | a memo of the rules |
 //! | `n`, prefix, digits | a node of the state's tree |
 //! | `p`, path | a page |
 //! | `t`, hash of a DID and what it barred | a tombstone |
@@ -13,7 +14,7 @@
 //! Groups' heads come last, by their ids.
 
 use hearth_core::proof::state::Place;
-use hearth_core::rules::Barred;
+use hearth_core::rules::{Barred, MemoKey};
 use hearth_core::{Did, EditId, GroupId, Hash, PageKey, Seq};
 
 use crate::layers::Key;
@@ -55,6 +56,10 @@ impl GroupKeys {
 
     pub(super) fn device(self, number: DeviceNo) -> Key {
         key(self.group, b'd', &number.to_be_bytes())
+    }
+
+    pub(super) fn memo(self, name: MemoKey) -> Key {
+        key(self.group, b'm', &name.0)
     }
 
     pub(super) fn node(self, place: Place) -> Key {

@@ -1,6 +1,6 @@
 //! Recent verdicts in memory.
 //!
-//! Verdicts never change and come by the million, so they are not cached one by one. Those that a
+//! Verdicts all but never change and come by the million, so they are not cached one by one. Those that a
 //! group gets between two checkpoints are added to the end of one *sheaf*, which the flush then
 //! shares. Once stored, a sheaf stays until newer ones push it out, and is dropped whole.
 
@@ -50,11 +50,20 @@ impl Sheaf {
 
     #[inline]
     fn get(&self, id: &EditId, hash: u32) -> Option<Decided> {
-        let row =
-            |place: u32| &self.chunks[place as usize / CHUNK_ROWS][place as usize % CHUNK_ROWS];
-        let is_it = |&(other, place): &(u32, u32)| other == hash && row(place).0 == *id;
+        let (chunk, row) = self.find(id, hash)?;
+        Some(self.chunks[chunk][row].1)
+    }
+
+    /// The chunk that holds an edit's verdict, and its place there.
+    #[inline]
+    fn find(&self, id: &EditId, hash: u32) -> Option<(usize, usize)> {
+        let split = |place: u32| (place as usize / CHUNK_ROWS, place as usize % CHUNK_ROWS);
+        let is_it = |&(other, place): &(u32, u32)| {
+            let (chunk, row) = split(place);
+            other == hash && self.chunks[chunk][row].0 == *id
+        };
         let &(_, place) = self.index.find(spread(hash), is_it)?;
-        Some(row(place).1)
+        Some(split(place))
     }
 
     #[inline]
@@ -111,6 +120,14 @@ impl Sheaves {
     #[inline]
     pub(super) fn push(&mut self, id: EditId, decided: Decided) {
         self.open.push(id, self.hash(&id), decided);
+    }
+
+    /// Replaces an edit's verdict. Newer sheaves and layers are searched first, so an old one can stay.
+    pub(super) fn overrule(&mut self, id: EditId, decided: Decided) {
+        match self.open.find(&id, self.hash(&id)) {
+            Some((chunk, row)) => self.open.chunks[chunk][row].1 = decided,
+            None => self.push(id, decided),
+        }
     }
 
     /// Whether any verdict has come since the last checkpoint.

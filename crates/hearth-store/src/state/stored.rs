@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hearth_core::proof::state::{Nodes, Place};
-use hearth_core::rules::{Barred, Decided, Tombstone};
-use hearth_core::{Did, EditId, Hash, Page, PageKey, Seq};
+use hearth_core::rules::{Barred, Decided, MemoKey, Tombstone};
+use hearth_core::{Blob, Did, EditId, Hash, Page, PageKey, Seq};
 
 use super::keys::{GroupKeys, GroupNo};
 use super::rows::AuthorRow;
@@ -70,6 +70,10 @@ impl<'a> Stored<'a> {
     pub(super) fn tombstone(&self, did: &Did, barred: &Barred) -> Result<Option<Tombstone>, Error> {
         let row = self.get(&self.keys.tombstone(did, barred))?;
         row.map(|row| codec::decode(&row)).transpose()
+    }
+
+    pub(super) fn memo(&self, key: MemoKey) -> Result<Option<Blob>, Error> {
+        Ok(self.get(&self.keys.memo(key))?.map(Blob))
     }
 
     pub(super) fn decided(&self, id: &EditId) -> Result<Option<Decided>, Error> {

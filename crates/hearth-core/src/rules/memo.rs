@@ -1,0 +1,43 @@
+//! Memos: small rows that the rules keep for themselves, outside the pages.
+//!
+//! Readers never see them, so a new kind changes no page and no root. Only a saved edit may write
+//! one, because an audit sees no other.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Ledger;
+use crate::{Blob, Hash, cbor};
+
+/// Where a memo is stored in its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MemoKey(pub [u8; 20]);
+
+/// What names a memo. Its encoding is hashed and its memo's is stored, so neither may change.
+pub trait Memo: Serialize {
+    /// Tells this kind from the others.
+    const KIND: &'static str;
+    /// What is remembered.
+    type Value: Serialize + DeserializeOwned;
+
+    /// Where it is stored.
+    fn key(&self) -> MemoKey {
+        let hash = Hash::of(&[&cbor::encode(&(Self::KIND, self))]);
+        MemoKey(*hash.0.first_chunk().expect("20 of 32 bytes"))
+    }
+
+    /// Reads what is stored there.
+    fn decode(row: &[u8]) -> Self::Value {
+        cbor::decode(row).expect("a memo is read as the kind that wrote it")
+    }
+
+    /// What `ledger` remembers.
+    fn get<L: Ledger>(&self, ledger: &mut L) -> Result<Option<Self::Value>, L::Error> {
+        Ok(ledger.memo(self.key())?.map(|row| Self::decode(&row)))
+    }
+
+    /// Has `ledger` remember `value`.
+    fn put(&self, ledger: &mut impl Ledger, value: &Self::Value) {
+        ledger.put_memo(self.key(), Blob::of(value));
+    }
+}
