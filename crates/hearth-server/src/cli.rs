@@ -169,6 +169,16 @@ impl InitArgs {
         for path in paths {
             println!("  hearth server --config {}", path.display());
         }
+        if layout.replicas == 1 {
+            let remedy = match layout.nodes.len() {
+                ..3 => "The cluster goes to three replicas by itself once it has three nodes.",
+                _ => "`hearth cluster policy --replicas 3` changes that.",
+            };
+            println!(
+                "This cluster has only one replica of each group. A group is down while its node is, and \
+                 is lost with that node's disk unless you have a backup. {remedy}"
+            );
+        }
         if layout.config.founders.is_empty() && !layout.config.anyone_may_found {
             println!("Nobody may found groups yet: add DIDs to `founders` in each file.");
         }

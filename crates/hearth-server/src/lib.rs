@@ -18,6 +18,7 @@ mod format;
 mod loss;
 mod metrics;
 pub mod node;
+mod orders;
 mod overrides;
 mod priority;
 mod read;

@@ -112,6 +112,7 @@ impl Running {
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
         crate::signing::start(&node);
+        crate::orders::start(&node);
         crate::backup::serve_snapshots(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);

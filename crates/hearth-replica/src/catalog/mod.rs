@@ -5,6 +5,7 @@
 //! groups go on while the catalog has no majority.
 
 mod balance;
+mod book;
 mod heritage;
 mod orders;
 mod plan;
@@ -15,6 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use balance::{Health, Outlook, Progress, balance, is_at_rest};
+pub use book::{Given, OrderBook};
 use hearth_core::GroupId;
 use hearth_store::ShardId;
 pub use heritage::Heritage;
@@ -58,8 +60,10 @@ pub enum Change {
     StartEpoch(u64),
     /// Takes over a backup's groups, in the same command as the founding.
     Inherit(Heritage),
-    /// Carries out the operator's order, if this is the next number.
+    /// Carries out the operator's order, if this is the next number. Only logs of format 1 hold it.
     Order(u64, Order),
+    /// Carries out those of the operator's orders that are news.
+    Orders(Vec<Given>),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -77,6 +81,10 @@ pub struct Catalog {
     orders: Orders,
     /// How many groups each data shard has.
     group_counts: Vec<u64>,
+    /// The turn of each group's last suspension or resumption. Format 1 ends before it.
+    turns: BTreeMap<GroupId, book::Turn>,
+    /// The serial of each signing key that replaced another, and when it did.
+    replaced_keys: BTreeMap<u32, book::Turn>,
 }
 
 impl Catalog {
@@ -152,6 +160,7 @@ impl Catalog {
             Change::StartEpoch(epoch) => *epoch > self.epoch,
             Change::Inherit(heritage) => self.can_inherit(heritage),
             Change::Order(number, _) => *number == self.orders.count + 1,
+            Change::Orders(orders) => orders.iter().any(|given| self.lacks_order(*given)),
         }
     }
 
@@ -190,6 +199,7 @@ impl Catalog {
             Change::StartEpoch(epoch) => (self.epoch, self.halted) = (epoch, BTreeSet::new()),
             Change::Inherit(heritage) => self.inherit(heritage),
             Change::Order(_, order) => self.orders.apply(order),
+            Change::Orders(orders) => orders.into_iter().for_each(|it| self.carry_out(it)),
         }
     }
 }

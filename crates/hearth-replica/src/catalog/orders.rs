@@ -17,6 +17,8 @@ pub enum Order {
     Purge(GroupId, EditId),
     /// The relay credentials with this key are refused, for good.
     RevokeRelay(PublicKey),
+    /// Signing keys with a lower serial have been replaced.
+    ReplaceKey(u32),
 }
 
 impl Order {
@@ -24,7 +26,7 @@ impl Order {
     pub fn group(self) -> Option<GroupId> {
         match self {
             Self::Suspend(group) | Self::Resume(group) | Self::Purge(group, _) => Some(group),
-            Self::RevokeRelay(_) => None,
+            Self::RevokeRelay(_) | Self::ReplaceKey(_) => None,
         }
     }
 }
@@ -32,7 +34,7 @@ impl Order {
 /// The orders that are in force.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orders {
-    /// How many were given. Each names its number, so a repeat cannot undo a later one.
+    /// How many have been carried out.
     pub count: u64,
     /// The suspended groups.
     pub suspended: BTreeSet<GroupId>,
@@ -50,6 +52,8 @@ impl Orders {
             Order::Resume(group) => !self.suspended.contains(&group),
             Order::Purge(_, post) => self.purged.contains_key(&post),
             Order::RevokeRelay(key) => self.revoked.contains(&key),
+            // The key itself is among the nodes' credentials.
+            Order::ReplaceKey(_) => false,
         }
     }
 
@@ -65,6 +69,7 @@ impl Orders {
             Order::Resume(group) => drop(self.suspended.remove(&group)),
             Order::Purge(group, post) => drop(self.purged.insert(post, group)),
             Order::RevokeRelay(key) => drop(self.revoked.insert(key)),
+            Order::ReplaceKey(_) => {}
         }
     }
 }

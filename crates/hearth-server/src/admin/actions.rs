@@ -8,15 +8,16 @@ use axum::body::Body;
 use axum::extract::State;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::ShardId;
-use hearth_replica::catalog::{Change, Order};
+use hearth_replica::catalog::{Change, Given, Order};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
 use crate::node::Node;
-use crate::signing::{self, Spread};
-use crate::{backup, loss};
+use crate::orders::book::Addressed;
+use crate::signing::{self, KeyFile, Spread};
+use crate::{backup, loss, orders};
 
 /// How long an order waits for the catalog.
 const CATALOG_WAIT: Duration = Duration::from_secs(6);
@@ -25,7 +26,12 @@ pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
 }
 
-pub(super) async fn epoch(State(Admin { node, .. }): State<Admin>) -> Result<Json<Value>, Failure> {
+/// Begins a new epoch. The body is the authority's newest signing key, or `null`.
+pub(super) async fn epoch(
+    State(Admin { node, .. }): State<Admin>,
+    body: Body,
+) -> Result<Json<Value>, Failure> {
+    let key: Option<KeyFile> = xrpc::input(body).await?;
     let (catalog, linked) = (node.catalog(), node.peers().linked());
     let placements = catalog.placements().iter();
     let stuck = placements.filter(|(shard, _)| node.route(**shard).leader.is_none());
@@ -34,7 +40,7 @@ pub(super) async fn epoch(State(Admin { node, .. }): State<Admin>) -> Result<Jso
     let absent = Vec::from_iter(BTreeSet::from_iter(absent).iter().map(|it| it.to_string()));
     let which = match absent.is_empty() {
         false => format!("these nodes: {}", absent.join(", ")),
-        true => match loss::start_epoch(&node).await {
+        true => match go_on(&node, key).await {
             Some(epoch) => return Ok(Json(json!({ "epoch": epoch }))),
             None => "every node".into(),
         },
@@ -45,10 +51,34 @@ pub(super) async fn epoch(State(Admin { node, .. }): State<Admin>) -> Result<Jso
     Err(ProblemCode::Unavailable.because(advice).into())
 }
 
+/// No shard resumes before its nodes have every order, and the newest key.
+async fn go_on(node: &Node, key: Option<KeyFile>) -> Option<u32> {
+    orders::unite(node).await.ok()?;
+    if let Some(key) = key {
+        signing::spread(node, &key).await.ok()?;
+    }
+    loss::start_epoch(node).await
+}
+
+pub(super) async fn book(State(Admin { node, .. }): State<Admin>) -> Json<Addressed> {
+    Json(Addressed::new(node.host(), node.orders.book()))
+}
+
+/// Takes orders that were given before. It needs no majority.
+pub(super) async fn remind(
+    State(Admin { node, .. }): State<Admin>,
+    body: Body,
+) -> Result<Json<()>, Failure> {
+    let book = xrpc::input::<Addressed>(body).await?.open(node.host());
+    let book = book.map_err(|error| ProblemCode::InvalidRequest.because(error.to_string()))?;
+    node.orders.clone().take(book.into()).await;
+    Ok(Json(()))
+}
+
 pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json<Value>, Failure> {
     let order = xrpc::input(body).await?;
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
-    ordered.map_err(|_| no_majority())??;
+    orders::spread(&admin.node, ordered.map_err(|_| no_majority())??).await;
     tracing::info!(?order, "the operator gave an order");
     Ok(Json(json!({})))
 }
@@ -68,24 +98,24 @@ pub(super) async fn signing_key(
     Ok(Json(spread.map_err(Problem::from)?))
 }
 
-async fn carry_out(node: &Node, order: Order) -> Result<(), Problem> {
+/// Returns what was put into the catalog.
+async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
     let confirmed = node.confirm(ShardId::CATALOG).await;
     confirmed.map_err(|_| no_majority())?;
-    if order
-        .group()
-        .is_some_and(|group| node.shard_of(&group).is_none())
-    {
+    let catalog = node.catalog();
+    let is_known = |it| catalog.shard_of(&it).is_some() || catalog.orders().suspended.contains(&it);
+    if !order.group().is_none_or(is_known) {
         return Err(ProblemCode::NotFound.because("the cluster has no such group"));
     }
-    let mut catalogs = node.watch_catalog();
-    // Another order may take the number first.
-    while !node.catalog().orders().has(order) {
-        let number = node.catalog().orders().count + 1;
-        node.change_catalog(Change::Order(number, order));
-        let taken = catalogs.wait_for(|catalog| catalog.orders().count >= number);
-        taken.await.map_err(|_| no_majority())?;
+    if matches!(order, Order::ReplaceKey(it) if it > node.signing_key().warrant().serial) {
+        return Err(ProblemCode::NotFound.because("this node has no such key"));
     }
-    Ok(())
+    let (given, mut catalogs) = (catalog.give(order), node.orders.replicated.subscribe());
+    let change = Change::Orders(given.clone());
+    node.change_catalog(change.clone());
+    let taken = catalogs.wait_for(|catalog| catalog.is_founded() && !catalog.lacks(&change));
+    taken.await.map_err(|_| no_majority())?;
+    Ok(given)
 }
 
 fn no_majority() -> Problem {

@@ -15,6 +15,8 @@ use super::{AdminArgs, AdminClient};
 use crate::backup::{self, Summary};
 use crate::cli::InitArgs;
 use crate::credentials::{HOST_KEY, HostKey};
+use crate::orders::book;
+use crate::orders::operator::{OrderArgs, OwnRecord};
 use crate::signing::{KeyFile, Spread};
 use crate::{cluster, credentials};
 
@@ -40,7 +42,7 @@ pub(crate) enum Command {
         #[arg(long, required = true)]
         accept_loss: bool,
         #[command(flatten)]
-        node: AdminArgs,
+        record: OrderArgs,
     },
     /// Writes credentials for a node whose own were lost with its machine.
     Reissue {
@@ -54,13 +56,8 @@ pub(crate) enum Command {
         out: PathBuf,
     },
     /// Gives every node a new key to sign with. Readers then refuse the old one.
-    ReplaceKey {
-        /// The authority/ folder that `hearth cluster init` wrote.
-        #[arg(long, value_name = "FOLDER")]
-        authority: PathBuf,
-        #[command(flatten)]
-        node: AdminArgs,
-    },
+    #[command(mut_arg("authority", |it| it.required(true).help("The cluster's authority/ folder")))]
+    ReplaceKey(OrderArgs),
     /// Stops a group's writes, but for retractions and moderation, and serves none of its bodies.
     Suspend(GroupArgs),
     /// Ends a group's suspension.
@@ -79,7 +76,7 @@ pub(crate) struct GroupArgs {
     /// The group's id, or the short form that the status page shows.
     group: String,
     #[command(flatten)]
-    node: AdminArgs,
+    record: OrderArgs,
 }
 
 #[derive(Debug, Args)]
@@ -87,9 +84,11 @@ pub(crate) struct GroupArgs {
 pub(crate) struct RestoreArgs {
     /// The file that `hearth cluster backup` wrote.
     file: PathBuf,
-    /// The old cluster's host.key, from its authority/ folder.
+    /// The old cluster's host.key, in its authority/ folder. The orders beside it are kept in force.
     #[arg(long, value_name = "FILE")]
     host_key: PathBuf,
+    #[command(flatten)]
+    record: OwnRecord,
     #[command(flatten)]
     cluster: InitArgs,
 }
@@ -105,16 +104,16 @@ impl Command {
             }
             Self::Backup { file, node } => back_up(&node.client()?, &file),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
-                backup::restore(&args.file, &args.host_key, layout, folder)
+                backup::restore(&args.file, &args.host_key, &args.record, layout, folder)
                     .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
-            Self::Recover { node, .. } => recover(&node.client()?),
+            Self::Recover { record, .. } => recover(&record),
             Self::Reissue {
                 node,
                 authority,
                 out,
             } => reissue(NodeId(node), &authority, &out),
-            Self::ReplaceKey { authority, node } => replace_key(&authority, &node.client()?),
+            Self::ReplaceKey(record) => replace_key(&record),
             Self::Suspend(args) => args.order(Order::Suspend, "The group is suspended."),
             Self::Resume(args) => args.order(Order::Resume, "The group is not suspended."),
             Self::Purge { group, post } => group.order(
@@ -127,15 +126,13 @@ impl Command {
 
 impl GroupArgs {
     fn order(&self, order: impl FnOnce(GroupId) -> Order, done: &str) -> Result<()> {
-        let client = self.node.client()?;
+        let client = self.record.node.client()?;
         let is_plain = self.group.bytes().all(|byte| byte.is_ascii_alphanumeric());
         let group = match self.group.parse() {
             Err(_) if is_plain => client.get(&format!("/ids/{}", self.group))?,
             parsed => parsed?,
         };
-        client.post::<Value>("/orders", &order(group))?;
-        println!("{done}");
-        Ok(())
+        self.record.give(&client, order(group), done)
     }
 }
 
@@ -155,7 +152,10 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
     cluster::ensure_empty(out)?;
     let mut files = credentials::certify(authority, node)?;
     files.extend(credentials::read_shared(authority)?);
+    let host = KeyFile::load(authority)?.host;
+    let orders = book::load(&authority.join(book::FILE), host)?;
     credentials::write_all(out, files)?;
+    book::add(&out.join(book::FILE), host, &orders)?;
     println!(
         "Wrote the credentials of node {node} into {}.",
         out.display()
@@ -163,7 +163,9 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
     Ok(())
 }
 
-fn replace_key(authority: &Path, client: &AdminClient) -> Result<()> {
+fn replace_key(record: &OrderArgs) -> Result<()> {
+    let client = record.node.client()?;
+    let authority = record.authority.as_deref().context("give --authority")?;
     let host = HostKey::load(&authority.join(HOST_KEY))?.key();
     let status: Value = client.get("/status")?;
     ensure!(
@@ -177,11 +179,12 @@ fn replace_key(authority: &Path, client: &AdminClient) -> Result<()> {
     let file = KeyFile::issue(&host, last);
     let Spread { away, failed } = client.post("/signing-key", &file)?;
     let Warrant { serial, key, .. } = file.warrant;
-    println!("The signing key is now {key}, serial {serial}.");
+    file.save(authority)?;
+    let done = format!("The signing key is now {key}, serial {serial}.");
+    record.give(&client, Order::ReplaceKey(serial), &done)?;
     for node in away {
         println!("Node {node} cannot be reached. It takes the key when it is back.");
     }
-    file.save(authority)?;
     let failed = failed
         .iter()
         .map(|(node, why)| format!("node {node}: {why}"));
@@ -195,8 +198,9 @@ fn replace_key(authority: &Path, client: &AdminClient) -> Result<()> {
     Ok(())
 }
 
-fn recover(client: &AdminClient) -> Result<()> {
-    let started: Value = client.post("/epoch", &())?;
+fn recover(record: &OrderArgs) -> Result<()> {
+    let client = record.node.client()?;
+    let started: Value = client.post("/epoch", &record.remind(&client)?)?;
     println!("Epoch {} has begun.", started["epoch"]);
     let since = Instant::now();
     loop {

@@ -66,6 +66,7 @@ impl AdminListener {
             .route("/signing-key", post(actions::signing_key))
             .route("/ids/{short}", get(short_id::expand))
             .route("/orders", post(actions::order))
+            .route("/orders/book", get(actions::book).post(actions::remind))
             .route_layer(map_request_with_state(self.access, access::to_act));
         let views = Router::new()
             .route("/status", get(status::status))

@@ -22,7 +22,11 @@ pub(super) async fn expand(
     Path(short): Path<String>,
 ) -> Result<Json<GroupId>, Failure> {
     let catalog = node.catalog();
-    let mut found = catalog.groups().keys().filter(|group| of(group) == short);
+    // A suspended group that a disaster took is not founded again until it is resumed.
+    let lost = catalog.orders().suspended.iter();
+    let lost = lost.filter(|group| catalog.shard_of(group).is_none());
+    let known = catalog.groups().keys().chain(lost);
+    let mut found = known.filter(|group| of(group) == short);
     match (found.next(), found.next()) {
         (Some(group), None) => Ok(Json(*group)),
         _ => Err(ProblemCode::NotFound

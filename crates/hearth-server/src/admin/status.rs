@@ -36,6 +36,7 @@ pub(super) async fn status(
         "purged": catalog.orders().purged.len(),
         "host": node.host(),
         "serial": node.signing_key().warrant().serial,
+        "leastSerial": catalog.least_serial(),
         "revokedRelays": catalog.orders().revoked,
         "linked": node.peers().linked(),
         "groups": catalog.groups().len(),

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hearth_core::{Blob, Hash, PublicKey};
 use hearth_replica::ShardId;
-use hearth_replica::catalog::Heritage;
+use hearth_replica::catalog::{Heritage, OrderBook};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -36,6 +36,8 @@ pub(super) enum Record {
     End(Heritage),
     /// The last, if the backup could not be finished.
     Failed(String),
+    /// The operator's orders, just before the end. Format 1 has none.
+    Orders(OrderBook),
 }
 
 /// Encodes records, in their order.

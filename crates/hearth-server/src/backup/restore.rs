@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use hearth_replica::ShardId;
-use hearth_replica::catalog::Heritage;
+use hearth_replica::catalog::{Heritage, OrderBook};
 use hearth_replica::consensus::Consensus;
 use hearth_store::disk::Disk;
 use hearth_store::state::{Import, Store};
@@ -21,6 +21,8 @@ use super::file::{DAMAGED, Reader, Record};
 use crate::cluster::{Layout, ensure_empty};
 use crate::credentials::{HostKey, write_all};
 use crate::node::Folder;
+use crate::orders::book;
+use crate::orders::operator::OwnRecord;
 use crate::signing::KeyFile;
 use crate::{Config, files, loss};
 
@@ -71,6 +73,7 @@ impl Restored {
 pub(crate) fn restore(
     backup: &Path,
     host_key: &Path,
+    record: &OwnRecord,
     mut layout: Layout,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
@@ -90,6 +93,8 @@ pub(crate) fn restore(
          public key is {host}",
         host_key.display()
     );
+    let old_authority = files::folder_of(host_key)?;
+    let mut orders = record.read(host, Some(&old_authority))?;
     ensure_empty(folder)?;
     fs::create_dir_all(folder)?;
     let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
@@ -99,17 +104,18 @@ pub(crate) fn restore(
     let configs = configs.collect::<Result<Vec<_>>>()?;
     let holders = configs.iter().map(|config| config.credentials.clone());
     // The old authority's folder knows of keys that were issued after the backup.
-    let last = KeyFile::load(&files::folder_of(host_key)?);
+    let last = KeyFile::load(&old_authority);
     let serial = last.map_or(serial, |last| last.warrant.serial.max(serial));
     let (authority, shared) = (draft.path().join("authority"), key.for_nodes(serial));
     write_all(&authority, [key.file()].into())?;
-    for holder in holders.chain([authority]) {
-        write_all(&holder, shared.clone())?;
-    }
 
     let data = Folder::lock(&configs[0].data)?;
     let (store, _) = Store::open(data.disk.folder("state")?)?;
-    let restored = import(&mut reader, &store)?;
+    let restored = import(&mut reader, &store, &mut orders)?;
+    for holder in holders.chain([authority]) {
+        write_all(&holder, shared.clone())?;
+        book::add(&holder.join(book::FILE), host, &orders)?;
+    }
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
 
     // Nothing is founded without the first node, so its folder goes last.
@@ -128,7 +134,11 @@ pub(crate) fn restore(
     Ok(paths)
 }
 
-fn import(reader: &mut Reader<impl BufRead>, store: &Store) -> Result<Restored> {
+fn import(
+    reader: &mut Reader<impl BufRead>,
+    store: &Store,
+    orders: &mut OrderBook,
+) -> Result<Restored> {
     let (mut indexes, mut current) = (BTreeMap::new(), None::<(ShardId, u64, Import)>);
     loop {
         match (reader.next()?, current.take()) {
@@ -145,6 +155,7 @@ fn import(reader: &mut Reader<impl BufRead>, store: &Store) -> Result<Restored> 
                 import.finish(store, index, &store.empty_shard(shard))?;
                 indexes.insert(shard, index);
             }
+            (Record::Orders(book), None) => drop(orders.merge(book.iter())),
             (Record::End(heritage), None) => return Ok(Restored { heritage, indexes }),
             _ => bail!(DAMAGED),
         }

@@ -75,6 +75,7 @@ impl Taking<'_> {
         let catalog = current_catalog(node).await?;
         let is_same = data_shards(&catalog) == all;
         ensure!(is_same, "the cluster got more shards meanwhile; try again");
+        self.send(Record::Orders(node.orders.book())).await?;
         self.send(Record::End(catalog.heritage())).await?;
         tracing::info!(groups = catalog.groups().len(), "a backup was taken");
         Ok(())

@@ -232,7 +232,7 @@ impl Driver {
                     }
                 }
                 Event::Failed(failure) => self.node.fail(failure),
-                Event::Catalog(catalog) => drop(self.node.catalog.send_replace(catalog)),
+                Event::Catalog(catalog) => self.node.orders.take_catalog(catalog),
                 Event::Route(shard, route) => self.node.routes.send_modify(|routes| {
                     routes.insert(shard, route);
                 }),

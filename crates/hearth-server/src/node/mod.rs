@@ -49,6 +49,7 @@ pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;
+use crate::orders::Orders;
 
 /// Each shard's route. One that is missing has the default.
 pub type Routes = HashMap<ShardId, Route>;
@@ -95,7 +96,7 @@ pub struct Node {
     machine: Machine,
     pub(crate) pressure: Arc<Pressure>,
     inputs: mpsc::UnboundedSender<Input>,
-    catalog: watch::Sender<Arc<Catalog>>,
+    pub(crate) orders: Arc<Orders>,
     routes: watch::Sender<Routes>,
     directory: watch::Sender<directory::Directory>,
     /// The first error that the node cannot go on after.
@@ -140,30 +141,30 @@ impl Node {
         &self.machine
     }
 
-    /// This node's copy of the catalog. It may lag: [`Node::confirm`] on [`ShardId::CATALOG`]
-    /// brings it up to date.
+    /// This node's copy of the catalog, with every order that it knows of. It may lag:
+    /// [`Node::confirm`] on [`ShardId::CATALOG`] brings it up to date.
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.catalog.borrow().clone()
+        self.orders.obeyed.borrow().clone()
     }
 
     /// Tells of each change to the catalog.
     pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
-        self.catalog.subscribe()
+        self.orders.obeyed.subscribe()
     }
 
     /// The host's epoch, which is 0 until the node has heard of the cluster's founding.
     pub fn epoch(&self) -> u32 {
-        self.catalog.borrow().epoch() as u32
+        self.orders.obeyed.borrow().epoch() as u32
     }
 
     /// The shard that holds `group`, if this node's copy of the catalog knows of it.
     pub fn shard_of(&self, group: &GroupId) -> Option<ShardId> {
-        self.catalog.borrow().shard_of(group)
+        self.orders.obeyed.borrow().shard_of(group)
     }
 
     /// The nodes that should hold `shard`.
     pub fn replicas(&self, shard: ShardId) -> Vec<NodeId> {
-        let catalog = self.catalog.borrow();
+        let catalog = self.orders.obeyed.borrow();
         let placement = catalog.placements().get(&shard);
         placement.map_or(Vec::new(), |placement| placement.nodes.clone())
     }

@@ -12,7 +12,7 @@ use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 
 use super::apply::{self, Applier};
 use super::driver::{self, Driver, Input};
@@ -22,6 +22,7 @@ use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, Pressure, audit, directory};
 use crate::backup::Restored;
 use crate::credentials::Credentials;
+use crate::orders::Orders;
 use crate::priority::Priority;
 use crate::{Config, api};
 
@@ -76,13 +77,15 @@ impl Opened {
             None => tracing::warn!("the data folder is empty; waiting to be filled by other nodes"),
         }
 
+        let (host, catalog) = (credentials.keyring.host, consensus.catalog().clone());
+        let orders = Orders::open(&config.credentials, host, catalog);
         let node = Arc::new(Node {
             peers: Arc::new(Peers::new(credentials.id, Handle::current())),
             credentials,
             machine,
             pressure,
             inputs: sender,
-            catalog: watch::Sender::new(consensus.catalog().clone()),
+            orders: Arc::new(orders),
             routes: Default::default(),
             directory: Default::default(),
             failure: Default::default(),

@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use hearth_client::{Address, Network};
 use hearth_replica::catalog::Order;
-use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Relay, RelayConfig, RelayCredentials};
-use crate::admin::{self, AdminArgs};
+use crate::admin;
 use crate::cli::{self, TlsArgs};
+use crate::orders::operator::OrderArgs;
 use crate::overrides::LimitArgs;
 
 /// Takes the load of many readers off the group servers.
@@ -39,7 +39,7 @@ enum Command {
         #[arg(value_name = "FILE|KEY")]
         credentials: String,
         #[command(flatten)]
-        node: AdminArgs,
+        record: OrderArgs,
     },
     /// Runs a relay, until SIGTERM or Ctrl-C.
     Run(RunArgs),
@@ -78,13 +78,14 @@ impl RelayArgs {
                 println!("Wrote {}. Its key is {}.", out.display(), credentials.key());
                 Ok(())
             }
-            Command::Revoke { credentials, node } => {
+            Command::Revoke {
+                credentials,
+                record,
+            } => {
                 let in_file = |_| RelayCredentials::load(credentials.as_ref()).map(|it| it.key());
                 let key = credentials.parse().or_else(in_file)?;
-                node.client()?
-                    .post::<Value>("/orders", &Order::RevokeRelay(key))?;
-                println!("The credentials with the key {key} are revoked.");
-                Ok(())
+                let done = format!("The credentials with the key {key} are revoked.");
+                record.give(&record.node.client()?, Order::RevokeRelay(key), &done)
             }
             Command::Run(args) => run(args.config()?),
         }

@@ -66,6 +66,15 @@ pub(crate) fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
+/// Starts what [`restore`] wrote in the place of `node`.
+pub(crate) fn start_restored(dev: &mut Dev, node: &str) {
+    let config = format!(
+        "--config={}/restored/{node}/config.toml",
+        dev.dir().display()
+    );
+    dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
+}
+
 /// One that was replaced must not come back with new credentials.
 fn token(dev: &Dev, node: &str) -> String {
     fs::read_to_string(dev.dir().join(node).join("credentials/admin.token")).unwrap()
@@ -114,16 +123,9 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     assert!(restore(&dev, &other, &key).contains("damaged"));
     assert_eq!(restore(&dev, &backup, &key), "");
     let old_token = token(&dev, "node-1");
-    let start = |dev: &mut Dev, node: &str| {
-        let config = format!(
-            "--config={}/restored/{node}/config.toml",
-            dev.dir().display()
-        );
-        dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
-    };
     for node in NODES {
         fs::remove_dir_all(&dev.process(node).dir).unwrap();
-        start(&mut dev, node);
+        start_restored(&mut dev, node);
     }
     NODES.iter().for_each(|node| dev.until_ready(node));
     assert_ne!(token(&dev, "restored/node-1"), old_token);
@@ -138,7 +140,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
         cold.texts(group) == ["kept", gone, away, away, "in the new epoch"]
     });
 
-    start(&mut dev, "node-1");
+    start_restored(&mut dev, "node-1");
     dev.restart("home-b");
     let mended = [
         "kept",

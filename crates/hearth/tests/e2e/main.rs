@@ -18,6 +18,7 @@ mod host_keys;
 mod keys;
 mod moderation;
 mod offline;
+mod orders;
 mod outages;
 mod ownership;
 mod pairing;

@@ -95,6 +95,7 @@ impl Cli {
         let mut command = Command::new(HEARTH);
         command
             .env_remove("HEARTH_AS")
+            .env("HEARTH_ORDERS", self.home.join("orders"))
             .arg("--home")
             .arg(&self.home);
         command

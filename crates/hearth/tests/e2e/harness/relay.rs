@@ -23,6 +23,7 @@ impl Dev {
     pub(crate) fn relay(&self, args: &[&str]) -> Command {
         let mut command = Command::new(HEARTH);
         command.current_dir(self.dir()).arg("relay").args(args);
+        command.env("HEARTH_ORDERS", self.dir().join("orders"));
         command
     }
 

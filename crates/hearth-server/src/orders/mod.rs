@@ -1,0 +1,198 @@
+//! Keeping the operator's orders in force through a restore or a recovery.
+//!
+//! The catalog has them, but a disaster can take its end. So each node also keeps a *book* of them
+//! among its credentials, as do [the operator's commands](operator) and a backup. Books are only
+//! ever merged. A node obeys an order from the moment that its book has it: the catalog that the
+//! rest of the node sees is the replicated one with the book applied. Meanwhile the node asks the
+//! replicated catalog, and tells its peers, to take whatever that lacks.
+
+pub(crate) mod book;
+pub(crate) mod operator;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use hearth_core::PublicKey;
+use hearth_replica::NodeId;
+use hearth_replica::catalog::{Catalog, Change, Given, OrderBook};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use self::book::PART_ORDERS;
+use crate::node::{Node, Request, Unreachable};
+
+/// How often a node passes on the orders that the replicated catalog lacks.
+const PRESS_PERIOD: Duration = Duration::from_secs(1);
+/// How long an order waits for other nodes' disks. The catalog brings it to a slow node anyway.
+const SPREAD_WAIT: Duration = Duration::from_secs(2);
+
+/// A node's orders, and its copy of the catalog with and without them.
+pub(crate) struct Orders {
+    host: PublicKey,
+    path: PathBuf,
+    /// It is locked while `obeyed` is replaced, so that never goes back.
+    book: Mutex<OrderBook>,
+    /// What the file holds. It is locked while that is written.
+    saved: Mutex<OrderBook>,
+    /// The catalog as it is replicated.
+    pub(crate) replicated: watch::Sender<Arc<Catalog>>,
+    /// The same, with the book applied.
+    pub(crate) obeyed: watch::Sender<Arc<Catalog>>,
+}
+
+impl Orders {
+    /// Reads the book in the folder `credentials`.
+    pub(crate) fn open(credentials: &Path, host: PublicKey, catalog: Arc<Catalog>) -> Self {
+        let path = credentials.join(book::FILE);
+        let book = book::load(&path, host).unwrap_or_else(|error| {
+            tracing::error!("{error:#}; going by the catalog's");
+            OrderBook::default()
+        });
+        let orders = Self {
+            host,
+            path,
+            saved: book.clone().into(),
+            book: book.into(),
+            replicated: Default::default(),
+            obeyed: Default::default(),
+        };
+        orders.take_catalog(catalog);
+        orders
+    }
+
+    /// Every order that this node knows of.
+    pub(crate) fn book(&self) -> OrderBook {
+        self.book.lock().clone()
+    }
+
+    /// Takes a new copy of the replicated catalog.
+    pub(crate) fn take_catalog(&self, catalog: Arc<Catalog>) {
+        let mut book = self.book.lock();
+        book.merge(catalog.given());
+        self.obey(&book, catalog.clone());
+        self.replicated.send_replace(catalog);
+    }
+
+    fn obey(&self, book: &OrderBook, mut catalog: Arc<Catalog>) {
+        let lacking = book.iter().filter(|it| catalog.lacks_order(*it));
+        let change = Change::Orders(lacking.collect());
+        if catalog.lacks(&change) {
+            Arc::make_mut(&mut catalog).apply(change);
+        }
+        self.obeyed.send_replace(catalog);
+    }
+
+    /// Obeys `orders` from now on, and keeps them.
+    pub(crate) async fn take(self: Arc<Self>, orders: Vec<Given>) {
+        let take = move || {
+            let mut book = self.book.lock();
+            if book.merge(orders) {
+                let catalog = self.replicated.borrow().clone();
+                self.obey(&book, catalog);
+            }
+            drop(book);
+            self.save();
+        };
+        spawn_blocking(take).await.ok();
+    }
+
+    /// Credentials may be read-only. The node then has the catalog's copy alone.
+    fn save(&self) {
+        let mut saved = self.saved.lock();
+        if saved.merge(self.book().iter())
+            && let Err(error) = book::save(&self.path, self.host, saved.clone())
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+}
+
+/// Gives a node orders. It answers once it obeys them, and has stored them.
+#[derive(Serialize, Deserialize)]
+struct Obey(Vec<Given>);
+
+impl Request for Obey {
+    const NAME: &str = "obey orders";
+    type Reply = ();
+}
+
+/// Asks for a part of a node's book, after skipping so many orders. A book only grows, so one that
+/// changes meanwhile repeats an order, and never hides one.
+#[derive(Serialize, Deserialize)]
+struct Recall(usize);
+
+impl Request for Recall {
+    const NAME: &str = "recall orders";
+    type Reply = Vec<Given>;
+}
+
+/// Has the node keep its book, and share it. It must be called inside the server's runtime.
+pub(crate) fn start(node: &Arc<Node>) {
+    let orders = node.orders.clone();
+    node.peers()
+        .on_request(move |_, Obey(given)| orders.clone().take(given));
+    let orders = node.orders.clone();
+    node.peers().on_request(move |_, Recall(skipped)| {
+        let book = orders.book.lock();
+        std::future::ready(book.iter().skip(skipped).take(PART_ORDERS).collect())
+    });
+    tokio::spawn(keep_pressing(node.clone()));
+}
+
+async fn keep_pressing(node: Arc<Node>) {
+    let mut catalogs = node.orders.replicated.subscribe();
+    let mut ticks = tokio::time::interval(PRESS_PERIOD);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        node.orders.clone().take(Vec::new()).await;
+        let (catalog, book) = (catalogs.borrow_and_update().clone(), node.orders.book());
+        let lacking = book::parts(book.iter().filter(|it| catalog.lacks_order(*it)));
+        if let Some(part) = lacking.into_iter().next() {
+            node.change_catalog(Change::Orders(part.clone()));
+            spread(&node, part).await;
+        }
+    }
+}
+
+/// Has every node that can be reached obey and store `orders`, if it does so soon.
+pub(crate) async fn spread(node: &Node, orders: Vec<Given>) {
+    let (peers, obey) = (node.peers(), Obey(orders));
+    let asked = everyone(node).map(|peer| peers.ask(peer, &obey));
+    let _ = timeout(SPREAD_WAIT, futures_util::future::join_all(asked)).await;
+}
+
+/// Has every linked node obey every order that any of them knows of.
+pub(crate) async fn unite(node: &Node) -> Result<(), Unreachable> {
+    let peers = node.peers();
+    let recall = async |peer| {
+        let mut orders = Vec::new();
+        loop {
+            let part = peers.ask(peer, &Recall(orders.len())).await?;
+            if part.is_empty() {
+                return Ok((peer, OrderBook::from(orders)));
+            }
+            orders.extend(part);
+        }
+    };
+    let books = try_join_all(everyone(node).map(recall)).await?;
+    let mut all = OrderBook::default();
+    all.merge(books.iter().flat_map(|(_, book)| book.iter()));
+    let fill = async |(peer, book): (NodeId, OrderBook)| {
+        for part in book::parts(all.iter().filter(|it| book.lacks(*it))) {
+            peers.ask(peer, &Obey(part)).await?;
+        }
+        Ok(())
+    };
+    try_join_all(books.into_iter().map(fill)).await.map(drop)
+}
+
+fn everyone(node: &Node) -> impl Iterator<Item = NodeId> {
+    node.peers().linked().into_iter().chain([node.id()])
+}
