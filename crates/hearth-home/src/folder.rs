@@ -3,7 +3,7 @@
 //! ```text
 //! home.db    members, records, the outbox and views
 //! keys/      one file for each secret key
-//! api.json   where the running server listens, and its credential
+//! api.json   where the running server listens, and its credential; locked while it does
 //! lock       held while a server runs
 //! ```
 
@@ -15,11 +15,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-/// A killed server's lock takes a moment to go, and the command line borrows it to look.
+/// A killed server's lock takes a moment to go.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How to reach the running server.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Contact {
     pub(crate) address: std::net::SocketAddr,
     /// The bearer token, new at every start.
@@ -78,13 +78,16 @@ impl Folder {
 
     /// Tells the command line where the server listens. A full disk must not keep the server from
     /// starting, so the old file is written over in place, and is synced so that it keeps its block.
-    pub(crate) fn announce(&self, contact: &Contact) -> io::Result<()> {
+    /// It counts for as long as the returned file is open.
+    pub(crate) fn announce(&self, contact: &Contact) -> io::Result<File> {
         let text = serde_json::to_vec(contact)?;
         let mut file = private().open(self.0.join("api.json"))?;
         file.write_all(&text)?;
         file.set_len(text.len() as u64)?;
         file.sync_all()?;
-        sync_folder(&self.0)
+        sync_folder(&self.0)?;
+        file.lock()?;
+        Ok(file)
     }
 
     /// Whether a server has ever run here.
@@ -92,9 +95,13 @@ impl Folder {
         self.0.join("lock").exists()
     }
 
-    /// How to reach the server, if one is running. After a server is gone its port may be anyone's.
+    /// How to reach the server, if one is listening. Before and after that, its port may be anyone's.
     pub(crate) fn contact(&self) -> io::Result<Option<Contact>> {
-        match File::open(self.0.join("lock"))?.try_lock_shared() {
+        let file = match File::open(self.0.join("api.json")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        match file.try_lock_shared() {
             Ok(()) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Ok(self.last_contact()),

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use axum::serve::ListenerExt;
@@ -75,7 +76,7 @@ impl HomeArgs {
         })?;
         let address = listener.local_addr()?;
         let token = Hash(rand::random()).to_string();
-        folder.announce(&Contact {
+        let announced = folder.announce(&Contact {
             address,
             token: token.clone(),
         })?;
@@ -87,11 +88,11 @@ impl HomeArgs {
         let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
         let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         let routes = web::around(home.clone(), routes::router(home.clone(), token));
-        let api = axum::serve(listener, routes);
+        let mut api = pin!(axum::serve(listener, routes).into_future());
         println!("ready: the personal server's API is at http://{address}");
         println!("`hearth web` prints a link to its web app");
         tokio::select! {
-            served = api => served?,
+            served = &mut api => served?,
             ended = tokio::spawn(home.clone().run_link()) => ended?,
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
             ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
@@ -102,6 +103,8 @@ impl HomeArgs {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
+        // The port is held until nobody is told to use it.
+        drop(announced);
         Ok(home.save(true).await?)
     }
 

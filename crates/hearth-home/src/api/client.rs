@@ -1,10 +1,11 @@
 //! A blocking client of the local API.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use hearth_client::replay::Request;
+use ureq::SendBody;
 
 use super::{Follow, LocateLog, MEMBER_HEADER, Method, Update};
 use crate::Error;
@@ -99,6 +100,7 @@ impl Client {
         let mut call = (self.agent)
             .post(format!("http://{}/api/{}", self.contact.address, M::NAME))
             .header("authorization", format!("Bearer {}", self.contact.token))
+            .header("content-length", body.len())
             .content_type("application/json");
         if let Some(member) = &self.member {
             if !member.bytes().all(|byte| byte.is_ascii_graphic()) {
@@ -106,13 +108,28 @@ impl Client {
             }
             call = call.header(MEMBER_HEADER, member);
         }
-        let response = call.send(body).map_err(lost)?;
+        let mut body = StillThere(self).chain(&body[..]);
+        let response = call.send(SendBody::from_reader(&mut body)).map_err(lost)?;
         let accepted = response.status().is_success();
         let reader = BufReader::new(response.into_body().into_reader());
         if !accepted {
             return Err(serde_json::from_reader(reader).unwrap_or_else(lost));
         }
         Ok(Box::new(reader))
+    }
+}
+
+/// The empty start of a request's body, which fails unless the server that was found still listens.
+/// It is read once the connection is made, so no body goes to a program that has taken the port.
+/// The token has gone by then, but it ended with its server.
+struct StillThere<'a>(&'a Client);
+
+impl Read for StillThere<'_> {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        match self.0.folder.contact()? {
+            Some(contact) if contact == self.0.contact => Ok(0),
+            _ => Err(io::Error::other("it has stopped or restarted")),
+        }
     }
 }
 

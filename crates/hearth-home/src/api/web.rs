@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MakeWebLink {}
 
-/// A sign-in link. It works once, within a day, and whoever opens it acts as the member.
+/// A sign-in link. It works once, within a day and until the server stops, and whoever opens it acts as the member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WebLink {
     /// The link.

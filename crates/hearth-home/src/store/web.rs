@@ -12,29 +12,37 @@ use crate::Error;
 /// How many posts of each channel a member has seen.
 pub(crate) type ReadMarks = HashMap<(GroupId, ChannelNo), u32>;
 
-/// Adds a session or a link's key, and drops those that have ended.
+/// A browser's session.
+pub(crate) struct Session {
+    /// What the server proves itself with.
+    pub(crate) key: Hash,
+    pub(crate) member: Did,
+    pub(crate) expires_ms: u64,
+}
+
+/// Adds a session, and drops those that have ended.
 pub(crate) fn add_session(
     db: &Connection,
-    hash: Hash,
-    member: &Did,
-    is_link: bool,
-    (now_ms, lasts_ms): (u64, u64),
+    id: Hash,
+    new: &Session,
+    now_ms: u64,
 ) -> Result<(), Error> {
     execute(db, "DELETE FROM sessions WHERE expires_ms <= ?", [now_ms])?;
-    let row = (hash.0, member.as_str(), is_link, now_ms + lasts_ms);
+    let row = (id.0, new.key.0, new.member.as_str(), new.expires_ms);
     execute(db, "INSERT INTO sessions VALUES (?, ?, ?, ?)", row).map(drop)
 }
 
-/// Uses up a link's key, and returns whose it was.
-pub(crate) fn take_link(db: &Connection, hash: Hash, now_ms: u64) -> Result<Option<Did>, Error> {
-    let sql = "DELETE FROM sessions WHERE hash = ? AND is_link AND expires_ms > ? RETURNING member";
-    Ok(rows(db, sql, (hash.0, now_ms), |row| did(row, "member"))?.pop())
-}
-
-/// Whose session this is.
-pub(crate) fn session(db: &Connection, hash: Hash, now_ms: u64) -> Result<Option<Did>, Error> {
-    let sql = "SELECT member FROM sessions WHERE hash = ? AND NOT is_link AND expires_ms > ?";
-    Ok(rows(db, sql, (hash.0, now_ms), |row| did(row, "member"))?.pop())
+/// The session with this id, unless it has ended.
+pub(crate) fn session(db: &Connection, id: Hash, now_ms: u64) -> Result<Option<Session>, Error> {
+    let sql = "SELECT key, member, expires_ms FROM sessions WHERE id = ? AND expires_ms > ?";
+    let mut found = rows(db, sql, (id.0, now_ms), |row| {
+        Ok(Session {
+            key: Hash(row.get("key")?),
+            member: did(row, "member")?,
+            expires_ms: row.get("expires_ms")?,
+        })
+    })?;
+    Ok(found.pop())
 }
 
 pub(crate) fn end_sessions(db: &Connection, member: &Did) -> Result<(), Error> {

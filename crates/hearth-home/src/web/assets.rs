@@ -19,7 +19,7 @@ pub(super) fn router() -> Router {
             "app/actions.js" "app/api.js" "app/composer.js" "app/dialogs.js" "app/dom.js"
             "app/files.js" "app/keys.js" "app/live.js" "app/main.js" "app/mentions.js"
             "app/morph.js" "app/notices.js" "app/place.js" "app/saving.js" "app/scrolling.js"
-            "app/session.js" "app/times.js";
+            "app/session.js" "app/socket.js" "app/times.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
         let path = path.trim_end_matches("index.html");

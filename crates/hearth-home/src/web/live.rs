@@ -8,32 +8,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade};
+use axum::extract::ws::WebSocketUpgrade;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::gather::Look;
 use super::html::Drawn;
 use super::pages;
 use super::place::{Page, Place};
+use super::resuming::Secret;
+use super::socket::Socket;
 use super::tab::Tab;
 use crate::home::Home;
 use crate::members::Member;
 
-const QUESTION_BYTES: usize = 16 << 10;
-/// How long a stranger may take to show a session.
-const GREETING: Duration = Duration::from_secs(10);
-/// How long a tab may take to ask, or to take an answer.
-const SILENCE: Duration = Duration::from_secs(90);
 /// When an unchanged page is confirmed.
 const HEARTBEAT: Duration = Duration::from_secs(2);
 /// How long a new place is held back while its posts load, so that it does not flicker.
 const LOADING: Duration = Duration::from_millis(300);
 /// The pause between renderings: the least, the most, and in between so many times their cost.
 const REST: (Duration, Duration, u32) = (Duration::from_millis(100), Duration::from_secs(1), 8);
-/// The code to close with when the session is over.
-const SIGNED_OUT: u16 = 4401;
+
+/// A socket begins with a question, or with the secret of a page that needs this run's token.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Greeting {
+    Resume { secret: Secret },
+    Ask(Question),
+}
 
 #[derive(Deserialize)]
 struct Question {
@@ -59,21 +62,26 @@ struct Answer {
 }
 
 pub(super) async fn open(State(home): State<Arc<Home>>, upgrade: WebSocketUpgrade) -> Response {
-    let upgrade = upgrade.max_message_size(QUESTION_BYTES);
-    let upgrade = upgrade.max_frame_size(QUESTION_BYTES);
-    upgrade.on_upgrade(async |socket| converse(home, socket).await.unwrap_or_default())
+    Socket::accept(upgrade, |socket| converse(home, socket))
 }
 
-async fn converse(home: Arc<Home>, mut socket: WebSocket) -> Option<()> {
-    let mut question = timeout(GREETING, next_question(&mut socket)).await.ok()??;
+async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
+    let mut question = match socket.greeting().await? {
+        Greeting::Ask(question) => question,
+        Greeting::Resume { secret } => {
+            let Some(token) = home.resume(secret).await.ok()? else {
+                return socket.sign_out().await;
+            };
+            socket.send(&token).await?;
+            socket.next().await?
+        }
+    };
     let mut screen: Option<Screen> = None;
     loop {
         let member = home.signed_in(question.token.as_bytes()).await.ok()?;
         let same = |member: &Arc<Member>| screen.as_ref().is_none_or(|it| it.tab.did == member.did);
         let Some(member) = member.filter(same) else {
-            let (code, reason) = (SIGNED_OUT, "signed out".into());
-            let close = Message::Close(Some(CloseFrame { code, reason }));
-            return socket.send(close).await.ok();
+            return socket.sign_out().await;
         };
         let screen = screen.get_or_insert_with(|| Screen {
             tab: Tab::new(home.clone(), member.did),
@@ -88,20 +96,11 @@ async fn converse(home: Arc<Home>, mut socket: WebSocket) -> Option<()> {
             .has_forgotten(&mut home.link.lock(), question.place().group);
         let answer = tokio::select! {
             biased;
-            newer = next_question(&mut socket) => { question = newer?; continue }
+            newer = socket.next() => { question = newer?; continue }
             answer = screen.answer(&home, &member, &question) => answer,
         };
-        let answer = Message::text(serde_json::to_string(&answer).expect("plain data"));
-        timeout(SILENCE, socket.send(answer)).await.ok()?.ok()?;
-        question = next_question(&mut socket).await?;
-    }
-}
-
-async fn next_question(socket: &mut WebSocket) -> Option<Question> {
-    loop {
-        if let Message::Text(text) = timeout(SILENCE, socket.recv()).await.ok()??.ok()? {
-            return serde_json::from_str(&text).ok();
-        }
+        socket.send(&answer).await?;
+        question = socket.next().await?;
     }
 }
 

@@ -13,9 +13,12 @@ mod html;
 mod live;
 mod pages;
 mod place;
+mod resuming;
 mod sessions;
 mod site;
+mod socket;
 mod tab;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -34,6 +37,8 @@ pub(crate) fn around(home: Arc<Home>, api: Router) -> Router {
     let sign_in = post(sessions::sign_in).layer(DefaultBodyLimit::max(KEY_BYTES));
     Router::new()
         .route("/sign-in", sign_in)
+        .route("/ticket", post(resuming::ticket))
+        .route("/prove", get(resuming::prove))
         .route("/live", get(live::open))
         .with_state(home.clone())
         .merge(assets::router())

@@ -1,4 +1,4 @@
-//! A session is one member's. It begins with a link that works once, and only its hash is stored.
+//! A session is one member's. It begins with a link that works once, and a browser shows it by a token.
 
 use std::sync::Arc;
 
@@ -6,15 +6,15 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use hearth_core::Hash;
 use serde::Serialize;
 
+use super::resuming::Secret;
 use crate::Error;
 use crate::api::routes::bearer;
 use crate::api::{self, Done, Method, WebLink};
 use crate::home::{Home, now_us};
 use crate::members::Member;
-use crate::store::web;
+use crate::store::web::{self, Session};
 
 const LINK_MS: u64 = 24 * 3600 * 1000;
 const SESSION_MS: u64 = 30 * LINK_MS;
@@ -41,15 +41,17 @@ const METHODS: &[&str] = &[
 
 impl Home {
     pub(crate) async fn web_link(&self, member: &Member) -> Result<WebLink, Error> {
-        let ((key, hash), did) = (secret(), member.did);
-        let add = move |db: &_| web::add_session(db, hash, &did, true, (now_ms(), LINK_MS));
-        self.db.write(add).await?;
+        let key = self
+            .site
+            .tokens
+            .link(member.did, now_ms(), now_ms() + LINK_MS);
         let link = format!("{}/#key={key}", self.site.origin());
         Ok(WebLink { link })
     }
 
     pub(crate) async fn sign_out(&self, member: &Member) -> Result<Done, Error> {
         let did = member.did;
+        self.site.tokens.end_links(&did);
         self.db.write(move |db| web::end_sessions(db, &did)).await?;
         Ok(Done {})
     }
@@ -69,10 +71,11 @@ impl Home {
     }
 
     pub(super) async fn signed_in(&self, token: &[u8]) -> Result<Option<Arc<Member>>, Error> {
-        let hash = Hash::of(&[token]);
-        let did = self.db.read(move |db| web::session(db, hash, now_ms()));
-        let did = did.await?;
-        Ok(did.and_then(|did| self.members.read().get(did.as_str()).cloned()))
+        let Some(secret) = self.site.tokens.session(token) else {
+            return Ok(None);
+        };
+        let session = self.session(secret.id()).await?;
+        Ok(session.and_then(|it| self.members.read().get(it.member.as_str()).cloned()))
     }
 }
 
@@ -91,15 +94,22 @@ pub(super) async fn sign_in(
     headers: HeaderMap,
     key: Bytes,
 ) -> Result<Json<Granted>, Error> {
-    let (token, hash) = secret();
-    let trade = move |db: &_| {
-        let member = web::take_link(db, Hash::of(&[&key]), now_ms())?.ok_or_else(|| {
-            Error::Unauthorized("this link is used or too old; `hearth web` prints another".into())
-        })?;
-        web::add_session(db, hash, &member, false, (now_ms(), SESSION_MS))?;
-        Ok(member)
+    let (tokens, now_ms) = (&home.site.tokens, now_ms());
+    let did = tokens.take_link(&key, now_ms).ok_or_else(|| {
+        let why =
+            "this link is used, too old, or from before a restart; `hearth web` prints another";
+        Error::Unauthorized(why.into())
+    })?;
+    let (secret, expires_ms) = (Secret::random(), now_ms + SESSION_MS);
+    let session = Session {
+        key: secret.key(),
+        member: did,
+        expires_ms,
     };
-    let did = home.db.write(trade).await?;
+    home.db
+        .write(move |db| web::add_session(db, secret.id(), &session, now_ms))
+        .await?;
+    let token = tokens.token(secret, now_ms, expires_ms);
     let before = home.signed_in(bearer(&headers).unwrap_or_default()).await?;
     let member = home.member(Some(did.as_str())).await?;
     let stranger = before
@@ -108,12 +118,6 @@ pub(super) async fn sign_in(
     Ok(Json(Granted { token, stranger }))
 }
 
-fn secret() -> (String, Hash) {
-    let secret = Hash(rand::random()).to_string();
-    let hash = Hash::of(&[secret.as_bytes()]);
-    (secret, hash)
-}
-
-fn now_ms() -> u64 {
+pub(super) fn now_ms() -> u64 {
     now_us() / 1000
 }

@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
+use super::tokens::Tokens;
 use crate::Error;
 use crate::home::Home;
 
@@ -46,27 +47,38 @@ impl FromStr for Origin {
     }
 }
 
-/// The origins that this server has. Sign-in links use the first.
-pub(crate) struct Site(Vec<String>);
+/// This run of the server, as browsers know it.
+pub(crate) struct Site {
+    /// Sign-in links use the first.
+    origins: Vec<String>,
+    /// Where it listens.
+    pub(super) address: SocketAddr,
+    pub(super) tokens: Tokens,
+}
 
 impl Site {
     pub(crate) fn new(address: SocketAddr, proxy: Option<Origin>) -> Self {
         let proxy = proxy.map(|Origin(host)| format!("https://{host}"));
         let local = [address.to_string(), format!("localhost:{}", address.port())];
         let local = local.map(|host| format!("http://{}", host.trim_end_matches(":80")));
-        Self(proxy.into_iter().chain(local).collect())
+        Self {
+            origins: proxy.into_iter().chain(local).collect(),
+            address,
+            tokens: Tokens::new(),
+        }
     }
 
     pub(super) fn origin(&self) -> &str {
-        &self.0[0]
+        &self.origins[0]
     }
 
     fn admits(&self, headers: &HeaderMap) -> bool {
         let text = |name| headers.get(name).map(|it| it.to_str().unwrap_or_default());
         let host = text(header::HOST).map(|host| host.trim_end_matches(":80"));
-        let mut hosts = self.0.iter().map(|ours| ours.split("://").nth(1));
+        let mut hosts = self.origins.iter().map(|ours| ours.split("://").nth(1));
         hosts.any(|ours| ours == host)
-            && text(header::ORIGIN).is_none_or(|origin| self.0.iter().any(|ours| ours == origin))
+            && text(header::ORIGIN)
+                .is_none_or(|origin| self.origins.iter().any(|ours| ours == origin))
     }
 }
 

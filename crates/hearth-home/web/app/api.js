@@ -1,6 +1,12 @@
 // Requests to the personal server, as the member who is signed in.
 
 import { token } from "./session.js";
+import { connection } from "./socket.js";
+
+/** The server may or may not have done what was asked. */
+export class Unanswered extends Error {
+  message = "Your personal server did not answer. Check the outbox before you try again.";
+}
 
 /**
  * Throws the server's own sentence if it refuses.
@@ -9,9 +15,10 @@ import { token } from "./session.js";
  * @returns {Promise<Response>}
  */
 export async function request(path, body) {
+  if (!connection()) throw new Unanswered();
   const headers = { authorization: `Bearer ${token()}` };
   const reply = await fetch(path, { method: "POST", headers, body }).catch(() => {
-    throw new Error("Your personal server did not answer. Check the outbox before you try again.");
+    throw new Unanswered();
   });
   if (!reply.ok) throw new Error((await reply.json()).message);
   return reply;

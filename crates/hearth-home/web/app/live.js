@@ -4,6 +4,7 @@
 import { fixture } from "./dom.js";
 import { place } from "./place.js";
 import { token } from "./session.js";
+import { connect, connection, SIGNED_OUT } from "./socket.js";
 
 /**
  * @typedef {object} Answer
@@ -16,11 +17,7 @@ import { token } from "./session.js";
 /** The page is stale this long after it sent the last question that was answered. */
 const TRUST_MS = 6000;
 const RETRY_MS = 1000;
-/** The code that the server closes with when the session is over. */
-const SIGNED_OUT = 4401;
 
-/** @type {WebSocket | undefined} */
-let socket;
 let asks = 0;
 /** When the last question was sent, and the last that was answered. `Date` counts time asleep. */
 let [askedMs, trustedMs] = [0, Date.now()];
@@ -29,7 +26,8 @@ let pause;
 
 /** Asks what the place looks like now, in place of any question that is open. */
 export function ask() {
-  if (socket?.readyState !== WebSocket.OPEN) return;
+  const socket = connection();
+  if (!socket) return;
   clearTimeout(pause);
   [asks, askedMs] = [asks + 1, Date.now()];
   const watching = document.visibilityState === "visible";
@@ -37,13 +35,13 @@ export function ask() {
 }
 
 /**
+ * @param {import("./session.js").Ticket} ticket
  * @param {(answer: Answer, isLatest: boolean) => void} show
  * @param {() => void} signedOut
  */
-export function stayLive(show, signedOut) {
-  const connect = () => {
-    socket = new WebSocket(`${location.origin.replace("http", "ws")}/live`);
-    socket.onopen = ask;
+export function stayLive(ticket, show, signedOut) {
+  /** @param {WebSocket} socket */
+  const opened = (socket) => {
     socket.onmessage = (message) => {
       /** @type {Answer} */
       const answer = JSON.parse(message.data);
@@ -56,21 +54,25 @@ export function stayLive(show, signedOut) {
       if (document.hidden) ask();
       else pause = setTimeout(ask, 4 * (performance.now() - began));
     };
-    socket.onclose = ({ code }) => {
-      if (code === SIGNED_OUT) {
-        clearInterval(watch);
-        fixture("lost").hidden = true;
-        return signedOut();
-      }
-      trustedMs = 0;
-      judge();
-      setTimeout(connect, RETRY_MS);
-    };
+    socket.onclose = closed;
+    ask();
   };
+  /** @param {unknown} why */
+  const closed = (why) => {
+    if (why instanceof CloseEvent && why.code === SIGNED_OUT) {
+      clearInterval(watch);
+      fixture("lost").hidden = true;
+      return signedOut();
+    }
+    trustedMs = 0;
+    judge();
+    setTimeout(dial, RETRY_MS);
+  };
+  const dial = () => connect(ticket).then(opened, closed);
   const judge = () => {
     fixture("lost").hidden = Math.abs(Date.now() - trustedMs) < TRUST_MS;
   };
   const watch = setInterval(judge, 250);
   document.addEventListener("visibilitychange", ask);
-  connect();
+  dial();
 }

@@ -59,5 +59,6 @@ handleDialogs();
 handleFiles();
 handleScrolling();
 watchPlace(ask);
-await signIn();
-stayLive(show, signedOut);
+const ticket = await signIn();
+if (ticket) stayLive(ticket, show, signedOut);
+else signedOut();

@@ -1,7 +1,10 @@
 // The session's token, which is all that the browser stores. It is no cookie: a cookie would go to
-// every other program that listens on this machine, whatever its port.
+// every other program that listens on this machine, whatever its port. It ends when the server stops,
+// since whoever takes the port then can read it. See `socket.js` for how an open page goes on.
 
 import { agrees } from "./notices.js";
+
+/** @typedef {{ id: string, key: string, secret: string, address: string }} Ticket */
 
 const KEY = "session";
 
@@ -12,24 +15,54 @@ export function token() {
   return found;
 }
 
+/**
+ * Keeps the token of a restarted server to this tab. Another may have been loaded from a stranger.
+ * @param {string} renewed
+ */
+export function renewToken(renewed) {
+  sessionStorage.setItem(KEY, renewed);
+}
+
 export function forgetToken() {
   if (localStorage.getItem(KEY) === token()) localStorage.removeItem(KEY);
   sessionStorage.removeItem(KEY);
 }
 
-/** Trades the key of a sign-in link for a session, if the address has one. */
+/**
+ * Finds this tab's session, or begins one if the address is a sign-in link.
+ * @returns {Promise<Ticket | undefined>}
+ */
 export async function signIn() {
+  await tradeLink();
+  // A tab whose own token has ended takes the one that a link has brought since.
+  for (const found of new Set([token(), localStorage.getItem(KEY)])) {
+    if (!found) continue;
+    const reply = await post("/ticket", found);
+    if (!reply.ok) continue;
+    renewToken(found);
+    return reply.json();
+  }
+}
+
+async function tradeLink() {
   const address = new URLSearchParams(location.hash.slice(1));
   const key = address.get("key");
   if (!key) return;
   address.delete("key");
   history.replaceState(null, "", `#${address}`);
-  const headers = { authorization: `Bearer ${token()}` };
-  const reply = await fetch("/sign-in", { method: "POST", headers, body: key });
+  const reply = await post("/sign-in", token(), key);
   if (!reply.ok) return;
   /** @type {{ token: string, stranger: string | null }} */
   const { token: granted, stranger } = await reply.json();
   const question = `This link is for another member, “${stranger}”. Act as them from now on?`;
   if (stranger && !(await agrees(question, "Switch"))) return;
   for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, granted);
+}
+
+/**
+ * @param {string} path
+ * @param {string} bearer
+ */
+function post(path, bearer, body = "") {
+  return fetch(path, { method: "POST", headers: { authorization: `Bearer ${bearer}` }, body });
 }

@@ -39,7 +39,7 @@ macro_rules! stories {
     };
 }
 
-stories! { buttons chat moderation own_data promises safety tour }
+stories! { buttons chat moderation own_data promises safety sessions tour }
 
 #[tokio::test]
 #[ignore = "a benchmark"]

@@ -18,6 +18,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("7-reading.sql"),
             // Which edit was sent in place of which.
             include_str!("7-resends.sql"),
+            // Sessions that a stranger on the server's port cannot take.
+            include_str!("7-sessions.sql"),
         ],
     ),
 ];

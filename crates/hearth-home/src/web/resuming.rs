@@ -1,0 +1,104 @@
+//! How an open page keeps its session when the server restarts, and its token ends.
+//!
+//! The page holds a ticket in its script's memory, where no other page can read it. Before each
+//! connection it has the server prove that it knows the ticket's key and listens where it did. Only
+//! then does it open a new socket, and trade the ticket's secret for this run's token. A program
+//! that holds the port can pass the challenge on only to a server that has the port back, and then
+//! the new socket is not its own.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use aws_lc_rs::hmac;
+use axum::Json;
+use axum::extract::State;
+use axum::extract::ws::WebSocketUpgrade;
+use axum::http::HeaderMap;
+use axum::response::Response;
+use hearth_core::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::sessions::now_ms;
+use super::socket::Socket;
+use crate::Error;
+use crate::api::routes::bearer;
+use crate::home::Home;
+use crate::store::web::{self, Session};
+
+/// What makes a session someone's. The database has only hashes of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Secret(Hash);
+
+impl Secret {
+    pub(super) fn random() -> Self {
+        Self(Hash(rand::random()))
+    }
+
+    /// What the server proves itself with.
+    pub(super) fn key(&self) -> Hash {
+        Hash::of(&[b"hearth.session.key.1\0", &self.0.0])
+    }
+
+    /// What names the session to anyone.
+    pub(super) fn id(&self) -> Hash {
+        Hash::of(&[b"hearth.session.id.1\0", &self.key().0])
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Ticket {
+    id: Hash,
+    key: Hash,
+    secret: Secret,
+    address: SocketAddr,
+}
+
+#[derive(Deserialize)]
+struct Challenge {
+    id: Hash,
+    nonce: String,
+}
+
+impl Home {
+    /// The session with this id, unless it has ended.
+    pub(super) async fn session(&self, id: Hash) -> Result<Option<Session>, Error> {
+        self.db.read(move |db| web::session(db, id, now_ms())).await
+    }
+
+    /// This run's token for a session, unless it has ended.
+    pub(super) async fn resume(&self, secret: Secret) -> Result<Option<String>, Error> {
+        let session = self.session(secret.id()).await?;
+        Ok(session.map(|it| self.site.tokens.token(secret, now_ms(), it.expires_ms)))
+    }
+}
+
+/// Gives a page that has just loaded the ticket for its token.
+pub(super) async fn ticket(
+    State(home): State<Arc<Home>>,
+    headers: HeaderMap,
+) -> Result<Json<Ticket>, Error> {
+    let secret = bearer(&headers).and_then(|token| home.site.tokens.session(token));
+    let secret = secret.ok_or_else(|| {
+        Error::Unauthorized("this browser is signed out; `hearth web` prints a link".into())
+    })?;
+    Ok(Json(Ticket {
+        id: secret.id(),
+        key: secret.key(),
+        secret,
+        address: home.site.address,
+    }))
+}
+
+/// Answers one challenge. It is a socket because a browser would keep a request's connection, to
+/// whoever answered, and send later requests over it.
+pub(super) async fn prove(State(home): State<Arc<Home>>, upgrade: WebSocketUpgrade) -> Response {
+    Socket::accept(upgrade, async move |mut socket| {
+        let Challenge { id, nonce } = socket.greeting().await?;
+        let Some(session) = home.session(id).await.ok()? else {
+            return socket.sign_out().await;
+        };
+        let key = hmac::Key::new(hmac::HMAC_SHA256, session.key.to_string().as_bytes());
+        let proof = hmac::sign(&key, format!("{} {nonce}", home.site.address).as_bytes());
+        socket.send(&proof.as_ref()).await
+    })
+}

@@ -1,0 +1,129 @@
+// What a program gets that takes the port of a stopped personal server.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { connect } from "node:net";
+import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
+import { dev, signIn } from "./harness/scene.js";
+
+/** A server of the test's, on the port of one that the test has stopped. It notes all that it is sent. */
+class Impostor {
+  heard = "";
+  sockets = 0;
+  /** Where it passes sockets on to, if anywhere. */
+  relay = "";
+  #server = createServer((request, reply) => {
+    this.heard += `${request.url} ${request.headers.authorization} `;
+    request.on("data", (text) => {
+      this.heard += text;
+    });
+    request.on("end", () => reply.setHeader("content-type", "text/html").end("<p>not Hearth"));
+  });
+  /** @type {import("node:net").Socket[]} */
+  #connections = [];
+
+  /** @param {string} address */
+  static async at(address) {
+    const impostor = new Impostor();
+    impostor.#server.on("connection", (socket) => impostor.#connections.push(socket));
+    impostor.#server.on("upgrade", (request, socket) => impostor.#upgrade(request, socket));
+    await once(impostor.#server.listen(Number(address.split(":")[1]), "127.0.0.1"), "listening");
+    return impostor;
+  }
+
+  /**
+   * @param {import("node:http").IncomingMessage} request
+   * @param {import("node:stream").Duplex} socket
+   */
+  #upgrade({ url, headers }, socket) {
+    this.sockets += 1;
+    this.heard += `${url} `;
+    socket.on("error", () => {});
+    if (this.relay) {
+      const passed = { ...headers, host: this.relay, origin: `http://${this.relay}` };
+      const lines = Object.entries(passed).map(([name, value]) => `${name}: ${value}\r\n`);
+      const real = connect(Number(this.relay.split(":")[1]), "127.0.0.1").on("error", () => {});
+      real.write(`GET ${url} HTTP/1.1\r\n${lines.join("")}\r\n`);
+      return void socket.pipe(real).pipe(socket);
+    }
+    const key = `${headers["sec-websocket-key"]}258EAFA5-E914-47DA-95CA-C5AB0DC85B11`;
+    const accept = `sec-websocket-accept: ${createHash("sha1").update(key).digest("base64")}`;
+    socket.write(
+      `HTTP/1.1 101 OK\r\nupgrade: websocket\r\nconnection: upgrade\r\n${accept}\r\n\r\n`,
+    );
+    socket.once("data", () => {
+      const page = JSON.stringify({ ask: 1, title: "", address: "", html: "<p>not Hearth" });
+      socket.end(Buffer.concat([Buffer.from([0x81, page.length]), Buffer.from(page)]));
+    });
+  }
+
+  async stop() {
+    for (const socket of this.#connections) socket.destroy();
+    await once(this.#server.close(), "close");
+  }
+}
+
+test("a page that is loaded from an impostor finds no token or link that works", async () => {
+  const home = await dev.addHome("desk");
+  const [tab, { link }, { address }] = [await signIn(home), await home.run("web"), home.contact()];
+  await dev.kill("desk");
+  const impostor = await Impostor.at(address);
+  await tab.page.reload();
+  await tab.sees("not Hearth");
+  const found = await tab.page.evaluate(() =>
+    [localStorage, sessionStorage].flatMap(Object.values),
+  );
+  await impostor.stop();
+  await dev.restart("desk");
+
+  assert.equal(home.contact().address, address);
+  assert.equal(found.length, 2);
+  const tries = [
+    ...found.flatMap((token) => [
+      ["/api/export", token, "{}"],
+      ["/ticket", token, ""],
+    ]),
+    ["/sign-in", "", link.split("key=")[1]],
+  ];
+  for (const [path, token, body] of tries) {
+    const request = { method: "POST", headers: { authorization: `Bearer ${token}` }, body };
+    assert.equal((await fetch(`http://${address}${path}`, request)).status, 401, path);
+  }
+  await tab.page.reload();
+  await tab.sees("Sign in to Hearth");
+});
+
+test("an open page tells an impostor nothing, shows nothing of it, and goes on afterwards", async () => {
+  const home = await dev.addHome("shed");
+  const { group } = await home.run("group", "create", "Diary");
+  const [tab, { address }] = [await signIn(home), home.contact()];
+  await tab.enter(group);
+  await dev.kill("shed");
+  await tab.lost.waitFor();
+  const impostor = await Impostor.at(address);
+  try {
+    await tab.say("dear diary");
+    await eventually("the page has tried twice", () => impostor.sockets >= 2);
+    // The port is taken, so the real server gets another, and can be asked for its proof there.
+    await dev.restart("shed");
+    [impostor.relay, impostor.sockets] = [home.contact().address, 0];
+    assert.notEqual(impostor.relay, address);
+    await eventually("the page has tried twice more", () => impostor.sockets >= 2);
+    assert.match(impostor.heard, /^(\/prove )+$/);
+    assert.ok(await tab.lost.isVisible());
+    assert.doesNotMatch(await tab.page.content(), /not Hearth/);
+  } finally {
+    await impostor.stop();
+  }
+
+  await dev.kill("shed");
+  await dev.restart("shed", [...dev.process("shed").command, `--listen=${address}`]);
+  await tab.lost.waitFor({ state: "hidden" });
+  await tab.box.press("Enter");
+  await tab.until("dear diary", "saved");
+  await tab.page.reload();
+  await tab.until("dear diary", "saved");
+});
