@@ -15,6 +15,7 @@ mod finding;
 mod formats;
 mod harness;
 mod host_keys;
+mod impostors;
 mod keys;
 mod moderation;
 mod offline;
