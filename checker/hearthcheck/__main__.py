@@ -13,6 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from .aftermath import seeds
 from .check import check
 from .history import History
 from .model.formats import Device
@@ -33,7 +34,7 @@ def parser() -> argparse.ArgumentParser:
     long = modes.add_parser("long", help="rounds of every fault, on a cluster of its own")
     against = modes.add_parser("against", help="load on a running cluster, with no faults")
     judge = modes.add_parser("judge", help="check a history that was kept")
-    judge.add_argument("history", type=Path)
+    judge.add_argument("history", type=Path, help="a history.cbor, or an aftermath's record.json")
     judge.add_argument("--outages", type=Path, help="lines of START END [SERVER...], in Unix time")
     judge.add_argument("--disks", type=Path, nargs="+", default=[], help="what `search` printed")
     search = modes.add_parser("search", help="list the checker's texts in a node's files")
@@ -56,6 +57,11 @@ def parser() -> argparse.ArgumentParser:
     against.add_argument("--seconds", type=float, default=60)
     against.add_argument("servers", type=Path, help="a file with the URL of each node and relay")
     against.add_argument("--founder", type=Path, help="a file for the founder's key, made if new")
+    aftermath = modes.add_parser("aftermath", help="personal servers live through a disaster")
+    aftermath.add_argument("seeds", type=seeds.seed_range, help="one, or a range such as 1-200")
+    aftermath.add_argument("--jobs", type=int, default=4, help="how many seeds run at a time")
+    aftermath.add_argument("--keep", action="store_true", help="keep the files of clean seeds too")
+    aftermath.add_argument("--hearth", type=Path, default=os.environ.get("HEARTH"))
     return top
 
 
@@ -105,6 +111,10 @@ def main() -> int:
             sys.exit(f"There is no {', '.join(missing)}")
         print(json.dumps(disks.search(options.data, options.log)))
         return 0
+    if options.mode == "aftermath":
+        return seeds.run_seeds(options.seeds, options.jobs, options.hearth.resolve(), options.keep)
+    if options.mode == "judge" and options.history.suffix == ".json":
+        return seeds.judge_kept(options.history)
     if options.mode == "judge":
         report = check(kept_history(options))
         print(report)

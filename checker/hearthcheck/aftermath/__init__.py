@@ -1,0 +1,1 @@
+"""Real personal servers live through a restore or a recovery, and nothing may be undone."""
