@@ -15,9 +15,12 @@ use crate::link::Link;
 use crate::members::Member;
 use crate::store::records;
 
-/// Parts that are asked for at once, at first. The host waits only so long for their owner, so on a
-/// slow link this is halved until they come in time.
-const FIRST_BATCH: usize = 8;
+/// Parts that are asked for at once. Their owner goes on sending those that miss a reply.
+const BATCH: usize = 8;
+/// How long a call may take. The host waits eight seconds for an owner.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// A file is unavailable once this many calls in a row have brought none of it.
+const MISSES: u8 = 2;
 /// The host answers a repeated miss from memory for a moment.
 const MISS_STAY: Duration = Duration::from_millis(300);
 
@@ -121,10 +124,10 @@ impl Home {
         cids: Vec<Cid>,
         warm: bool,
     ) -> Result<Vec<Blob>, Error> {
-        let (mut found, mut batch) = (HashMap::new(), FIRST_BATCH);
+        let (mut found, mut misses) = (HashMap::new(), 0);
         loop {
             let missing = cids.iter().filter(|cid| !found.contains_key(*cid));
-            let parts: Vec<_> = missing.take(batch).copied().collect();
+            let parts: Vec<_> = missing.take(BATCH).copied().collect();
             if parts.is_empty() {
                 return Ok(cids
                     .iter()
@@ -137,7 +140,7 @@ impl Home {
                 parts: parts.clone(),
                 warm,
             };
-            let reply = self.call(&member.device, asked).await;
+            let reply = self.call_within(PATIENCE, &member.device, asked).await;
             let reply = reply.map_err(|problem| {
                 Error::Unavailable(format!(
                     "the attachment cannot be fetched now: {}",
@@ -145,10 +148,11 @@ impl Home {
                 ))
             })?;
             found.extend(reply.parts.into_iter().map(|part| (part.cid, part.bytes)));
-            if !parts.iter().all(|cid| found.contains_key(cid)) {
-                batch = Some(parts.len() / 2)
-                    .filter(|half| *half > 0)
-                    .ok_or_else(unavailable)?;
+            let came = parts.iter().filter(|cid| found.contains_key(*cid)).count();
+            misses = if came == 0 { misses + 1 } else { 0 };
+            if misses == MISSES {
+                return Err(unavailable());
+            } else if came < parts.len() {
                 tokio::time::sleep(MISS_STAY).await;
             }
         }

@@ -25,6 +25,8 @@ use crate::read::Line;
 
 /// How long a node waits for an owner who is connected but silent.
 const OWNER_WAIT: Duration = Duration::from_millis(1500);
+/// The same for parts: one takes four seconds at 128 kbit/s, and nobody's text waits with it.
+const PARTS_WAIT: Duration = Duration::from_secs(8);
 /// How long a flight waits for a node that is heard from, but does not answer.
 pub(super) const NODE_WAIT: Duration = Duration::from_secs(2);
 /// How long a flight's result, found or not, answers later misses too.
@@ -50,6 +52,13 @@ pub(super) struct Ask {
 }
 
 impl Ask {
+    fn owner_wait(&self) -> Duration {
+        match self.wanted.iter().any(|shown| shown.part.is_some()) {
+            true => PARTS_WAIT,
+            false => OWNER_WAIT,
+        }
+    }
+
     pub(super) fn of_cache(shard: ShardId, group: GroupId, wanted: Vec<Shown>) -> Self {
         Self {
             shard,
@@ -109,7 +118,8 @@ impl Bodies {
     }
 
     async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Found>>) {
-        let (peers, deadline) = (self.node.peers(), Instant::now() + NODE_WAIT);
+        let (peers, owner_wait) = (self.node.peers(), ask.owner_wait());
+        let deadline = Instant::now() + owner_wait + (NODE_WAIT - OWNER_WAIT);
         let mut found = Found::default();
         // To wait out a frozen node would make every round too slow for a body that has just come back.
         let remote = |node| {
@@ -123,7 +133,7 @@ impl Bodies {
             heard.boxed()
         };
         let mut replies: FuturesUnordered<_> = peers.linked().into_iter().map(remote).collect();
-        replies.push(self.holders.ask(ask.group, &ask.wanted, OWNER_WAIT).boxed());
+        replies.push(self.holders.ask(ask.group, &ask.wanted, owner_wait).boxed());
         while found.len() < ask.wanted.len()
             && let Ok(Some(bodies)) = timeout_at(deadline, replies.next()).await
         {
@@ -154,15 +164,14 @@ impl Bodies {
         }
     }
 
-    pub(super) async fn answer(
-        self: Arc<Self>,
-        Ask {
+    pub(super) async fn answer(self: Arc<Self>, ask: Ask) -> Vec<Body> {
+        let owner_wait = ask.owner_wait();
+        let Ask {
             shard,
             group,
             wanted,
             owners,
-        }: Ask,
-    ) -> Vec<Body> {
+        } = ask;
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
             let asked: Vec<_> = missing.iter().map(|shown| (*shown, *shown)).collect();
@@ -180,7 +189,7 @@ impl Bodies {
             found = here.into_values().collect();
         }
         if owners {
-            found.extend(self.holders.ask(group, &missing, OWNER_WAIT).await);
+            found.extend(self.holders.ask(group, &missing, owner_wait).await);
         }
         found
     }

@@ -7,23 +7,21 @@
 //! Someone who keeps another's body offers it by its digest. That needs no pass: they are asked only
 //! for a body that they have shown that they know of.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hearth_core::wire::call::Body;
-use hearth_core::wire::{ClientMessage, Hold, Pass, ServerMessage, Want};
-use hearth_core::{Did, GroupId, Hash, limits};
+use hearth_core::wire::{ClientMessage, Hold, Pass, ServerMessage};
+use hearth_core::{Did, GroupId, Hash};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::Shown;
-use super::fetch::genuine;
+use super::wants::Wants;
 use crate::api::{Outgoing, Part};
 
 /// Members, and single bodies, that one connection may hold. Further offers are ignored.
@@ -32,10 +30,6 @@ const CONNECTION_MEMBERS: usize = 1 << 16;
 const NODE_MEMBERS: usize = 1 << 20;
 /// Connections that are asked for one member's bodies, newest first.
 const ASKED_HOLDERS: usize = 4;
-/// Unanswered `#want`s on one connection.
-const OPEN_WANTS: usize = 256;
-/// The bodies in one `#want`, so that the answer fits in a message.
-const WANT_BODIES: usize = limits::CLIENT_MESSAGE_BYTES / (limits::BODY_BYTES + 1024);
 
 /// Says whether a pass that came on a connection is good.
 type Verify = Box<dyn Fn(&Pass) -> bool + Send + Sync>;
@@ -56,16 +50,7 @@ struct Offer {
 /// One connection.
 struct Holder {
     verify: Verify,
-    wants: Mutex<Wants>,
-}
-
-#[derive(Default)]
-struct Wants {
-    unsent: VecDeque<Want>,
-    unanswered: HashMap<u64, oneshot::Sender<Vec<Body>>>,
-    next_token: u64,
-    waker: Option<Waker>,
-    closed: bool,
+    wants: Arc<Mutex<Wants>>,
 }
 
 /// The part of a connection that takes `#hold` and `#supply`.
@@ -84,7 +69,7 @@ impl Holders {
     ) -> Supplier {
         let holder = Arc::new(Holder {
             verify: Box::new(verify),
-            wants: Mutex::default(),
+            wants: Arc::default(),
         });
         Supplier {
             holders: self.clone(),
@@ -111,19 +96,18 @@ impl Holders {
         }
         let mut replies = FuturesUnordered::new();
         for (holder, wanted) in &asked {
-            let ask = |part| {
-                let reply = holder.want(group, part)?;
-                Some(async move { (part, reply.await.unwrap_or_default()) })
-            };
-            replies.extend(wanted.chunks(WANT_BODIES).filter_map(ask));
+            replies.extend(holder.wants.lock().ask(group, wanted, deadline));
         }
-        let mut found = HashMap::default();
-        while found.len() < wanted.len()
-            && let Ok(Some((part, bodies))) = timeout_at(deadline, replies.next()).await
+        let mut missing: HashSet<_> = wanted.iter().map(|shown| shown.reference).collect();
+        let mut found = Vec::new();
+        while !missing.is_empty()
+            && let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await
         {
-            found.extend(genuine(part, bodies));
+            let bodies = reply.iter().flat_map(|bodies| bodies.iter());
+            let new = bodies.filter(|(reference, _)| missing.remove(reference));
+            found.extend(new.map(|(_, body)| body.clone()));
         }
-        found.into_values().collect()
+        found
     }
 
     /// The connections that keep some of `wanted` for their owners, and which.
@@ -160,24 +144,6 @@ fn withdraw(offers: &mut HashMap<Did, Vec<Offer>>, member: &Did, holder: &Arc<Ho
         if own.is_empty() {
             offers.remove(member);
         }
-    }
-}
-
-impl Holder {
-    /// Queues a `#want`, unless the connection is closed or too far behind.
-    fn want(&self, group: GroupId, wanted: &[Shown]) -> Option<oneshot::Receiver<Vec<Body>>> {
-        let mut wants = self.wants.lock();
-        wants.unanswered.retain(|_, asker| !asker.is_closed());
-        if wants.closed || wants.unanswered.len().max(wants.unsent.len()) >= OPEN_WANTS {
-            return None;
-        }
-        wants.next_token += 1;
-        let (token, (asker, reply)) = (wants.next_token, oneshot::channel());
-        let refs = wanted.iter().map(|shown| shown.reference).collect();
-        wants.unsent.push_back(Want { token, group, refs });
-        wants.unanswered.insert(token, asker);
-        wants.waker.take().into_iter().for_each(Waker::wake);
-        Some(reply)
     }
 }
 
@@ -221,11 +187,7 @@ impl Part for Supplier {
     fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
         match message {
             ClientMessage::Hold(hold) => self.hold(hold),
-            ClientMessage::Supply(supply) => {
-                if let Some(asker) = self.holder.wants.lock().unanswered.remove(&supply.token) {
-                    asker.send(supply.bodies).ok();
-                }
-            }
+            ClientMessage::Supply(supply) => Wants::supplied(&self.holder.wants, supply),
             other => return Some(other),
         }
         None
@@ -235,9 +197,7 @@ impl Part for Supplier {
         if self.members.is_empty() && self.kept.is_empty() {
             return Poll::Pending;
         }
-        let mut wants = self.holder.wants.lock();
-        wants.waker = Some(cx.waker().clone());
-        let want = wants.unsent.pop_front();
+        let want = self.holder.wants.lock().poll(cx);
         want.map_or(Poll::Pending, |want| {
             Poll::Ready(ServerMessage::Want(want).encode().into())
         })
@@ -246,10 +206,7 @@ impl Part for Supplier {
 
 impl Drop for Supplier {
     fn drop(&mut self) {
-        *self.holder.wants.lock() = Wants {
-            closed: true,
-            ..Wants::default()
-        };
+        self.holder.wants.lock().close();
         for digest in &self.kept {
             let mut all = self.holders.1.lock();
             let keepers = all.entry(*digest).or_default();

@@ -17,6 +17,7 @@ mod parts;
 mod purge;
 mod recipients;
 mod transit;
+mod wants;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use futures_util::SinkExt;
-use hearth_core::wire::{Beat, ClientMessage, ServerMessage};
+use hearth_core::wire::{Beat, ClientMessage, Piece, ServerMessage};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -39,6 +39,41 @@ async fn limited_to_four() -> (Cluster, SocketAddr) {
     let cluster = cluster.await;
     let address = cluster.configs[&1].listen;
     (cluster, address)
+}
+
+fn piece(bytes: &[u8], last: bool) -> ClientMessage {
+    let bytes = bytes.to_vec().into();
+    ClientMessage::Piece(Piece { bytes, last })
+}
+
+#[tokio::test]
+async fn pieces_make_one_message_of_the_usual_limit_and_others_pass_between_them() {
+    let cluster = Cluster::start(1).await;
+    let mut client = cluster.connect(1).await;
+    let ping = ClientMessage::Ping(Beat { token: 7 }).encode();
+    client.send(piece(&ping[..5], false)).await;
+    assert!(answers(&mut client).await);
+    client.send(piece(&ping[5..], true)).await;
+    let pong = ServerMessage::Pong(Beat { token: 7 });
+    assert_eq!(client.receive().await, Some(pong));
+
+    let half = [0; 1 << 19];
+    for _ in 0..2 {
+        client.send(piece(&half, false)).await;
+    }
+    until(&cluster, "halfReceivedBytes", |bytes| bytes >= 1 << 20).await;
+    client.send(piece(&[0], false)).await;
+    assert!(matches!(
+        client.receive().await,
+        Some(ServerMessage::Error(_))
+    ));
+
+    let mut client = cluster.connect(1).await;
+    client.send(piece(&piece(&ping, true).encode(), true)).await;
+    assert!(matches!(
+        client.receive().await,
+        Some(ServerMessage::Error(_))
+    ));
 }
 
 #[tokio::test]

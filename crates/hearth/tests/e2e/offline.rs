@@ -1,5 +1,7 @@
 //! Personal servers with no network.
 
+mod thin_uplink;
+
 use std::time::{Duration, Instant};
 
 use crate::harness::{Dev, Fields, eventually, slow_link};

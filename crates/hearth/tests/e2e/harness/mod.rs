@@ -24,7 +24,7 @@ use tokio::net::TcpSocket;
 pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
 pub(crate) use self::crowd::Crowd;
 pub(crate) use self::mock_peer::{MockPeer, Question};
-pub(crate) use self::slow_link::{counted_link, slow_link};
+pub(crate) use self::slow_link::{counted_link, slow_link, thin_link};
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];

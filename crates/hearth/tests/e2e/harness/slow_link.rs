@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,40 @@ pub(crate) fn slow_link(target: SocketAddr, round_trip: Duration) -> SocketAddr 
 pub(crate) fn counted_link(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>) {
     let bytes = Arc::<AtomicUsize>::default();
     (link(target, Duration::ZERO, bytes.clone()), bytes)
+}
+
+/// An address that leads to `target` over an uplink of this many bytes a second, which all its
+/// connections share. Also the bytes that have gone up it.
+pub(crate) fn thin_link(target: SocketAddr, bytes_s: u32) -> (SocketAddr, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, bytes) = (
+        listener.local_addr().unwrap(),
+        Arc::<AtomicUsize>::default(),
+    );
+    let (turn, count) = (Arc::new(Mutex::new(())), bytes.clone());
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let Ok(mut far) = TcpStream::connect(target) else {
+                continue;
+            };
+            let (from, to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            pass_on(from, to, Duration::ZERO, Arc::default());
+            let (turn, count, mut packet) = (turn.clone(), count.clone(), [0; 1400]);
+            thread::spawn(move || {
+                let _ = far.set_nodelay(true);
+                while let Ok(read @ 1..) = near.read(&mut packet) {
+                    let _turn = turn.lock();
+                    thread::sleep(Duration::from_secs(read as u64) / bytes_s);
+                    count.fetch_add(read, Ordering::Relaxed);
+                    if far.write_all(&packet[..read]).is_err() {
+                        break;
+                    }
+                }
+                let _ = far.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    (address, bytes)
 }
 
 fn link(target: SocketAddr, round_trip: Duration, bytes: Arc<AtomicUsize>) -> SocketAddr {

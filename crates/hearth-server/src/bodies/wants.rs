@@ -1,0 +1,173 @@
+//! What one connection has been asked for.
+//!
+//! On a thin uplink an answer takes longer than any reader waits. So a `#want` outlives its askers:
+//! the next reader waits for the same answer, and one that came late is kept a moment for the reader
+//! who is about to ask again. No body is asked for twice because it is slow.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::FutureExt;
+use futures_util::future::Shared;
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::wire::{Supply, Want};
+use hearth_core::{GroupId, limits};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::Shown;
+use super::fetch::genuine;
+
+/// Unanswered `#want`s on one connection.
+const OPEN_WANTS: usize = 256;
+/// The bodies in one `#want`.
+const WANT_BODIES: usize = 64;
+/// Their bytes. An answer is of use only once it is whole, so a part is asked for alone.
+const WANT_BYTES: usize = limits::BODY_BYTES;
+/// How long a `#want` may go unanswered before its bodies are asked for again.
+const ANSWER_WAIT: Duration = Duration::from_secs(120);
+/// How long a late answer is kept. A client asks again within two seconds.
+const LATE_STAY: Duration = Duration::from_secs(4);
+/// The most bytes of late answers that are kept for one connection.
+const LATE_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
+
+/// The genuine bodies in the answer to one `#want`. It fails if there will be none.
+pub(super) type Answer = Shared<oneshot::Receiver<Arc<[(BodyRef, Body)]>>>;
+
+struct Open {
+    group: GroupId,
+    wanted: Vec<Shown>,
+    /// Taken once it is answered.
+    sender: Option<oneshot::Sender<Arc<[(BodyRef, Body)]>>>,
+    answer: Answer,
+    asked: Instant,
+    /// When its first asker stops waiting.
+    late: Instant,
+    kept_bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Wants {
+    unsent: VecDeque<Want>,
+    /// By token, so oldest first.
+    open: BTreeMap<u64, Open>,
+    /// The token under which each of their bodies was asked for.
+    tokens: HashMap<(GroupId, BodyRef), u64>,
+    last_token: u64,
+    kept_bytes: usize,
+    waker: Option<Waker>,
+    closed: bool,
+}
+
+impl Wants {
+    /// The answers that will bring `wanted`, for an asker who waits until `deadline`. Nothing more is
+    /// asked of a connection that is closed or too far behind.
+    pub(super) fn ask(
+        &mut self,
+        group: GroupId,
+        wanted: &[Shown],
+        deadline: Instant,
+    ) -> Vec<Answer> {
+        while let Some((&token, oldest)) = self.open.first_key_value()
+            && oldest.asked.elapsed() > ANSWER_WAIT
+        {
+            self.forget(token);
+        }
+        let (mut tokens, mut batches, mut bytes) = (Vec::new(), Vec::<Vec<_>>::new(), 0);
+        for shown in wanted {
+            if let Some(token) = self.tokens.get(&(group, shown.reference)) {
+                tokens.push(*token);
+                continue;
+            }
+            bytes += shown.size as usize;
+            match batches.last_mut() {
+                Some(batch) if batch.len() < WANT_BODIES && bytes <= WANT_BYTES => {
+                    batch.push(*shown)
+                }
+                _ => {
+                    batches.push(vec![*shown]);
+                    bytes = shown.size as usize;
+                }
+            }
+        }
+        tokens.extend(
+            batches
+                .into_iter()
+                .map_while(|it| self.open(group, it, deadline)),
+        );
+        tokens.sort_unstable();
+        tokens.dedup();
+        Vec::from_iter(tokens.iter().map(|token| self.open[token].answer.clone()))
+    }
+
+    fn open(&mut self, group: GroupId, wanted: Vec<Shown>, late: Instant) -> Option<u64> {
+        if self.closed || self.open.len().max(self.unsent.len()) >= OPEN_WANTS {
+            return None;
+        }
+        self.last_token += 1;
+        let (token, (sender, answer)) = (self.last_token, oneshot::channel());
+        let refs: Vec<_> = wanted.iter().map(|shown| shown.reference).collect();
+        (self.tokens).extend(refs.iter().map(|body| ((group, *body), token)));
+        self.unsent.push_back(Want { token, group, refs });
+        let open = Open {
+            group,
+            wanted,
+            sender: Some(sender),
+            answer: answer.shared(),
+            asked: Instant::now(),
+            late,
+            kept_bytes: 0,
+        };
+        self.open.insert(token, open);
+        self.waker.take().into_iter().for_each(Waker::wake);
+        Some(token)
+    }
+
+    /// Hands an answer to those who wait for it.
+    pub(super) fn supplied(this: &Arc<Mutex<Self>>, Supply { token, bodies }: Supply) {
+        let wants = &mut *this.lock();
+        let Some(open) = wants.open.get_mut(&token) else {
+            return;
+        };
+        let Some(sender) = open.sender.take() else {
+            return;
+        };
+        let found: HashMap<_, _> = genuine(&open.wanted, bodies).collect();
+        let bytes: usize = found.values().map(|body| body.bytes.len()).sum();
+        sender.send(found.into_iter().collect()).ok();
+        if bytes == 0 || Instant::now() < open.late || wants.kept_bytes + bytes > LATE_BYTES {
+            return wants.forget(token);
+        }
+        open.kept_bytes = bytes;
+        wants.kept_bytes += bytes;
+        let this = this.clone();
+        tokio::spawn(sleep(LATE_STAY).map(move |()| this.lock().forget(token)));
+    }
+
+    fn forget(&mut self, token: u64) {
+        if let Some(open) = self.open.remove(&token) {
+            self.kept_bytes -= open.kept_bytes;
+            for shown in open.wanted {
+                self.tokens.remove(&(open.group, shown.reference));
+            }
+        }
+    }
+
+    /// The next `#want` to send.
+    pub(super) fn poll(&mut self, cx: &Context) -> Option<Want> {
+        self.waker = Some(cx.waker().clone());
+        self.unsent.pop_front()
+    }
+
+    /// Fails all that is open, and all that is asked from now on.
+    pub(super) fn close(&mut self) {
+        *self = Self {
+            closed: true,
+            ..Self::default()
+        };
+    }
+}
