@@ -1,5 +1,6 @@
 //! `hearth home`: starting and stopping the server.
 
+use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -89,8 +90,12 @@ impl HomeArgs {
         let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         let routes = web::around(home.clone(), routes::router(home.clone(), token));
         let mut api = pin!(axum::serve(listener, routes).into_future());
-        println!("ready: the personal server's API is at http://{address}");
-        println!("`hearth web` prints a link to its web app");
+        // Output that is full, closed or unread must not stop the server.
+        std::thread::spawn(move || {
+            let hint = "`hearth web` prints a link to its web app";
+            let ready = format!("ready: the personal server's API is at http://{address}");
+            writeln!(stdout(), "{ready}\n{hint}")
+        });
         tokio::select! {
             served = &mut api => served?,
             ended = tokio::spawn(home.clone().run_link()) => ended?,

@@ -10,6 +10,7 @@ use hearth_replica::catalog::DEFAULT_SHARDS;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::api::sound_certificate;
 use crate::cluster::{Addresses, Layout};
 use crate::overrides::Overrides;
 use crate::{Config, Server, Tls};
@@ -69,7 +70,7 @@ impl ServerArgs {
         let config = self.overrides.apply(Config::load(&self.config)?)?;
         if self.check {
             config.check()?;
-            config.tls.as_ref().map(crate::api::acceptor).transpose()?;
+            config.tls.as_ref().map(sound_certificate).transpose()?;
             print!("{}", toml::to_string_pretty(&config)?);
             return Ok(());
         }

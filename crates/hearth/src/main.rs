@@ -3,16 +3,19 @@
 
 mod audit;
 mod dev;
+mod logging;
 mod member;
 mod new_file;
 mod output;
+mod process;
 
-use std::io::{ErrorKind, IsTerminal, Write};
+use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
 
+use crate::logging::Log;
 use crate::member::Options;
 
 #[global_allocator]
@@ -54,43 +57,50 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, options } = Cli::parse();
-    log_to_stderr();
-    let done = |()| ExitCode::SUCCESS;
-    let result = match command {
-        Command::Dev(args) => args.run().map(done),
-        Command::Home(args) => options.home().and_then(|home| args.run(&home)).map(done),
-        Command::Server(args) => args.run().map(done),
-        Command::Cluster(args) => args.run().map(done),
-        Command::Relay(args) => args.run().map(done),
-        Command::Completions { shell } => complete(shell).map(done),
-        Command::Member(command) => command.run(&options),
-        Command::Log(command) => command.run(&options),
+    let log = match command.is_server() {
+        true => Log::queued(),
+        false => Log::direct(),
     };
-    result.unwrap_or_else(|error| {
+    let result = command.run(&options);
+    let code = *result.as_ref().unwrap_or(&ExitCode::FAILURE);
+    log.end(move || {
+        let Err(error) = result else { return };
         let cause = error.downcast_ref::<std::io::Error>();
         if cause.is_none_or(|cause| cause.kind() != ErrorKind::BrokenPipe) {
             output::failure(&error, options.json);
         }
-        ExitCode::FAILURE
-    })
+    });
+    code
+}
+
+impl Command {
+    fn is_server(&self) -> bool {
+        matches!(self, Self::Home(_) | Self::Server(_) | Self::Relay(_))
+    }
+
+    fn run(self, options: &Options) -> anyhow::Result<ExitCode> {
+        process::forbid_core_dumps().context("cannot turn core dumps off")?;
+        if self.is_server() {
+            process::outlive_signals()?;
+        }
+        let done = |()| ExitCode::SUCCESS;
+        match self {
+            Self::Dev(args) => args.run().map(done),
+            Self::Home(args) => options.home().and_then(|home| args.run(&home)).map(done),
+            Self::Server(args) => args.run().map(done),
+            Self::Cluster(args) => args.run().map(done),
+            Self::Relay(args) => args.run().map(done),
+            Self::Completions { shell } => complete(shell).map(done),
+            Self::Member(command) => command.run(options),
+            Self::Log(command) => command.run(options),
+        }
+    }
 }
 
 fn complete(shell: clap_complete::Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "hearth", &mut script);
     Ok(std::io::stdout().write_all(&script)?)
-}
-
-fn log_to_stderr() {
-    let filter = EnvFilter::try_from_env("HEARTH_LOG");
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| "warn,hearth=info".into()))
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr);
-    match std::env::var("HEARTH_LOG_FORMAT") {
-        Ok(format) if format.eq_ignore_ascii_case("json") => log.json().flatten_event(true).init(),
-        _ => log.init(),
-    }
 }
 
 #[test]

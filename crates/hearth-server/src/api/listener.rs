@@ -18,19 +18,18 @@ use hyper::server::conn::http1;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::certificate::acceptor;
 use super::intake::Metered;
 use super::places::{Limits, Place, Places};
 use super::plain::Plain;
 use super::xrpc::Failure;
 use super::{Service, connection};
-use crate::{Tls, credentials};
+use crate::Tls;
 
 /// Room for a region's personal servers to return in the same second.
 const BACKLOG: u32 = 16_384;
@@ -183,20 +182,6 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
         (header::SEC_WEBSOCKET_ACCEPT, &proof),
     ];
     Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
-}
-
-pub(crate) fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(&tls.certificate)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read the certificate {}", tls.certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(&tls.key)
-        .with_context(|| format!("cannot read the key {}", tls.key.display()))?;
-    let config = rustls::ServerConfig::builder_with_provider(credentials::provider())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("the certificate and key in [tls] do not belong together")?;
-    Ok(Arc::new(config).into())
 }
 
 pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {

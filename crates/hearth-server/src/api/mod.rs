@@ -3,6 +3,7 @@
 //! Nothing here knows what stands behind it. A node and a relay each implement [`Service`], and
 //! make every connection out of [`Part`]s.
 
+mod certificate;
 mod connection;
 mod intake;
 mod listener;
@@ -15,9 +16,10 @@ pub mod xrpc;
 use std::task::{Context, Poll};
 
 use axum::Router;
+pub(crate) use certificate::sound_certificate;
 use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
-pub(crate) use listener::{accept, acceptor, bind, serve_stream, socket_for};
+pub(crate) use listener::{accept, bind, serve_stream, socket_for};
 pub use outgoing::Outgoing;
 pub use places::Limits;
 pub(crate) use places::Places;

@@ -1,5 +1,6 @@
 //! The command `hearth relay`.
 
+use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -126,7 +127,9 @@ fn run(config: RelayConfig) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         tracing::info!(key = %config.credentials.key(), "using credentials");
         let relay = Relay::start(config)?;
-        println!("ready: relaying on {}", relay.address());
+        let address = relay.address();
+        // Output that is full, closed or unread must not stop the relay.
+        std::thread::spawn(move || writeln!(stdout(), "ready: relaying on {address}"));
         tokio::select! {
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),

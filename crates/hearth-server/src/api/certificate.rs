@@ -1,0 +1,97 @@
+//! The certificate that clients are shown, which SIGHUP reads again.
+
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use humantime::format_rfc3339_seconds;
+use parking_lot::RwLock;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_rustls::TlsAcceptor;
+use x509_cert::der::Decode;
+
+use crate::{Tls, credentials};
+
+/// What new connections are shown.
+#[derive(Debug)]
+struct Shown(RwLock<Arc<CertifiedKey>>);
+
+impl ResolvesServerCert for Shown {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
+}
+
+/// Ends clients' TLS with these files. It must be called inside the runtime that is to serve.
+pub(super) fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
+    let hangups = signal(SignalKind::hangup())?;
+    let certified = read(tls)?;
+    // This is no reason not to start: a node's shards need it, and its clock may be what is wrong.
+    if let Err(error) = ensure_in_date(tls, &certified) {
+        tracing::error!("{error:#}; clients will refuse it");
+    }
+    let shown = Arc::new(Shown(RwLock::new(certified.into())));
+    tokio::spawn(keep_renewing(tls.clone(), Arc::downgrade(&shown), hangups));
+    let config = rustls::ServerConfig::builder_with_provider(credentials::provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_cert_resolver(shown);
+    Ok(Arc::new(config).into())
+}
+
+async fn keep_renewing(tls: Tls, shown: Weak<Shown>, mut hangups: Signal) {
+    while hangups.recv().await.is_some()
+        && let Some(shown) = shown.upgrade()
+    {
+        match sound_certificate(&tls) {
+            Ok(certified) => {
+                *shown.0.write() = certified.into();
+                tracing::info!("read the certificate again");
+            }
+            Err(error) => tracing::error!("{error:#}; keeping the old certificate"),
+        }
+    }
+}
+
+/// Reads a certificate and its key, and refuses them unless they fit and are valid now.
+pub(crate) fn sound_certificate(tls: &Tls) -> Result<CertifiedKey> {
+    let certified = read(tls)?;
+    ensure_in_date(tls, &certified)?;
+    Ok(certified)
+}
+
+fn read(tls: &Tls) -> Result<CertifiedKey> {
+    let chain = CertificateDer::pem_file_iter(&tls.certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the certificate {}", tls.certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(&tls.key)
+        .with_context(|| format!("cannot read the key {}", tls.key.display()))?;
+    CertifiedKey::from_der(chain, key, &credentials::provider())
+        .context("the certificate and key in [tls] do not belong together")
+}
+
+/// Only the server's own certificate is judged: clients may pass by a chain's expired links.
+fn ensure_in_date(tls: &Tls, certified: &CertifiedKey) -> Result<()> {
+    let path = tls.certificate.display();
+    let certificate = x509_cert::Certificate::from_der(certified.end_entity_cert()?)
+        .with_context(|| format!("cannot read the dates of the certificate {path}"))?;
+    let validity = certificate.tbs_certificate().validity();
+    let [from, until] = [validity.not_before, validity.not_after]
+        .map(|time| SystemTime::UNIX_EPOCH + time.to_unix_duration());
+    let now = SystemTime::now();
+    ensure!(
+        now <= until,
+        "the certificate {path} expired at {}",
+        format_rfc3339_seconds(until)
+    );
+    ensure!(
+        from <= now,
+        "the certificate {path} is not valid before {}",
+        format_rfc3339_seconds(from)
+    );
+    Ok(())
+}
