@@ -7,12 +7,13 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use hearth_core::wire::ClientMessage;
 use hearth_core::{FrameHeader, Signed};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Change;
+use hearth_replica::consensus::epoch_after;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -135,16 +136,9 @@ impl Part for Lookout {
     }
 }
 
-/// The number for a new epoch. It is the time in seconds, as counting on from a restored catalog
-/// could repeat one that readers have seen.
-pub(crate) fn epoch_after(epoch: u32) -> u32 {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    u32::try_from(now.as_secs()).unwrap_or(0).max(epoch + 1)
-}
-
 /// Starts a new epoch, and gives its number once this node has it.
 pub(crate) async fn start_epoch(node: &Node) -> Option<u32> {
-    let epoch = epoch_after(node.epoch());
+    let epoch = epoch_after(node.epoch(), node.clock.now_ms());
     let (peers, accepted) = (node.peers(), LossAccepted(epoch));
     peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &accepted);
     let mut catalogs = node.watch_catalog();

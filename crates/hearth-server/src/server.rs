@@ -158,7 +158,12 @@ impl Running {
             lookout,
         });
         runtime.spawn(admin_listener.serve(admin));
-        runtime.spawn(listener.serve(host.clone()));
+        let served = host.clone();
+        runtime.spawn(async move {
+            // A greeting tells the time.
+            served.node.clock.until_set().await;
+            listener.serve(served).await;
+        });
         tracing::info!(node = %host.node.id(), address = %config.listen, "listening");
         drop(entered);
         Ok(Self {

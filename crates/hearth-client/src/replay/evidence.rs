@@ -13,14 +13,14 @@ const BATCH_RUNS: usize = 256;
 /// The grants that have been found to hold. A device's is the same in all its runs.
 pub(super) type Grants = RwLock<HashSet<Claim>>;
 
-/// For each entry, its edit as a run of its own. The signature on that run is the whole run's, and
-/// has been checked.
+/// For each entry but a reset's, its edit as a run of its own. The signature on that run is the
+/// whole run's, and has been checked.
 pub(super) fn signed_edits(
     group: GroupId,
     entries: &[Entry],
     evidence: &[Blob],
     grants: &Grants,
-) -> Result<Vec<OpenRun>, Failure> {
+) -> Result<Vec<Option<OpenRun>>, Failure> {
     let batches = evidence.par_chunks(BATCH_RUNS);
     let runs: Vec<_> = batches.flat_map_iter(|it| open(it, grants)).collect();
     let mut by_id = HashMap::<EditId, _>::default();
@@ -49,7 +49,8 @@ pub(super) fn signed_edits(
             edits: vec![(entry.id, edit)],
         })
     };
-    entries.iter().map(signed_edit).collect()
+    let of_entry = |entry: &Entry| (!entry.is_reset()).then(|| signed_edit(entry)).transpose();
+    entries.iter().map(of_entry).collect()
 }
 
 /// The runs that can be read, each with whether it is genuine.

@@ -156,7 +156,7 @@ struct Opened {
     leaves: Vec<Hash>,
     routes: Routes,
     /// For an audit, each entry's edit as a run of its own.
-    edits: Vec<OpenRun>,
+    edits: Vec<Option<OpenRun>>,
 }
 
 struct Opener {

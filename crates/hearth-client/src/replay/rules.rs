@@ -3,11 +3,12 @@
 //! The log has no trace of rejected edits. They can only ever count against a later edit, so an
 //! edit that the group saved is saved without them too, and with the same effect.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 
 use hearth_core::rules::{
     Author, Barred, Decided, Ledger, MemoKey, MemoryLedger, RULES_VERSION, Terms, Tombstone,
-    Upgrades, admit,
+    Upgrades, admit, reset,
 };
 use hearth_core::{Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
@@ -18,6 +19,8 @@ pub(super) struct Rules {
     upgrades: Upgrades,
     tables: MemoryLedger,
     last: Option<Entry>,
+    /// What is still to come of a reset.
+    resetting: VecDeque<Entry>,
     discarded: Page,
 }
 
@@ -37,15 +40,23 @@ impl Rules {
             upgrades: checkpoint.upgrades.clone(),
             tables: MemoryLedger::default(),
             last: None,
+            resetting: VecDeque::new(),
             discarded: Page::Count(0),
         })
     }
 
     pub(super) fn decide<'a>(
         &mut self,
-        edits: impl Iterator<Item = (&'a Entry, &'a OpenRun)>,
+        edits: impl Iterator<Item = (&'a Entry, &'a Option<OpenRun>)>,
     ) -> Result<(), Failure> {
         for (entry, edit) in edits {
+            let Some(edit) = edit else {
+                self.take_reset(entry)?;
+                continue;
+            };
+            if !self.resetting.is_empty() {
+                return Err(Failure::at(entry.seq, "it cuts short a reset of the time"));
+            }
             if (self.last.as_ref()).is_some_and(|last| entry.time_ms < last.time_ms) {
                 return Err(Failure::at(entry.seq, "it is older than the one before it"));
             }
@@ -63,6 +74,21 @@ impl Rules {
             };
             return Err(Failure::at(entry.seq, why));
         }
+        Ok(())
+    }
+
+    /// Takes an entry that has no edit, if it is the next of the reset that the rules give.
+    fn take_reset(&mut self, entry: &Entry) -> Result<(), Failure> {
+        let was_ms = self.last.as_ref().map_or(0, |last| last.time_ms);
+        let may_begin = self.upgrades.rules_at(entry.seq) >= reset::SINCE_RULES;
+        if may_begin && self.resetting.is_empty() && entry.time_ms < was_ms {
+            let Ok(plan) = reset::plan(self, was_ms, entry.time_ms);
+            self.resetting = plan.into();
+        }
+        let Some(entry) = self.resetting.pop_front_if(|next| next == entry) else {
+            return Err(Failure::at(entry.seq, "no reset of the time calls for it"));
+        };
+        let Ok(()) = reset::enter(self, entry);
         Ok(())
     }
 }

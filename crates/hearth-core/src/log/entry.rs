@@ -15,7 +15,8 @@ use crate::{
 pub struct Entry {
     /// Its place in the log.
     pub seq: Seq,
-    /// When it was admitted, in milliseconds since 1970. It never falls along a log.
+    /// When it was admitted, in milliseconds since 1970. Along a log it falls only at a
+    /// [reset](crate::rules::reset).
     pub time_ms: u64,
     /// The edit's id.
     pub id: EditId,
@@ -82,7 +83,7 @@ pub enum Effect {
     },
     /// The author's display name is set, or cleared if it is empty.
     Name { name: String },
-    /// An invite begins, named by the entry's id.
+    /// An invite begins, named by the entry's id. In a reset, those with this key end by `expires`.
     CreateInvite {
         key: PublicKey,
         uses: u32,

@@ -41,6 +41,7 @@ impl Door {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let time = entry.time_ms;
         match entry.effect {
+            Effect::Door { .. } if entry.is_reset() => self.recent.retain(|then| *then <= time),
             Effect::Door {
                 approval,
                 joins_per_minute,

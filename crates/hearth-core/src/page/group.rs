@@ -196,6 +196,11 @@ impl Core {
                     self.invites.retain(|held| held.uses > 0);
                 }
             }
+            &Effect::CreateInvite { key, expires, .. } if entry.is_reset() => {
+                for held in self.invites.iter_mut().filter(|held| held.key == key) {
+                    held.expires = held.expires.min(expires);
+                }
+            }
             &Effect::CreateInvite { key, uses, expires } => {
                 self.invites.retain(|held| held.expires > entry.time_ms);
                 self.invites.push(Invite {

@@ -169,6 +169,22 @@ impl Page {
         }
     }
 
+    /// The acts of moderation, if this is such a page.
+    pub(crate) fn audit(&self) -> &[Entry] {
+        match self {
+            Self::Audit(rows) => rows,
+            _ => &[],
+        }
+    }
+
+    /// The audit pages that are not empty, if this is an index of them.
+    pub(crate) fn audit_index(&self) -> &[u32] {
+        match self {
+            Self::AuditIndex(rows) => rows,
+            _ => &[],
+        }
+    }
+
     /// The display names, if this is such a page.
     pub fn names(&self) -> &[DisplayName] {
         match self {

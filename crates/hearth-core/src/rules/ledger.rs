@@ -111,9 +111,11 @@ pub struct Author {
 }
 
 impl Author {
-    /// From when they may post again in a channel where `slow` seconds must pass between posts.
-    pub(super) fn next_turn_ms(&self, channel: ChannelNo, slow: u16) -> u64 {
-        let last = self.paced.iter().find(|(held, _)| *held == channel);
+    /// From when they may post again in a channel where `slow` seconds must pass between posts. A
+    /// turn that is dated after `now_ms` was taken before a reset, and does not count.
+    pub(super) fn next_turn_ms(&self, channel: ChannelNo, slow: u16, now_ms: u64) -> u64 {
+        let mut turns = self.paced.iter();
+        let last = turns.find(|&&(held, then_ms)| held == channel && then_ms <= now_ms);
         last.map_or(0, |(_, then_ms)| then_ms + u64::from(slow) * 1000)
     }
 

@@ -13,6 +13,7 @@ mod memo;
 mod memory;
 mod pins;
 mod posts;
+pub mod reset;
 mod spans;
 mod terms;
 pub mod verdict;

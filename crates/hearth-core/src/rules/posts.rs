@@ -47,7 +47,7 @@ impl<L: Ledger> Case<'_, L> {
         ensure(index < limits::POSTS, Reason::LimitReached)?;
         // Last, so that a post which will be rejected does not wait to hear it.
         if limited {
-            let turn_ms = self.signer.known.next_turn_ms(channel, slow);
+            let turn_ms = self.signer.known.next_turn_ms(channel, slow, self.now_ms);
             if turn_ms > self.now_ms {
                 return Err(Halt::Early(Wait::SlowMode, turn_ms - self.now_ms));
             }

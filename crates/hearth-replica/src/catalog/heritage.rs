@@ -11,7 +11,7 @@ use super::{Catalog, Orders};
 /// The part of a catalog that does not depend on its nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heritage {
-    /// The epoch. It must be raised before a cluster inherits it.
+    /// The epoch. The founding raises it.
     pub epoch: u64,
     groups: BTreeMap<GroupId, ShardId>,
     orders: Orders,

@@ -68,6 +68,7 @@ impl Consensus {
         if matches!(finding, Finding::Known | Finding::Restarted) {
             peer.owed_packet |= peer.heard_ms.is_none();
             (peer.heard_ms, peer.fitness) = (Some(host.now_ms), packet.fitness);
+            self.clocks.hear(from, packet.wall_ms);
         }
         match finding {
             Finding::Known => {}

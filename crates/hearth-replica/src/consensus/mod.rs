@@ -13,6 +13,7 @@
 //! up as a learner, and is swapped in by the shard's own majority. If there is no such majority,
 //! the shard waits for all of its nodes, and resumes from the most advanced log.
 
+mod clocks;
 mod config;
 mod host;
 mod inbox;
@@ -32,6 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use clocks::epoch_after;
 pub use config::{Config, MAX_COMMAND_BYTES, MAX_PACKET_BYTES};
 use hearth_store::{ShardId, wal};
 use host::Host;
@@ -65,6 +67,7 @@ pub struct Consensus {
     keeper: keeper::Keeper,
     inbox: Vec<Input>,
     upkeep: upkeep::Upkeep,
+    clocks: clocks::Clocks,
     /// The cluster that this node is waiting to found.
     plan: Option<Plan>,
     /// The backup that it is to be founded on, and each shard's flushed index in that.
@@ -252,6 +255,7 @@ impl Consensus {
                 cluster: self.record.cluster,
                 testimony: self.record.witness.testify(*node),
                 fitness: host.fitness,
+                wall_ms: self.clocks.own_ms(),
                 messages,
             };
             host.output

@@ -21,6 +21,8 @@ pub struct Packet {
     pub(super) cluster: Option<u64>,
     pub(super) testimony: Testimony,
     pub(super) fitness: Fitness,
+    /// The sender's wall clock, in milliseconds since 1970.
+    pub(super) wall_ms: u64,
     pub(super) messages: Vec<Message>,
 }
 

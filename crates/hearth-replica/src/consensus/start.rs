@@ -105,6 +105,7 @@ impl Consensus {
             routes: BTreeMap::new(),
             keeper,
             inbox: Vec::new(),
+            clocks: Default::default(),
             upkeep: Upkeep::default(),
             plan: None,
             heritage: None,
@@ -128,7 +129,7 @@ impl Consensus {
         Ok(())
     }
 
-    /// Has the founding go on from a backup, which the machine holds up to these indexes.
+    /// Has the founding go on, in a new epoch, from a backup that the machine holds up to these indexes.
     pub fn inherit(&mut self, heritage: Heritage, flushed: BTreeMap<ShardId, u64>) {
         self.heritage = Some((heritage, flushed));
     }
@@ -143,12 +144,18 @@ impl Consensus {
         if self.has_cluster() {
             self.plan = None;
         }
-        let host = &mut self.host;
+        let host = &self.host;
         let is_due = |plan: &mut Plan| plan.nodes.keys().all(|node| host.is_present(*node));
         let Some(plan) = self.plan.take_if(is_due) else {
             return;
         };
-        let (heritage, flushed) = self.heritage.take().unzip();
+        let now_ms = self.time_by(&Vec::from_iter(plan.nodes.keys().copied()));
+        let host = &mut self.host;
+        let (mut heritage, flushed) = self.heritage.take().unzip();
+        if let Some(heritage) = &mut heritage {
+            heritage.epoch = super::epoch_after(heritage.epoch as u32, now_ms).into();
+            tracing::warn!(epoch = heritage.epoch, "going on from a backup");
+        }
         let flushed = flushed.unwrap_or_default();
         self.leftovers.retain(|id, _| !flushed.contains_key(id));
         if !self.leftovers.is_empty() {

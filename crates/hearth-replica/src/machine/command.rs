@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use hearth_core::rules::RULES_VERSION;
-use hearth_store::state::Admission;
+use hearth_store::state::{Admission, Stamp};
 
 /// A batch of encoded runs whose signatures have been checked.
 ///
-/// It is the version of the rules (2 bytes), the time (8), the strangers' allowance (2), whether it
-/// is live (1), and then each run behind its length (4), all little-endian.
+/// It is the version of the rules (2 bytes), the stamp's floor (8) and ceiling (8), the strangers'
+/// allowance (2), whether it is live (1), and then each run behind its length (4), all
+/// little-endian. Under version 1 there is no ceiling, and the floor is the leader's own clock.
 #[derive(Clone, Debug)]
 pub struct Command<'a> {
     /// The leader's terms.
@@ -18,19 +19,21 @@ pub struct Command<'a> {
 }
 
 impl<'a> Command<'a> {
-    /// Encodes a command. `time_ms` is the leader's clock, and `strangers` is how many rejections
-    /// of people who never joined it may store; past that, they are told to retry.
+    /// Encodes a command. `strangers` is how many rejections of people who never joined it may
+    /// store; past that, they are told to retry.
     pub fn encode<'r>(
-        time_ms: u64,
+        stamp: impl Into<Stamp>,
         strangers: u16,
         live: bool,
         runs: impl IntoIterator<Item = &'r [u8]>,
     ) -> Bytes {
         let runs: Vec<_> = runs.into_iter().collect();
         let size_bytes: usize = runs.iter().map(|run| 4 + run.len()).sum();
-        let mut bytes = Vec::with_capacity(13 + size_bytes);
+        let mut bytes = Vec::with_capacity(21 + size_bytes);
         bytes.extend(RULES_VERSION.to_le_bytes());
-        bytes.extend(time_ms.to_le_bytes());
+        let stamp = stamp.into();
+        bytes.extend(stamp.floor_ms.to_le_bytes());
+        bytes.extend(stamp.ceiling_ms.to_le_bytes());
         bytes.extend(strangers.to_le_bytes());
         bytes.push(live.into());
         for run in runs {
@@ -43,12 +46,20 @@ impl<'a> Command<'a> {
     /// Reads a command's terms.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let (rules, bytes) = bytes.split_first_chunk()?;
-        let (time_ms, bytes) = bytes.split_first_chunk()?;
+        let rules = u16::from_le_bytes(*rules);
+        let (floor_ms, bytes) = bytes.split_first_chunk()?;
+        let (ceiling_ms, bytes) = match rules {
+            ..2 => (&[0xff; 8], bytes),
+            _ => bytes.split_first_chunk()?,
+        };
         let (strangers, bytes) = bytes.split_first_chunk()?;
         let (live, runs) = bytes.split_first()?;
         let admission = Admission {
-            time_ms: u64::from_le_bytes(*time_ms),
-            rules: u16::from_le_bytes(*rules),
+            stamp: Stamp {
+                floor_ms: u64::from_le_bytes(*floor_ms),
+                ceiling_ms: u64::from_le_bytes(*ceiling_ms),
+            },
+            rules,
             strangers: u16::from_le_bytes(*strangers),
         };
         Some(Self {

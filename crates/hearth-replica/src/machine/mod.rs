@@ -20,7 +20,9 @@ use hearth_core::GroupId;
 pub use hearth_store::Error;
 use hearth_store::disk::Disk;
 pub use hearth_store::log::Entries;
-pub use hearth_store::state::{Ahead, Flushed as Checkpointed, GroupReader, Post, ProvenPages};
+pub use hearth_store::state::{
+    Ahead, Flushed as Checkpointed, GroupReader, Post, ProvenPages, Stamp,
+};
 use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
 

@@ -24,7 +24,7 @@ use crate::node::Folder;
 use crate::orders::book;
 use crate::orders::operator::OwnRecord;
 use crate::signing::KeyFile;
-use crate::{Config, files, loss};
+use crate::{Config, files};
 
 const NOTE: &str = "restored.json";
 
@@ -49,14 +49,12 @@ impl Restored {
             note => note?,
         };
         let note = serde_json::from_slice::<Self>(&note).ok();
-        let Some(Self { mut heritage, .. }) = note.filter(|note| note.indexes == *flushed) else {
+        let Some(Self { heritage, .. }) = note.filter(|note| note.indexes == *flushed) else {
             bail!(
                 "{} no longer holds all that was restored into it; restore the backup again",
                 folder.display()
             );
         };
-        heritage.epoch = loss::epoch_after(heritage.epoch as u32).into();
-        tracing::warn!(epoch = heritage.epoch, "going on from a backup");
         consensus.inherit(heritage, flushed.clone());
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use hearth_replica::catalog::Change;
@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 use super::herald::Herald;
 use super::proposal::{Origin, Proposals, Replies};
 use super::strangers::Strangers;
-use super::{Lane, Node, Status, peers};
+use super::{Lane, Node, Status, clock, peers};
 
 /// The name of a parcel that holds a [`Packet`].
 const PACKET: &str = "raft";
@@ -64,6 +64,7 @@ pub(super) struct Driver {
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
     pub(super) has_plan: bool,
+    pub(super) has_wrong_clock: bool,
     pub(super) waiters: HashMap<Token, Waiter>,
     pub(super) next_token: Token,
     pub(super) handing_over: Option<oneshot::Sender<()>>,
@@ -138,21 +139,40 @@ impl Driver {
     }
 
     fn propose(&mut self, node: NodeId, proposals: Proposals) {
-        let time_ms = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_millis() as u64;
+        self.read_clocks();
         for proposal in proposals.0 {
             let (shard, id) = (proposal.shard, proposal.id);
             let strangers = self.strangers.allowance(shard);
             let command = Command::encode(
-                time_ms,
+                self.consensus.stamp(shard),
                 strangers,
                 proposal.live,
                 proposal.runs.iter().map(|run| &run[..]),
             );
             let token = self.token_for(Waiter::Proposal(Origin { node, id }));
             self.consensus.propose(shard, command, token);
+        }
+    }
+
+    fn read_clocks(&mut self) {
+        (self.consensus).read_clocks(clock::own_ms(), self.node.clock.steady_ms());
+    }
+
+    /// Sets the node's clock by the others', and tells the operator when its own turns wrong.
+    fn keep_time(&mut self) {
+        if !self.consensus.has_asked_the_time() {
+            return;
+        }
+        let time_ms = self.consensus.time_ms();
+        self.node.clock.set(time_ms);
+        let off_ms = clock::own_ms().abs_diff(time_ms);
+        let was_wrong = std::mem::replace(&mut self.has_wrong_clock, off_ms > clock::WRONG_MS);
+        if self.has_wrong_clock && !was_wrong {
+            let off_s = off_ms / 1000;
+            tracing::warn!(
+                off_s,
+                "this machine's clock is wrong; using the other nodes'"
+            );
         }
     }
 
@@ -166,7 +186,9 @@ impl Driver {
         for (shard, report) in self.herald.take_reports() {
             self.consensus.report(shard, report);
         }
+        self.read_clocks();
         let output = self.consensus.poll(now_ms);
+        self.keep_time();
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
             self.jobs.send(job).ok();

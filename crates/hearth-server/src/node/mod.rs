@@ -17,6 +17,7 @@
 mod agenda;
 mod apply;
 mod audit;
+pub(crate) mod clock;
 mod directory;
 mod driver;
 mod folder;
@@ -95,6 +96,8 @@ pub struct Node {
     peers: Arc<Peers>,
     machine: Machine,
     pub(crate) pressure: Arc<Pressure>,
+    /// The time by a majority's clocks.
+    pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,
     pub(crate) orders: Arc<Orders>,
     routes: watch::Sender<Routes>,

@@ -84,6 +84,7 @@ impl Opened {
             credentials,
             machine,
             pressure,
+            clock: Default::default(),
             inputs: sender,
             orders: Arc::new(orders),
             routes: Default::default(),
@@ -175,6 +176,7 @@ impl Opened {
             strangers,
             has_plan: self.has_plan,
             waiters: Default::default(),
+            has_wrong_clock: false,
             next_token: 0,
             handing_over: None,
         };

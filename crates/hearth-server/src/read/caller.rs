@@ -46,7 +46,7 @@ pub(crate) struct Caller {
 impl Caller {
     pub(crate) fn new(reads: Arc<Reads>, origin: Origin) -> Self {
         Self {
-            opened: SystemTime::now(),
+            opened: reads.passes.now(),
             reads,
             origin,
             share: Share::default(),
@@ -88,7 +88,7 @@ impl Caller {
         let hash = Hash::of(&[&cbor::encode(pass)]);
         if !self.verified.lock().contains(&hash) {
             let passes = &self.reads.passes;
-            passes.check(pass, self.opened, SystemTime::now())?;
+            passes.check(pass, self.opened, passes.now())?;
             remember(&self.verified, hash);
         }
         Ok(())

@@ -21,7 +21,6 @@ mod unsealed;
 pub(crate) mod xrpc;
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::Router;
 use hearth_core::FORMAT_VERSION;
@@ -66,7 +65,7 @@ impl Reads {
         Hello {
             v: FORMAT_VERSION,
             host: self.passes.host(),
-            challenge: self.passes.challenge(SystemTime::now()),
+            challenge: self.passes.challenge(self.passes.now()),
             credit,
             epoch: None,
             warrant: self.passes.warrant(),

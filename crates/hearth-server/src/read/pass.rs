@@ -3,7 +3,7 @@
 //! A challenge is a time and a nonce under a secret that all of a host's nodes and relays share.
 //! So any of them can check a challenge that another gave out, and none stores anything.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 
 use crate::credentials::Secret;
 use crate::node::Node;
+use crate::node::clock::{self, Clock};
 
 /// How far a challenge's time may lie from the checker's, either way, since clocks differ.
 const LIFETIME: Duration = Duration::from_secs(600);
@@ -54,6 +55,8 @@ enum Orders {
 struct Heard {
     warrant: Option<Warrant>,
     revoked: BTreeSet<PublicKey>,
+    /// The time by each node. Relays have no number.
+    clocks: BTreeMap<Option<u16>, Clock>,
 }
 
 impl Passes {
@@ -101,6 +104,9 @@ impl Passes {
                 .chain(warrant)
                 .max_by_key(|it| it.serial);
             heard.revoked.extend(&hello.revoked);
+            if let Some(time_ms) = hello.time_ms() {
+                heard.clocks.entry(hello.node).or_default().set(time_ms);
+            }
         }
         ensure!(
             !self.is_revoked(&self.operator.key.public()),
@@ -136,6 +142,24 @@ impl Passes {
     /// The host's key.
     pub(crate) fn host(&self) -> PublicKey {
         self.host
+    }
+
+    /// The host's time. A relay goes by its own clock, unless no upstream agrees with that.
+    pub(crate) fn now(&self) -> SystemTime {
+        let now_ms = match &self.orders {
+            Orders::Node(node) => node.clock.now_ms(),
+            Orders::Relay(heard) => {
+                let mut theirs = Vec::from_iter(heard.read().clocks.values().map(Clock::now_ms));
+                theirs.sort_unstable();
+                let own_ms = clock::own_ms();
+                let differs = |ms: &u64| ms.abs_diff(own_ms) > clock::WRONG_MS;
+                match theirs.get(theirs.len() / 2) {
+                    Some(&middle_ms) if theirs.iter().all(differs) => middle_ms,
+                    _ => own_ms,
+                }
+            }
+        };
+        SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms)
     }
 
     /// A new challenge.

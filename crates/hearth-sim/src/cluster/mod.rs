@@ -193,6 +193,7 @@ impl<M: Machine> Cluster<M> {
             &mut self.rng,
         )?;
         let clock_ms = now_ms + node.clock_ahead_ms;
+        process.consensus.read_clocks(clock_ms, now_ms);
         if !std::mem::take(&mut process.has_input) && clock_ms < process.consensus.next_poll_ms() {
             return Ok(());
         }

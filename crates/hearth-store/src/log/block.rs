@@ -58,15 +58,8 @@ pub(crate) struct OpenBlock {
 impl OpenBlock {
     /// Adds a run, and the one or more entries that it made.
     pub(crate) fn push(&mut self, device: DeviceNo, run: &OpenRun, entries: &[Entry]) {
+        self.begin_run(device, &run.run.sig.0, run.edits.len(), entries);
         let out = &mut self.bytes;
-        if out.is_empty() {
-            out.put_number(entries[0].seq - 1);
-        }
-        out.put_number(device);
-        out.put_offset(self.time_ms, entries[0].time_ms);
-        out.extend_from_slice(&run.run.sig.0);
-        out.put_number(run.edits.len() as u64);
-        (self.last, self.time_ms) = (entries[entries.len() - 1].seq, entries[0].time_ms);
         let mut entries = entries.iter().peekable();
         for ((id, edit), bytes) in run.edits.iter().zip(&run.run.edits) {
             match entries.next_if(|entry| entry.id == *id) {
@@ -75,6 +68,26 @@ impl OpenBlock {
             }
         }
         assert!(entries.next().is_none(), "entries follow their run's order");
+    }
+
+    /// Adds the entries of a reset, as a run of the host's that has no edits and no signature.
+    pub(crate) fn push_reset(&mut self, host: DeviceNo, entries: &[Entry]) {
+        self.begin_run(host, &[0; 64], entries.len(), entries);
+        for entry in entries {
+            (self.context).put_bare(&mut self.bytes, entry.id, &entry.effect);
+        }
+    }
+
+    fn begin_run(&mut self, device: DeviceNo, sig: &[u8; 64], records: usize, entries: &[Entry]) {
+        let out = &mut self.bytes;
+        if out.is_empty() {
+            out.put_number(entries[0].seq - 1);
+        }
+        out.put_number(device);
+        out.put_offset(self.time_ms, entries[0].time_ms);
+        out.extend_from_slice(sig);
+        out.put_number(records as u64);
+        (self.last, self.time_ms) = (entries[entries.len() - 1].seq, entries[0].time_ms);
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -149,6 +162,16 @@ impl Block {
         Take(&self.bytes).number()
     }
 
+    /// When its last entry was admitted.
+    pub(crate) fn last_time_ms(&self) -> Result<u64, Error> {
+        let mut cursor = Cursor::new(self)?;
+        while !cursor.bytes.is_empty() {
+            let (.., records) = cursor.run()?;
+            (0..records).try_for_each(|_| cursor.record().map(drop))?;
+        }
+        Ok(cursor.time_ms)
+    }
+
     /// Gives `take` the entries whose numbers are wanted, in order.
     pub(crate) fn entries(
         &self,
@@ -197,7 +220,7 @@ impl Block {
             let (device, sig, records) = cursor.run()?;
             let records = (0..records).map(|_| cursor.record());
             let records: Vec<_> = records.collect::<Result<_, _>>()?;
-            if cursor.seq >= *range.start() {
+            if cursor.seq >= *range.start() && !records.iter().any(Record::is_bare) {
                 let Device { author, key, grant } = *devices.device(device)?;
                 runs.push(Blob::of(&Run {
                     v: FORMAT_VERSION,

@@ -111,6 +111,15 @@ impl Context {
         self.previous = Some(id);
     }
 
+    /// Writes an entry that has no edit.
+    pub(super) fn put_bare(&mut self, out: &mut Vec<u8>, id: EditId, effect: &Effect) {
+        out.push(WHOLE);
+        put_id(out, self.time_us(), &id);
+        out.put_bytes(&[]);
+        out.put_bytes(&cbor::encode(effect));
+        self.previous = Some(id);
+    }
+
     /// Writes the fields of a common kind and returns its first byte, or else writes nothing.
     fn pack(&mut self, out: &mut Vec<u8>, edit: &Edit, effect: &Effect) -> Option<u8> {
         let now_us = edit.created_us;
@@ -235,6 +244,11 @@ impl Record<'_> {
     /// Whether the edit became an entry here.
     pub(super) fn is_saved(&self) -> bool {
         !matches!(self, Self::Unsaved(_))
+    }
+
+    /// Whether it is an entry that has no edit.
+    pub(super) fn is_bare(&self) -> bool {
+        matches!(self, Self::Whole(_, [], _))
     }
 
     /// The id and effect of its entry, if it has one.

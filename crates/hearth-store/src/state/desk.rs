@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use hearth_core::page::{Mark, Member, Reactor, Wrapper};
-use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone};
-use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
+use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset};
+use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, PublicKey, Seq, Signature};
 
 use super::cache::Cache;
 use super::group::{Group, Held, Slot};
@@ -37,7 +37,7 @@ pub(super) struct Desk<'a> {
 impl Desk<'_> {
     /// Keeps `run` as the evidence for the entries from place `first` on.
     pub(super) fn keep_evidence(&mut self, run: &OpenRun, first: usize) -> Result<(), Error> {
-        let device = self.device(run)?;
+        let device = self.device(run.run.author, run.run.key, run.run.grant)?;
         let group = &mut *self.group;
 
         group
@@ -50,9 +50,23 @@ impl Desk<'_> {
         Ok(())
     }
 
-    /// The number of the device that signed `run`. One valid grant of a key is as good as another.
-    fn device(&mut self, run: &OpenRun) -> Result<DeviceNo, Error> {
-        let (author, key, grant) = (run.run.author, run.run.key, run.run.grant);
+    /// Takes the group back to `now_ms`, which is before its last entry.
+    pub(super) fn reset_time(&mut self, now_ms: u64) -> Result<(), Error> {
+        let entries = reset::plan(self, self.group.time_ms, now_ms)?;
+        let host = self.page(PageKey::Core)?.core().and_then(|core| core.host);
+        let host = host.expect("a group with an entry has a host");
+        let device = self.device(entries[0].author, host, None)?;
+        self.group.open.push_reset(device, &entries);
+        (entries.into_iter()).try_for_each(|entry| reset::enter(self, entry))
+    }
+
+    /// A device's number. One valid grant of a key is as good as another.
+    fn device(
+        &mut self,
+        author: Did,
+        key: PublicKey,
+        grant: Option<Signature>,
+    ) -> Result<DeviceNo, Error> {
         let known = &self.author_slot(author)?.row.devices;
         if let Some(&(_, number)) = known.iter().find(|device| device.0 == key) {
             return Ok(number);
@@ -208,6 +222,7 @@ impl Ledger for Desk<'_> {
     }
 
     fn append(&mut self, entry: Entry) {
+        self.group.time_ms = entry.time_ms;
         self.group.log.push(self.entries.push(entry));
     }
 

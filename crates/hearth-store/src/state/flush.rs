@@ -199,7 +199,7 @@ impl Writer<'_> {
             }
             row.state_root = self.pages(&mut stored, row.state_root, changes)?;
             (row.log, row.devices) = (group.log.clone(), group.devices);
-            row.upgrades = group.upgrades.clone();
+            (row.upgrades, row.time_ms) = (group.upgrades.clone(), group.time_ms);
             row.rules = row.upgrades.rules_at(row.log.seq());
             heads.put_encoded(keys::group(&group.id), &row);
         }

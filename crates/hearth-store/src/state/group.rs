@@ -66,6 +66,8 @@ pub(super) struct Group {
     pub(super) log: LogTree,
     pub(super) devices: DeviceNo,
     pub(super) upgrades: Upgrades,
+    /// The time of the last entry.
+    pub(super) time_ms: u64,
     pub(super) pages: Cache<PageKey, Held>,
     pub(super) authors: Cache<Did, Slot<Box<AuthorRow>>>,
     pub(super) verdicts: Sheaves,
@@ -118,6 +120,7 @@ pub(super) struct FrozenGroup {
     pub(super) log: LogTree,
     pub(super) devices: DeviceNo,
     pub(super) upgrades: Upgrades,
+    pub(super) time_ms: u64,
     pub(super) verdicts: Arc<Sheaf>,
     pub(super) changes: Changes,
 }
@@ -139,6 +142,7 @@ impl Group {
             log: row.log,
             devices: row.devices,
             upgrades: row.upgrades,
+            time_ms: row.time_ms,
             pages: Cache::default(),
             authors: Cache::default(),
             verdicts: Sheaves::default(),
@@ -182,9 +186,10 @@ impl Group {
         grown_bytes
     }
 
-    /// Whether anything has changed since the last checkpoint. Every change comes with a verdict.
+    /// Whether anything has changed since the last checkpoint. Every change comes with a verdict,
+    /// but for a reset, which changes the core.
     pub(super) fn has_changes(&self) -> bool {
-        self.verdicts.has_new()
+        self.verdicts.has_new() || !self.dirty_pages.is_empty()
     }
 
     /// Takes what has changed. Pages are shared, and copied only if they change during the flush.
@@ -216,6 +221,7 @@ impl Group {
             log: self.log.clone(),
             devices: self.devices,
             upgrades: self.upgrades.clone(),
+            time_ms: self.time_ms,
             verdicts: self.verdicts.close(),
             changes,
         }

@@ -26,7 +26,7 @@ pub struct Head {
 /// What commands change in a shard beside its groups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {
-    /// The latest time that any leader stamped.
+    /// The shard's time, which follows the leaders' [stamps](super::Stamp).
     pub(super) now_ms: u64,
     /// The highest version of the rules that any leader stamped.
     pub(super) rules: u16,
@@ -58,6 +58,9 @@ pub(super) struct GroupRow {
     /// Rows of format 1 end before this, so [`GroupRow::decode`] reads it apart.
     #[serde(skip_deserializing)]
     pub(super) upgrades: Upgrades,
+    /// The time of the last entry. It is read apart too, and is 0 in a row of format 1.
+    #[serde(skip_deserializing)]
+    pub(super) time_ms: u64,
 }
 
 impl GroupRow {
@@ -70,6 +73,7 @@ impl GroupRow {
             rules: 0,
             devices: 0,
             upgrades: Upgrades::default(),
+            time_ms: 0,
         }
     }
 
@@ -77,7 +81,7 @@ impl GroupRow {
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let (mut row, rest): (Self, _) = codec::decode_first(bytes)?;
         if !rest.is_empty() {
-            row.upgrades = codec::decode(rest)?;
+            (row.upgrades, row.time_ms) = codec::decode(rest)?;
         }
         Ok(row)
     }

@@ -15,6 +15,7 @@ use super::group::Group;
 use super::rows::{GroupRow, Head, Progress};
 use super::sheaf::Sheaf;
 use super::space::Space;
+use super::stamp::Stamp;
 use crate::Error;
 use crate::log::Entries;
 
@@ -44,8 +45,8 @@ pub(super) struct Live {
 /// The terms on which one command's runs are admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Admission {
-    /// The leader's clock, in milliseconds since 1970.
-    pub time_ms: u64,
+    /// The replicas' clocks.
+    pub stamp: Stamp,
     /// The leader's version of the rules.
     pub rules: u16,
     /// How many more rejections of people who never joined may be stored.
@@ -152,15 +153,23 @@ impl Live {
         entries: &mut Entries,
     ) -> Result<Vec<Answer>, Error> {
         let progress = &mut self.progress;
-        progress.now_ms = progress.now_ms.max(admission.time_ms);
+        let written_us = run.edits.last().map_or(0, |(_, edit)| edit.created_us);
+        let now_ms = admission.stamp.after(progress.now_ms, written_us / 1000);
+        if now_ms < progress.now_ms {
+            let by_s = (progress.now_ms - now_ms) / 1000;
+            tracing::warn!(shard = %space.shard, by_s, "a shard's time was ahead of its clocks, and is set back");
+        }
+        progress.now_ms = now_ms;
         progress.rules = progress.rules.max(admission.rules);
         let group = match self.groups.entry(run.group) {
             Entry::Occupied(group) => group.into_mut(),
             Entry::Vacant(room) => {
                 let row = space.group(&space.rows(), &run.group)?;
-                room.insert(Box::new(Group::new(
-                    row.unwrap_or_else(|| GroupRow::new(progress.groups)),
-                )))
+                let mut row = row.unwrap_or_else(|| GroupRow::new(progress.groups));
+                if row.time_ms == 0 && row.log.seq() > 0 {
+                    row.time_ms = space.stored(row.number).last_time_ms(row.log.seq())?;
+                }
+                room.insert(Box::new(Group::new(row)))
             }
         };
         let (head, young_bytes) = (group.log.seq(), group.young_bytes);
@@ -168,7 +177,6 @@ impl Live {
             rules: progress.rules,
             now_ms: progress.now_ms,
         };
-        let first = entries.entries().len();
         entries.reserve(run.edits.len());
         let mut desk = Desk {
             group,
@@ -176,9 +184,15 @@ impl Live {
             admission,
             entries,
         };
+        if now_ms < desk.group.time_ms {
+            desk.reset_time(now_ms)?;
+        }
+        let first = desk.entries.entries().len();
         let answers = rules::admit(&mut desk, run, terms)?;
         if desk.entries.entries().len() > first {
             desk.keep_evidence(run, first)?;
+        }
+        if group.log.seq() > head {
             group.upgrades.note(head + 1, terms.rules);
         }
         if group.log.seq() == 0 {

@@ -133,6 +133,12 @@ impl<'a> Stored<'a> {
         Ok(page)
     }
 
+    /// When the entry `last`, which ends the log, was admitted.
+    pub(super) fn last_time_ms(&self, last: Seq) -> Result<u64, Error> {
+        let blocks = self.blocks(last..last + 1, 0)?;
+        blocks.last().ok_or(GAP)?.last_time_ms()
+    }
+
     /// The blocks that hold `seqs`, which are flushed: all, or enough to pass `limit_bytes`.
     pub(super) fn blocks(&self, seqs: Range<Seq>, limit_bytes: usize) -> Result<Vec<Block>, Error> {
         let (mut blocks, mut covered, mut size_bytes) = (Vec::new(), seqs.start - 1, 0);
