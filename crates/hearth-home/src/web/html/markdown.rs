@@ -1,5 +1,10 @@
 //! Members' Markdown. Tags that they write stay text, a link leads only to the web, to mail or to an
 //! invite, and an image is a link, so that showing a post makes no request to anyone.
+//!
+//! Only the signs of markup that is shown are left out. Whatever else a parser would swallow, such as
+//! the address of a link that is not allowed, is shown as it was written.
+
+use std::ops::Range;
 
 use linkify::{LinkFinder, LinkKind};
 use maud::{Markup, PreEscaped, html};
@@ -7,78 +12,163 @@ use pulldown_cmark::{
     CodeBlockKind, Event, HeadingLevel, LinkType, Options, Parser, Tag, TagEnd, TextMergeStream,
 };
 
+use super::masking::{mask, unmask};
 use crate::web::place::{Page, Place};
 
-/// How deep quotes, lists and emphasis nest. Deeper ones are flattened.
+/// How deep quotes, lists and emphasis nest. Deeper ones are shown as they were written.
 const DEPTH: usize = 12;
 
 pub(in crate::web) fn markdown(text: &str) -> Markup {
-    let (mut safe, mut open) = (Vec::new(), Vec::new());
-    for event in events(text) {
-        let literal = |open: &[Option<TagEnd>]| {
-            (open.iter().take(DEPTH))
-                .any(|end| matches!(end, Some(TagEnd::Link | TagEnd::CodeBlock)))
-        };
+    let masked = mask(text);
+    let mut literal = 0;
+    let safe = TextMergeStream::new(events(&masked).into_iter()).map(|event| {
         match event {
-            Event::Start(tag) => {
-                let start = (open.len() < DEPTH)
-                    .then(|| start(tag, literal(&open)))
-                    .flatten();
-                open.push(start.as_ref().map(|(_, end)| *end));
-                safe.extend(start.map(|(event, _)| event));
-            }
-            Event::End(_) => safe.extend(open.pop().flatten().map(Event::End)),
-            Event::Text(text) if !literal(&open) => safe.push(Event::Html(linked(&text).0.into())),
-            Event::Html(text) => safe.extend([Event::Text(text), Event::HardBreak]),
-            Event::InlineHtml(text) => safe.push(Event::Text(text)),
-            Event::SoftBreak => safe.push(Event::HardBreak),
-            Event::Text(_) | Event::Code(_) | Event::HardBreak | Event::Rule => safe.push(event),
+            Event::Start(Tag::Link { .. } | Tag::CodeBlock(_)) => literal += 1,
+            Event::End(TagEnd::Link | TagEnd::CodeBlock) => literal -= 1,
             _ => {}
         }
-    }
+        match event {
+            Event::Start(Tag::Link { dest_url, .. }) => {
+                let empty = link(&dest_url, "").unwrap_or_default();
+                Event::InlineHtml(empty.0.trim_end_matches("</a>").to_owned().into())
+            }
+            Event::Text(text) if literal == 0 => Event::Html(linked(&text).0.into()),
+            event => event,
+        }
+    });
     let mut html = String::new();
-    pulldown_cmark::html::push_html(&mut html, safe.into_iter());
+    pulldown_cmark::html::push_html(&mut html, safe);
     PreEscaped(html)
 }
 
 /// A text on one line, without its markup.
 pub(in crate::web) fn plain(text: &str) -> String {
-    let words = events(text).map(|event| match event {
-        Event::Text(text) | Event::Code(text) | Event::Html(text) | Event::InlineHtml(text) => text,
-        Event::SoftBreak | Event::HardBreak | Event::End(TagEnd::Paragraph | TagEnd::Item) => {
-            " ".into()
-        }
+    let masked = mask(text);
+    let words = events(&masked).into_iter().map(|event| match event {
+        Event::Text(text) | Event::Code(text) => text,
+        Event::HardBreak | Event::End(TagEnd::Paragraph | TagEnd::Item) => " ".into(),
         _ => "".into(),
     });
     words.fold(String::new(), |line, words| line + &words)
 }
 
-fn events(text: &str) -> impl Iterator<Item = Event<'_>> {
-    TextMergeStream::new(Parser::new_ext(text, Options::ENABLE_STRIKETHROUGH))
+/// What is allowed in a masked text, with all the rest as text. The only HTML in it is ours.
+fn events(masked: &str) -> Vec<Event<'_>> {
+    let mut parsed = Parser::new_ext(masked, Options::ENABLE_STRIKETHROUGH).into_offset_iter();
+    // What closes each element that is open.
+    let (mut safe, mut open) = (Vec::new(), Vec::<Vec<Event>>::new());
+    while let Some((event, range)) = parsed.next() {
+        match event {
+            Event::Start(tag) => {
+                let mut closers = open.iter().flatten();
+                let in_link = closers.any(|it| *it == Event::End(TagEnd::Link));
+                let allowed = open.len() < DEPTH && !is_in_a_word(&tag, masked, &range);
+                match allowed
+                    .then(|| element(tag, &masked[range.clone()], in_link))
+                    .flatten()
+                {
+                    Some((opening, closing)) => {
+                        safe.extend(opening);
+                        open.push(closing);
+                    }
+                    None => {
+                        safe.extend(as_written(&masked[range]));
+                        skip_element(parsed.by_ref().map(|(event, _)| event));
+                    }
+                }
+            }
+            Event::End(_) => safe.extend(open.pop().into_iter().flatten()),
+            Event::Html(text) | Event::InlineHtml(text) => safe.extend(as_written(&text)),
+            Event::SoftBreak => safe.push(Event::HardBreak),
+            Event::Text(text) => safe.push(Event::Text(unmask(&text).into())),
+            Event::Code(text) => safe.push(Event::Code(unmask(&text).into())),
+            Event::HardBreak | Event::Rule => safe.push(event),
+            _ => safe.extend(as_written(&masked[range])),
+        }
+    }
+    let says_something = |event: &Event| matches!(event, Event::Text(_) | Event::Code(_));
+    match safe.iter().any(says_something) {
+        true => safe,
+        false => as_written(masked),
+    }
+}
+
+fn as_written(masked: &str) -> Vec<Event<'static>> {
+    let lines = masked
+        .split('\n')
+        .map(|line| Event::Text(unmask(line).into()));
+    lines
+        .flat_map(|line| [Event::HardBreak, line])
+        .skip(1)
+        .collect()
+}
+
+/// Reads to the end of the element that has just begun.
+fn skip_element<'a>(events: impl Iterator<Item = Event<'a>>) {
+    let mut depth = 1;
+    for event in events {
+        match event {
+            Event::Start(_) => depth += 1,
+            Event::End(_) if depth == 1 => return,
+            Event::End(_) => depth -= 1,
+            _ => {}
+        }
+    }
+}
+
+/// Whether what looks like emphasis is part of a sum or a path: `2*3*4`, `app/__init__.py`.
+fn is_in_a_word(tag: &Tag, masked: &str, range: &Range<usize>) -> bool {
+    let (before, after) = (&masked[..range.start], &masked[range.end..]);
+    let is_word = |letter: char| letter.is_ascii_alphanumeric();
+    matches!(tag, Tag::Emphasis | Tag::Strong)
+        && match masked[range.clone()].starts_with('_') {
+            true => {
+                before.ends_with(['/', '.'])
+                    || after
+                        .strip_prefix('.')
+                        .is_some_and(|it| it.starts_with(is_word))
+            }
+            false => before.ends_with(is_word) && after.starts_with(is_word),
+        }
 }
 
 /// What opens and what closes an element, if it is allowed.
-fn start(tag: Tag, in_link: bool) -> Option<(Event, TagEnd)> {
+fn element<'a>(
+    tag: Tag<'a>,
+    source: &str,
+    in_link: bool,
+) -> Option<(Vec<Event<'a>>, Vec<Event<'a>>)> {
+    let text = |masked: &str| Event::Text(unmask(masked).into());
+    let (mut before, mut after) = (Vec::new(), Vec::new());
     let tag = match tag {
         Tag::Link {
             link_type,
             dest_url,
-            ..
+            title,
+            id,
         }
         | Tag::Image {
             link_type,
             dest_url,
-            ..
+            title,
+            id,
         } => {
-            let scheme = match link_type {
-                LinkType::Email => "mailto:",
-                LinkType::Inline | LinkType::Autolink => "",
-                // References let a short post repeat a long address hundreds of times.
-                _ => return None,
+            let scheme = if link_type == LinkType::Email {
+                "mailto:"
+            } else {
+                ""
             };
-            let empty = link(&format!("{scheme}{dest_url}"), "").filter(|_| !in_link)?;
-            let open = empty.0.trim_end_matches("</a>").to_owned();
-            return Some((Event::InlineHtml(open.into()), TagEnd::Link));
+            let address = format!("{scheme}{}", unmask(&dest_url));
+            let label = source.trim_start_matches(['!', '[']);
+            let has_label = !label.trim_start().starts_with(']');
+            link(&address, "").filter(|_| has_label && !in_link)?;
+            after.extend((!title.is_empty()).then(|| text(&format!(" ({title})"))));
+            Tag::Link {
+                link_type,
+                dest_url: address.into(),
+                title: "".into(),
+                id,
+            }
         }
         Tag::Heading { .. } => Tag::Heading {
             level: HeadingLevel::H3,
@@ -86,14 +176,35 @@ fn start(tag: Tag, in_link: bool) -> Option<(Event, TagEnd)> {
             classes: Vec::new(),
             attrs: Vec::new(),
         },
-        Tag::CodeBlock(_) => Tag::CodeBlock(CodeBlockKind::Indented),
+        Tag::CodeBlock(kind) => {
+            if let CodeBlockKind::Fenced(first_line) = kind
+                && !first_line.is_empty()
+            {
+                before = vec![
+                    Event::Start(Tag::Paragraph),
+                    text(&first_line),
+                    Event::End(TagEnd::Paragraph),
+                ];
+            }
+            Tag::CodeBlock(CodeBlockKind::Indented)
+        }
+        // An item keeps the number that it was given.
+        Tag::Item if let Some(number) = number_of(source) => {
+            let opening = Event::Html(format!("<li value=\"{number}\">").into());
+            return Some((vec![opening], vec![Event::End(TagEnd::Item)]));
+        }
         Tag::HtmlBlock => Tag::Paragraph,
         Tag::Paragraph | Tag::BlockQuote(_) | Tag::List(_) | Tag::Item => tag,
         Tag::Emphasis | Tag::Strong | Tag::Strikethrough => tag,
         _ => return None,
     };
-    let end = tag.to_end();
-    Some((Event::Start(tag), end))
+    after.insert(0, Event::End(tag.to_end()));
+    before.push(Event::Start(tag));
+    Some((before, after))
+}
+
+fn number_of(item: &str) -> Option<u32> {
+    item.trim_start().split(['.', ')']).next()?.parse().ok()
 }
 
 /// A text with its bare addresses as links.
@@ -124,6 +235,8 @@ fn link(address: &str, text: &str) -> Option<Markup> {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
 
     #[test]
@@ -162,13 +275,95 @@ mod tests {
     }
 
     #[test]
+    fn what_a_parser_would_swallow_is_shown_as_it_was_written() {
+        for text in [
+            "[todo]: tomorrow",
+            "[docs](www.example.org)",
+            "![a](file:///b.png) [](https://example.org/c)",
+            "https://example.org/pkg/__init__.py?a=*b*&copy;~~c~~",
+            "www.example.org/_a_/ app/__init__.py 2*3*4",
+            r"\\server\.config &lt; C:\",
+            "#",
+            "+",
+        ] {
+            assert_eq!(plain(text).trim(), text);
+        }
+        let html = markdown("see [1]\n\n[1]: https://example.org/__init__").0;
+        for piece in ["see [1]", "[1]: <a href=\"https://example.org/__init__\""] {
+            assert!(html.contains(piece), "{html}");
+        }
+        let html = markdown("**https://a.org/b** _https://a.org/c_ [d](https://a.org/e_f&g)").0;
+        for piece in [
+            "<strong><a href=\"https://a.org/b\"",
+            "<em><a href=\"https://a.org/c\"",
+            "/e_f&amp;g\"",
+        ] {
+            assert!(html.contains(piece), "{html}");
+        }
+    }
+
+    #[test]
+    fn every_word_and_number_of_any_text_is_on_the_page() {
+        const SIGNS: [&str; 30] = [
+            "[",
+            "]",
+            "(",
+            ")",
+            "](",
+            "]: ",
+            "![",
+            "<",
+            ">",
+            "> ",
+            "*",
+            "__",
+            "~~",
+            "`",
+            "```",
+            "\n",
+            "\n\n",
+            " ",
+            " ",
+            "    ",
+            "\"",
+            "\\",
+            "&",
+            ";",
+            "# ",
+            "- ",
+            ". ",
+            "https://a.org/",
+            "<!--",
+            "@",
+        ];
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let (mut text, mut words) = (String::new(), Vec::new());
+            for number in 100..rng.random_range(101..116) {
+                text += SIGNS.choose(&mut rng).unwrap();
+                if rng.random() {
+                    words.push(format!("{}{number}", ["", "w"].choose(&mut rng).unwrap()));
+                    text += words.last().unwrap();
+                }
+            }
+            let html = markdown(&text).0;
+            assert!(
+                words.iter().all(|word| html.contains(word)),
+                "{text:?}: {html}"
+            );
+            assert_eq!(html, unmask(&html), "{text:?}");
+        }
+    }
+
+    #[test]
     fn a_short_text_cannot_make_a_huge_page() {
         let text = format!(
             "{}\n\n[a]: https://{}",
             "[a] ".repeat(500),
             "x".repeat(2000)
         );
-        assert!(markdown(&text).0.len() < text.len());
+        // The address is there once, as a link's target, title and text.
+        assert!(markdown(&text).0.len() < 3 * text.len());
         let html = markdown(&format!("{} deep", ">".repeat(60_000))).0;
         assert_eq!(html.matches("<blockquote>").count(), DEPTH);
         assert!(html.contains("deep"));

@@ -5,6 +5,7 @@ mod call;
 mod drawn;
 pub(super) mod files;
 mod markdown;
+mod masking;
 pub(super) mod post;
 pub(super) mod unsent;
 
