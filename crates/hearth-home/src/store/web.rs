@@ -87,6 +87,34 @@ pub(crate) fn unsaved(
     Ok(found)
 }
 
+/// A member's rejected edits that are not dismissed.
+const REJECTED: &str = "INDEXED BY rejected_edits WHERE author = ?1
+    AND coalesce(reason, refusal) IS NOT NULL AND seq IS NULL AND NOT dismissed AND NOT withdraws";
+
+pub(crate) fn count_rejected(db: &Connection, author: &Did) -> Result<u64, Error> {
+    let mut count = db.prepare_cached(&format!("SELECT count(*) FROM edits {REJECTED}"))?;
+    Ok(count.query_row([author.as_str()], |row| row.get(0))?)
+}
+
+/// A page of a member's rejected edits and then their pending ones, each newest first.
+pub(crate) fn outbox(
+    db: &Connection,
+    author: &Did,
+    (skip, limit): (u64, usize),
+) -> Result<Vec<Stored>, Error> {
+    let page = |which: &str, skip: u64, limit: usize| {
+        let sql = format!("{which} ORDER BY place DESC LIMIT ?2 OFFSET ?3");
+        edits::select(db, &sql, (author.as_str(), limit, skip))
+    };
+    let rejected = page(REJECTED, skip, limit)?;
+    let pending = page(
+        "WHERE place IN (SELECT place FROM edits INDEXED BY pending_edits WHERE pending AND author = ?1)",
+        skip.saturating_sub(count_rejected(db, author)?),
+        limit - rejected.len(),
+    )?;
+    Ok([rejected, pending].concat())
+}
+
 /// Those of a member's last few edits that are saved in a group, in order.
 pub(crate) fn saved_lately(
     db: &Connection,

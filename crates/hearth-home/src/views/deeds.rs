@@ -35,7 +35,16 @@ pub(crate) fn deed(view: &View, entry: &Entry) -> String {
     let whom = subject(view, entry).map_or("a member".into(), |did| did.to_string());
     match &entry.effect {
         Effect::Found { profile, .. } => format!("founded {}", profile.name),
-        Effect::Profile { profile } => format!("changed the profile of {}", profile.name),
+        Effect::Profile { profile } => format!(
+            "changed the profile of {}, which is now {}",
+            profile.name,
+            match (profile.public, profile.open) {
+                (true, true) => "public: anyone can read it, and join",
+                (true, false) => "public: anyone can read it",
+                (false, true) => "private, but open: joining takes no invite",
+                (false, false) => "private",
+            }
+        ),
         Effect::Owner { .. } => format!("handed the group over to {whom}"),
         &Effect::Door {
             approval,

@@ -17,9 +17,10 @@ pub(super) fn router() -> Router {
         "text/css" => "style/controls.css" "style/layout.css" "style/posts.css" "style/theme.css";
         "text/javascript" =>
             "app/actions.js" "app/api.js" "app/composer.js" "app/dialogs.js" "app/dom.js"
-            "app/files.js" "app/keys.js" "app/live.js" "app/main.js" "app/mentions.js"
-            "app/morph.js" "app/notices.js" "app/place.js" "app/saving.js" "app/scrolling.js"
-            "app/session.js" "app/socket.js" "app/times.js";
+            "app/drafts.js" "app/fields.js" "app/files.js" "app/keys.js" "app/live.js"
+            "app/main.js" "app/mentions.js" "app/morph.js" "app/notices.js" "app/place.js"
+            "app/revisions.js" "app/saving.js" "app/scrolling.js" "app/sending.js"
+            "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
         let path = path.trim_end_matches("index.html");

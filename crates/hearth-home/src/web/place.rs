@@ -42,7 +42,7 @@ pub(super) struct Place {
     /// The member that it is about.
     #[serde(skip_serializing)]
     pub(super) member: Option<Did>,
-    /// The channel or role that it is about.
+    /// The channel, role or own edit that it is about.
     #[serde(skip_serializing)]
     pub(super) object: Option<EditId>,
 }
@@ -68,6 +68,7 @@ pub(super) enum Dialog {
     Post,
     React,
     Revise,
+    Text,
     Image,
     Member,
     Channel,

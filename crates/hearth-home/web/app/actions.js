@@ -3,6 +3,7 @@
 
 import { call } from "./api.js";
 import { all, on } from "./dom.js";
+import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
 import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
 import { adjust, go } from "./place.js";
@@ -43,7 +44,8 @@ export function handleActions() {
 }
 
 /**
- * The request of a form or button, with the fields' values in it.
+ * The request of a form or button, with the fields' values in it. A form of changes has null for
+ * what the member has not changed.
  * @param {HTMLElement} source
  * @param {Record<string, unknown>} more Further values, by path.
  * @returns {unknown}
@@ -57,10 +59,14 @@ export function inputOf(source, more = {}) {
     const holder = keys.reduce((outer, key) => outer[key], input);
     holder[last] = value(holder[last]);
   };
-  for (const field of /** @type {HTMLInputElement[]} */ (all("[name]", source))) {
+  const fields = fieldsOf(source);
+  const changed = new Set(fields.filter(isUnsaved).map((field) => field.name));
+  for (const field of fields) {
     put(field.name, (old) => {
-      if (Array.isArray(old)) return field.checked ? [...old, field.value] : old;
-      if (field.type === "checkbox") return field.checked;
+      if ("changes" in source.dataset && !changed.has(field.name)) return null;
+      if (isCheckbox(field) && !Array.isArray(old)) return field.checked;
+      if (isCheckbox(field) && Array.isArray(old))
+        return field.checked ? [...old, field.value] : old;
       if (typeof old === "number") return Number(field.value);
       return old === null ? field.value.trim() || null : field.value;
     });
@@ -76,19 +82,31 @@ export function report(error) {
 
 /** @param {HTMLElement} source */
 async function act(source) {
-  const { call: method = "", confirm, then, reveal: about, save, quiet } = source.dataset;
-  const [input, label] = [inputOf(source), source.querySelector("button") ?? source];
+  const { call: method = "", then, reveal: about, save, quiet } = source.dataset;
   // The next rendering may take the button out of its dialog before the reply has come.
   const isInDialog = source.closest("dialog") !== null;
-  if (busy.has(source) || (confirm && !(await agrees(confirm, label.textContent ?? "")))) return;
-  busy.add(source);
+  const parts = partsOf(source);
+  if (busy.has(source) || parts.some((it) => it instanceof HTMLFormElement && !it.reportValidity()))
+    return;
+  // What is sent is what was on the page when the member was asked.
+  const requests = parts.map((part) => ({ part, input: inputOf(part) }));
+  const yes = (source.querySelector("button") ?? source).textContent ?? "";
+  for (const question of parts.flatMap(questionsOn)) if (!(await agrees(question, yes))) return;
+  // A form of changes needs no such guard: it does not send a change twice.
+  if (!("changes" in source.dataset)) busy.add(source);
+  /** @type {{ output: Output, release: (isTaken: boolean) => void }[]} */
+  const made = [];
+  let isRejected = false;
   try {
-    const output = /** @type {Output} */ (await call(method, input));
+    for (const { part, input } of requests) made.push(await send(part, input));
     if (source instanceof HTMLFormElement && "clear" in source.dataset) source.reset();
     if (isInDialog) adjust({ dialog: "" });
     ask();
-    const verdict = await verdictOn(output.edits ?? []);
-    if (verdict?.status === "rejected") return toast(`Rejected. ${verdict.message}`, "rejected");
+    if (made.length === 0) return toast("Nothing was changed", "saved");
+    const [{ output }] = made;
+    const verdict = await verdictOn(made.flatMap((it) => it.output.edits ?? []));
+    isRejected = verdict?.status === "rejected";
+    if (isRejected) return toast(`Rejected. ${verdict?.message}`, "rejected");
     if (output.unsearched?.length) toast("Some groups were not searched. Run it again.", "pending");
     else if (verdict?.status === "pending") toast(`Pending. ${verdict.message}`, "pending");
     else if (verdict && quiet === undefined) toast("Saved", "saved");
@@ -98,7 +116,54 @@ async function act(source) {
   } catch (error) {
     report(error);
   } finally {
+    for (const { release } of made)
+      release(isInDialog || ("changes" in source.dataset && !isRejected));
     busy.delete(source);
+  }
+}
+
+/**
+ * Saving one form of changes saves all that were changed beside it, in its dialog or its page.
+ * @param {HTMLElement} source
+ */
+function partsOf(source) {
+  if (!("changes" in source.dataset)) return [source];
+  const forms = all("form[data-changes]", source.closest("dialog, .pane") ?? document);
+  return forms.filter((form) => fieldsOf(form).some(isUnsaved));
+}
+
+/**
+ * What the member must agree to before a call is made.
+ * @param {HTMLElement} source
+ */
+function questionsOn(source) {
+  const [{ confirm, confirmIf }, fields] = [source.dataset, fieldsOf(source)];
+  const questions = fields.filter(isOvertaken).map((field) => {
+    const label =
+      field.ariaLabel ?? field.labels?.[0]?.querySelector("span")?.firstChild?.textContent;
+    return `“${label}” was changed elsewhere while you were changing it. Replace that with yours?`;
+  });
+  const isTicked = (/** @type {import("./fields.js").Field} */ field) =>
+    field.name === confirmIf && isCheckbox(field) && field.checked && isUnsaved(field);
+  if (!confirm || (confirmIf && !fields.some(isTicked))) return questions;
+  const choice = source.querySelector("select")?.selectedOptions[0]?.textContent;
+  return [...questions, choice ? confirm.replace("{choice}", () => choice) : confirm];
+}
+
+/**
+ * @param {HTMLElement} source
+ * @param {unknown} input
+ */
+async function send(source, input) {
+  const release = handOver(fieldsOf(source));
+  try {
+    return {
+      output: /** @type {Output} */ (await call(source.dataset.call ?? "", input)),
+      release,
+    };
+  } catch (error) {
+    release(false);
+    throw error;
   }
 }
 

@@ -20,7 +20,10 @@ export async function request(path, body) {
   const reply = await fetch(path, { method: "POST", headers, body }).catch(() => {
     throw new Unanswered();
   });
-  if (!reply.ok) throw new Error((await reply.json()).message);
+  // That is a proxy's answer for a server that is gone.
+  const isJson = reply.headers.get("content-type")?.includes("json");
+  if (!isJson && reply.status >= 500) throw new Unanswered();
+  if (!reply.ok) throw new Error(isJson ? (await reply.json()).message : reply.statusText);
   return reply;
 }
 
@@ -31,5 +34,8 @@ export async function request(path, body) {
  * @returns {Promise<unknown>}
  */
 export async function call(method, input) {
-  return (await request(`/api/${method}`, JSON.stringify(input))).json();
+  const reply = await request(`/api/${method}`, JSON.stringify(input));
+  return reply.json().catch(() => {
+    throw new Unanswered();
+  });
 }

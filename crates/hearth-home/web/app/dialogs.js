@@ -1,19 +1,40 @@
 // Opens and closes the dialog and the menu that the server renders.
 
 import { all, on, one } from "./dom.js";
+import { fieldsOf, isUnsaved, restore } from "./fields.js";
 import { adjust } from "./place.js";
 
 /** @type {Element | null} */
 let opener = null;
 
 export function handleDialogs() {
-  on("close", "#app dialog", () => adjust({ dialog: "" }));
-  on("click", "dialog", (dialog, event) => {
-    const box = dialog.getBoundingClientRect();
-    const [x, y] = [event.clientX, event.clientY];
-    const outside = x < box.left || x > box.right || y < box.top || y > box.bottom;
-    if (outside && event.target === dialog && dialog instanceof HTMLDialogElement) dialog.close();
+  let beganOutside = false;
+  on("close", "#app dialog", dismiss);
+  on("click", "#app dialog .dismiss", dismiss);
+  on("pointerdown", "dialog", (dialog, event) => {
+    beganOutside = isOutside(dialog, event);
   });
+  // A selection that is dragged past the edge ends in a click outside, too.
+  on("click", "dialog", (dialog, event) => {
+    const closes = beganOutside && isOutside(dialog, event) && !fieldsOf(dialog).some(isUnsaved);
+    // A code that is shown once stays until the member is done with it.
+    if (closes && dialog instanceof HTMLDialogElement && dialog.id !== "secret") dialog.close();
+  });
+}
+
+/** @param {HTMLElement} inside A dialog that the member leaves on purpose, or a part of it. */
+function dismiss(inside) {
+  for (const field of fieldsOf(inside.closest("dialog") ?? inside)) restore(field);
+  adjust({ dialog: "" });
+}
+
+/**
+ * @param {HTMLElement} dialog
+ * @param {MouseEvent} event
+ */
+function isOutside(dialog, { clientX: x, clientY: y, target }) {
+  const box = dialog.getBoundingClientRect();
+  return target === dialog && (x < box.left || x > box.right || y < box.top || y > box.bottom);
 }
 
 /** Opens the dialog that the page has. If it has none, what that was about is gone. */

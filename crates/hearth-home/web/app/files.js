@@ -3,11 +3,10 @@
 import { inputOf, report } from "./actions.js";
 import { call } from "./api.js";
 import { all, on, one } from "./dom.js";
+import { changeDraft, draftOf } from "./drafts.js";
 import { inertUrl, saveAs } from "./saving.js";
 
 const RETRY_MS = 3000;
-/** The files that are to go with each form's next post. @type {WeakMap<Element, File[]>} */
-const chosen = new WeakMap();
 /** The previews on the page, and the address of each one's bytes. @type {Map<Element, string>} */
 const previews = new Map();
 /** Only what is in sight is fetched. */
@@ -35,38 +34,16 @@ export function handleFiles() {
   });
 }
 
-/** @param {Element} form */
-export function chosenFiles(form) {
-  return chosen.get(form) ?? [];
-}
-
-/**
- * @param {Element} form
- * @param {File[]} files
- */
-export function setChosen(form, files) {
-  chosen.set(form, files);
-  const chips = files.map((file) =>
-    Object.assign(document.createElement("button"), {
-      type: "button",
-      textContent: `${file.name} ✕`,
-      title: "Take it off",
-      onclick: () => setChosen(form, files.toSpliced(files.indexOf(file), 1)),
-    }),
-  );
-  one(".chosen", form)?.replaceChildren(...chips);
-}
-
 /**
  * @param {HTMLElement} form
  * @param {FileList | null | undefined} files
  */
 function choose(form, files) {
-  const wanted = [...chosenFiles(form), ...(files ?? [])];
+  const wanted = [...draftOf(form).files, ...(files ?? [])];
   const { most, bytes, limit } = one(".attach", form)?.dataset ?? {};
   const size = wanted.reduce((sum, file) => sum + file.size, 0);
   if (wanted.length > Number(most) || size > Number(bytes)) report(limit);
-  else setChosen(form, wanted);
+  else changeDraft(form, { files: wanted });
 }
 
 /**

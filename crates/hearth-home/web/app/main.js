@@ -1,17 +1,21 @@
 // The personal server renders every view. This script shows them, and carries out what they offer.
 
 import { handleActions } from "./actions.js";
-import { handleComposers, restoreDrafts } from "./composer.js";
+import { handleComposers } from "./composer.js";
 import { handleDialogs, showDialog } from "./dialogs.js";
 import { fixture, one } from "./dom.js";
+import { handleDrafts, showDrafts } from "./drafts.js";
 import { handleFiles, showImages } from "./files.js";
 import { handleKeys } from "./keys.js";
 import { ask, stayLive } from "./live.js";
 import { handleMentions } from "./mentions.js";
 import { morph, parse } from "./morph.js";
 import { settleAt, watchPlace } from "./place.js";
+import { handleRevisions, showRevisions } from "./revisions.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
+import { handleSending } from "./sending.js";
 import { forgetToken, signIn } from "./session.js";
+import { closeGaps, handlePresses } from "./steady.js";
 import { writeTimes } from "./times.js";
 
 /** The field that the cursor was last put in. @type {Element | null} */
@@ -28,7 +32,9 @@ function show({ title, address, html }, isLatest) {
     const next = parse(html);
     writeTimes(next);
     keepingPlace(() => morph(fixture("app"), next));
-    restoreDrafts();
+    closeGaps();
+    showDrafts();
+    showRevisions();
     showImages();
     focusNewField();
   }
@@ -47,6 +53,8 @@ function signedOut() {
   fixture("app").replaceChildren();
   showImages();
   fixture("signed-out").hidden = false;
+  showDrafts();
+  showRevisions();
   document.title = "Hearth";
 }
 
@@ -56,7 +64,11 @@ handleComposers();
 handleKeys();
 handleActions();
 handleDialogs();
+handleDrafts();
 handleFiles();
+handlePresses();
+handleRevisions();
+handleSending();
 handleScrolling();
 watchPlace(ask);
 const ticket = await signIn();

@@ -5,6 +5,9 @@
 // belongs to the browser. A row with buttons needs an id, or they could turn into another row's
 // while they have the focus or are being pressed.
 
+import { isField, keepingChange } from "./fields.js";
+import { isGap, takeOut } from "./steady.js";
+
 /** @type {{ createHTML(html: string): string }} */
 const fromServer =
   // @ts-expect-error: TypeScript does not describe Trusted Types.
@@ -45,8 +48,10 @@ function morphChildren(parent, next, kept) {
     const same = node instanceof Element && kept.get(node.id);
     if (same) return same;
     const old = spare.get(kind(node))?.shift();
-    if (old instanceof Element && node instanceof Element) morphElement(old, node, kept);
-    else if (old && old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
+    if (old instanceof Element && node instanceof Element) {
+      if (isField(old)) keepingChange(old, () => morphElement(old, node, kept));
+      else morphElement(old, node, kept);
+    } else if (old && old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
     else if (!old && node instanceof Element) {
       for (const stub of node.querySelectorAll("[data-same]")) {
         stub.replaceWith(kept.get(stub.id) ?? "");
@@ -56,9 +61,13 @@ function morphChildren(parent, next, kept) {
   });
   // An element that is moved loses its focus, so those that leave go first.
   const staying = new Set(wanted);
-  for (const old of [...parent.childNodes]) if (!staying.has(old)) old.remove();
+  takeOut(
+    parent,
+    [...parent.childNodes].filter((old) => !staying.has(old) && !isGap(old)),
+  );
   let cursor = parent.firstChild;
   for (const node of wanted) {
+    while (cursor && isGap(cursor)) cursor = cursor.nextSibling;
     if (node === cursor) cursor = node.nextSibling;
     else parent.insertBefore(node, cursor);
   }
@@ -85,5 +94,7 @@ function morphElement(old, next, kept) {
  */
 function kind(node) {
   if (!(node instanceof Element)) return node.nodeName;
+  if (node instanceof HTMLOptionElement) return `OPTION=${node.value}`;
+  if (isField(node)) return `${node.nodeName}=${node.name}`;
   return `${node.nodeName}#${node.id || `.${node.classList[0]}`}`;
 }

@@ -15,7 +15,7 @@ use maud::Markup;
 use parking_lot::Mutex;
 
 pub(super) use self::group::{Group, Seated};
-pub(super) use self::own::OwnEdit;
+pub(super) use self::own::{LISTED, OwnEdit};
 pub(super) use self::posts::{Body, Shown};
 pub(super) use self::search::{FOUND, Query};
 pub(super) use self::unread::{Reading, Unread};

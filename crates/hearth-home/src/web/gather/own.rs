@@ -1,9 +1,9 @@
 //! The member's own edits, with their texts.
 
-use hearth_core::{Action, GroupId, PostUri};
+use hearth_core::{Action, EditId, GroupId, PostUri};
 use rusqlite::Connection;
 
-use super::{FOUND, Group, Look, Query};
+use super::{FOUND, Group, Look, Query, Shown};
 use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
 use crate::home::now_us;
@@ -12,7 +12,7 @@ use crate::store::web;
 use crate::views::text_of;
 
 /// Edits in a list.
-const LISTED: usize = 100;
+pub(in crate::web) const LISTED: usize = 100;
 /// How long a saved post stays in sight, if others have pushed it out of the window at once.
 const LINGER_US: u64 = 5_000_000;
 
@@ -33,6 +33,36 @@ impl Look<'_> {
         let did = self.me.did;
         self.own(move |db| web::unsaved(db, &did, group, LISTED))
             .await
+    }
+
+    /// How many edits are pending, and how many are rejected and not yet dealt with.
+    pub(in crate::web) async fn count_unsaved(&self) -> Result<(u64, u64), Error> {
+        let did = self.me.did;
+        let both = move |db: &_| {
+            Ok((
+                edits::count_pending(db, &did)?,
+                web::count_rejected(db, &did)?,
+            ))
+        };
+        self.home.db.read(both).await
+    }
+
+    /// A page of those edits: the rejected and then the pending, each newest first.
+    pub(in crate::web) async fn outbox(&self, skip: u64) -> Result<Vec<OwnEdit>, Error> {
+        let did = self.me.did;
+        self.own(move |db| web::outbox(db, &did, (skip, LISTED)))
+            .await
+    }
+
+    /// The text of one of the member's edits, unless it has none or is retracted.
+    pub(in crate::web) async fn own_text(&self, id: EditId) -> Result<Option<String>, Error> {
+        let did = self.me.did;
+        let one = move |db: &_| {
+            Ok(Vec::from_iter(
+                edits::get(db, id)?.filter(|it| it.author == did),
+            ))
+        };
+        Ok(self.own(one).await?.pop().and_then(|edit| edit.text))
     }
 
     pub(in crate::web) async fn newest_saved(&self) -> Result<Vec<OwnEdit>, Error> {
@@ -88,6 +118,26 @@ impl Look<'_> {
 }
 
 impl Group<'_> {
+    /// The text of the last revision of a post that is pending, or saved past the view.
+    pub(in crate::web) async fn unshown_version(
+        &self,
+        shown: &Shown,
+    ) -> Result<Option<String>, Error> {
+        let mut versions = self.look.versions(shown.post.uri).await?;
+        versions.retain(|it| {
+            let is_ahead =
+                it.state.status == Status::Pending || it.state.seq > Some(self.as_of.seq);
+            is_ahead && it.state.group == self.id
+        });
+        // Versions from other devices come in the order of their clocks, which may be wrong.
+        let is_replaced = |old: &OwnEdit| {
+            let mut all = versions.iter();
+            all.any(|it| matches!(it.action, Action::Revise { replaces, .. } if replaces == old.state.id))
+        };
+        let last = versions.iter().rfind(|it| !is_replaced(it));
+        Ok(last.and_then(|it| it.text.clone()))
+    }
+
     /// The member's edits that a page may not show otherwise: saved just now, pending or rejected.
     pub(in crate::web) async fn unshown(&self) -> Result<Vec<OwnEdit>, Error> {
         let (did, group, seq) = (self.look.me.did, self.id, self.as_of.seq);

@@ -11,6 +11,8 @@ pub(in crate::web) struct Call {
     method: &'static str,
     input: String,
     confirm: Option<String>,
+    confirm_if: Option<&'static str>,
+    changes: bool,
     then: Option<&'static str>,
     reveal: Option<&'static str>,
     save: Option<&'static str>,
@@ -33,10 +35,29 @@ impl Call {
         Self::of(&Write { group, change })
     }
 
-    /// Asks first.
+    /// Asks first. `{choice}` stands for what is chosen in the form's list.
     pub(in crate::web) fn confirm(self, question: impl Into<String>) -> Self {
         let confirm = Some(question.into());
         Self { confirm, ..self }
+    }
+
+    /// Asks first, if the member has ticked the checkbox at `path`.
+    pub(in crate::web) fn confirm_if(
+        self,
+        path: &'static str,
+        question: impl Into<String>,
+    ) -> Self {
+        let confirm_if = Some(path);
+        Self { confirm_if, ..self }.confirm(question)
+    }
+
+    /// Makes it a form of changes. Only the fields that the member has changed are sent, and the
+    /// rest are null. Saving it also saves any other such form in its page or dialog.
+    pub(in crate::web) fn changes(self) -> Self {
+        Self {
+            changes: true,
+            ..self
+        }
     }
 
     /// Goes to this address afterwards, with the edit's group, if there is one, at its end.
@@ -92,7 +113,8 @@ impl Call {
         html! {
             form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
-                data-quiet[self.quiet] data-clear[self.clear] { (fields) }
+                data-quiet[self.quiet] data-clear[self.clear] data-changes[self.changes]
+                data-confirm-if=[self.confirm_if] { (fields) }
         }
     }
 }

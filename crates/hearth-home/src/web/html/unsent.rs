@@ -6,7 +6,8 @@ use maud::{Markup, html};
 use super::post::{clipped, header};
 use super::{Call, avatar, files, icon, markdown, time};
 use crate::api::{Change, Dismiss, Resend, Status};
-use crate::web::gather::{Group, OwnEdit};
+use crate::web::gather::{Group, LISTED, OwnEdit};
+use crate::web::place::{Page, Place};
 
 /// Pending, saved or rejected.
 pub(in crate::web) fn state(status: Status, seq: Option<Seq>) -> Markup {
@@ -32,6 +33,7 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
             div.content {
                 (header(group, &me, edit.state.id.created_us() / 1000, state))
                 div.text dir="auto" { (markdown(clipped(text).0)) }
+                (read_all(edit))
                 (files::listed(&edit.files))
                 @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
             }
@@ -46,6 +48,7 @@ pub(super) fn change(edit: &OwnEdit) -> Markup {
         @if edit.state.why.as_deref() != Some("unanswered") {
             div.row { small { (what(edit)) } (state(edit.state.status, None)) }
             @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(clipped(text).0)) } }
+            (read_all(edit))
             (fate(edit))
         }
     }
@@ -65,10 +68,32 @@ pub(in crate::web) fn line(edit: &OwnEdit, group: &str, more: Markup) -> Markup 
                     }
                 }
                 @if let Some(text) = &edit.text { p.plain dir="auto" { (clipped(text).0) } }
+                (read_all(edit))
                 (files::listed(&edit.files))
                 (fate(edit))
             }
             (more)
+        }
+    }
+}
+
+/// The way to the rest of a text that is clipped.
+fn read_all(edit: &OwnEdit) -> Markup {
+    html! {
+        @if edit.text.as_deref().is_some_and(|text| !clipped(text).1) {
+            button.replies type="button" data-adjust={ "dialog=text&object=" (edit.state.id) } { "Read all" }
+        }
+    }
+}
+
+/// A way to the outbox, if a list of unsaved edits is too long to have the oldest.
+pub(in crate::web) fn earlier(listed: &[OwnEdit]) -> Markup {
+    let unsaved = listed.iter().filter(|it| it.state.status != Status::Saved);
+    html! {
+        @if unsaved.count() >= LISTED {
+            div.divider {
+                a href=(Place::page(None, Page::Outbox).href()) { "The outbox has all your edits that are not saved" }
+            }
         }
     }
 }
@@ -114,6 +139,9 @@ fn fate(edit: &OwnEdit) -> Markup {
                 @if state.why.as_deref() == Some("waiting") {
                     (Call::write(state.group, Change::Abandon { edit: state.id }).button("replies", "Abandon"))
                 }
+            },
+            Status::Rejected if state.resent.is_some() => div.fate {
+                span.tag { "resent" } span.muted { (state.message.as_deref().unwrap_or_default()) " You sent it again." }
             },
             Status::Rejected => div.fate.rejected {
                 span { (state.message.as_deref().unwrap_or_default()) }

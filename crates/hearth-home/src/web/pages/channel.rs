@@ -83,6 +83,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
                 @if is_new { div.divider.new #new { "New" } }
                 (posts.post(post, shown[..at].last().filter(|_| !is_new), parent_of(post)))
             }
+            @if at_end { (unsent::earlier(&unshown)) }
             @for edit in unshown.iter().filter(|edit| at_end && is_post_to(edit, channel)) {
                 (unsent::post(group, "main", edit))
             }

@@ -29,7 +29,7 @@ pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>
             (form(group, channel, parent))
         };
     };
-    html! { div.notice { (notice) } }
+    html! { div.notice data-shut=(channel.id) { (notice) } }
 }
 
 fn join(group: &Group) -> Markup {
@@ -69,5 +69,15 @@ fn form(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
             button.tool.primary title="Send" aria-label="Send" { (icon("send")) }
         }
     };
-    html! { div.draft id={ "draft-" (id) } { (Call::write(group.id, post).form("composer", fields)) } }
+    let what = if parent.is_some() {
+        "A reply"
+    } else {
+        "A post"
+    };
+    html! {
+        div.draft id={ "draft-" (id) } data-within={ (group.id) " " (channel.id) }
+            data-label={ (what) " in #" (channel.name) " of " (group.core.profile.name) } {
+            (Call::write(group.id, post).form("composer", fields))
+        }
+    }
 }

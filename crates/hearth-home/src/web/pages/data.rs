@@ -1,5 +1,6 @@
 //! "My data": records, devices, peers, export and retract-all.
 
+use hearth_core::{Action, GroupId};
 use maud::{Markup, html};
 
 use super::{Pane, group_name, pager};
@@ -11,6 +12,8 @@ use crate::api::{
 use crate::web::gather::{Look, Query};
 use crate::web::html::{Call, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
+
+const EVERY_GROUP: &str = "Every group";
 
 pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
     let (home, me) = (look.home, look.me);
@@ -43,7 +46,9 @@ pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<
     let list = html! {
         div {
             @for edit in &found {
-                @let retract = edit.state.uri.map(|post| Call::write(edit.state.group, Change::Retract { post })
+                // Retracting a copy would leave the post that was sent in its place.
+                @let is_copy = edit.state.resent.is_some() && matches!(edit.action, Action::Post { .. });
+                @let retract = edit.state.uri.filter(|_| !is_copy).map(|post| Call::write(edit.state.group, Change::Retract { post })
                     .confirm("Retract this post? Every version of it is erased for good.")
                     .button("button small danger", "Retract"));
                 (unsent::line(edit, group_name(groups, edit.state.group), retract.unwrap_or_default()))
@@ -73,12 +78,12 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
     html! {
         div {
             @for device in &known.devices {
-                div.line {
+                div.line id={ "device-" (device.key) } {
                     span.grow.clip { b { @if device.name.is_empty() { "Unnamed" } @else { bdi { (device.name) } } } small.clip { (device.key) } }
                     @if device.key == known.this { span.tag { "this server" } }
                     @if device.revoked { span.tag.rejected { "revoked" } } @else if device.key != known.this && root_key_here {
                         (Call::of(&RevokeDevice { key: device.key, phrase: None })
-                            .confirm("Revoke this device, in all your groups and for good?")
+                            .confirm(format!("Revoke the device {} {}, in all your groups and for good?", device.name, device.key))
                             .button("button small danger", "Revoke"))
                     }
                 }
@@ -126,16 +131,30 @@ fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
     }
 }
 
+/// A group's name, with the start of its id if another choice has that name too.
+fn distinct_name(groups: &[GroupSummary], id: GroupId) -> String {
+    let name = group_name(groups, id);
+    let own = groups
+        .iter()
+        .find(|it| it.group == id)
+        .and_then(|it| it.name.clone());
+    let is_twin = |it: &GroupSummary| it.group != id && it.name == own;
+    match name == EVERY_GROUP || groups.iter().any(is_twin) {
+        true => format!("{name} ({:.6})", id.to_string()),
+        false => name.into(),
+    }
+}
+
 fn retract_all(groups: &[GroupSummary]) -> Markup {
     let scope = html! {
         select name="group" {
-            @for it in groups { option value=(it.group) { (group_name(groups, it.group)) } }
-            option value="" { "Every group" }
+            @for it in groups { option value=(it.group) { (distinct_name(groups, it.group)) } }
+            option value="" { (EVERY_GROUP) }
         }
     };
     let fields = html! { (field("Where", scope)) button.button.danger { "Retract all my posts" } };
     html! {
         p.muted { "Your posts are hidden from everyone, and their texts are erased here and in every cache." }
-        (Call::of(&RetractAll { group: None }).confirm("Retract all your posts there? This cannot be undone.").form("row fields", fields))
+        (Call::of(&RetractAll { group: None }).confirm("Retract all your posts in “{choice}”? This cannot be undone.").form("row fields", fields))
     }
 }

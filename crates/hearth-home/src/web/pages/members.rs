@@ -28,7 +28,7 @@ pub(super) fn pane(group: &Group) -> Pane {
     let members = html! {
         div {
             @for seated in rows.filter(|(_, row)| row.standing != Standing::Requested) {
-                button.line type="button" data-adjust={ "dialog=member&member=" (seated.1.did) } {
+                button.line id={ "member-" (seated.0) } type="button" data-adjust={ "dialog=member&member=" (seated.1.did) } {
                     (who(group, &seated.1.did)) (tags(group, &seated))
                 }
             }

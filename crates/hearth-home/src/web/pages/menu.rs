@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::group_name;
 use crate::Error;
-use crate::api::{GroupSummary, SignOut, Status};
+use crate::api::{GroupSummary, SignOut};
 use crate::web::gather::{Group, Look, Unread};
 use crate::web::html::{Call, avatar, icon, tool};
 use crate::web::place::{Page, Place};
@@ -22,8 +22,10 @@ pub(super) async fn menu(
     groups: &[GroupSummary],
     open: Option<&Group<'_>>,
 ) -> Result<Menu, Error> {
-    let unsaved = look.unsaved(None).await?;
-    let rejected = unsaved.iter().any(|it| it.state.status == Status::Rejected);
+    let (pending, rejected) = look.count_unsaved().await?;
+    let unsaved = html! {
+        @if pending + rejected > 0 { span.count.urgent[rejected > 0] { (pending + rejected) } }
+    };
     let unread: Vec<_> = groups.iter().map(|it| look.unread(it.group)).collect();
     let own = |page, symbol, label: &str, badge: Markup| {
         let current = (place.group.is_none() && place.page == Some(page)).then_some("page");
@@ -40,7 +42,7 @@ pub(super) async fn menu(
             }
             (own(Page::Groups, "plus", "Add a group", html! {}))
             span.grow {}
-            (own(Page::Outbox, "tray", "Outbox", count(unsaved.len() as u32, "", rejected)))
+            (own(Page::Outbox, "tray", "Outbox", unsaved))
             (own(Page::Data, "file", "My data", html! {}))
         }
     };

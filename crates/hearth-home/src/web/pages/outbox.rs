@@ -2,14 +2,23 @@
 
 use maud::html;
 
-use super::{Pane, group_name};
+use super::{Pane, group_name, pager};
 use crate::Error;
 use crate::api::GroupSummary;
-use crate::web::gather::{Look, OwnEdit};
+use crate::web::gather::{LISTED, Look, OwnEdit};
 use crate::web::html::{card, icon, unsent};
 
 pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
-    let (unsaved, saved) = tokio::try_join!(look.unsaved(None), look.newest_saved())?;
+    let (pending, rejected) = look.count_unsaved().await?;
+    let (all, page) = (pending + rejected, LISTED as u64);
+    // The outbox may have drained since the member turned to this page.
+    let skip = look
+        .place
+        .start()
+        .unwrap_or(0)
+        .min(all.saturating_sub(1) / page * page);
+    let (unsaved, mut saved) = tokio::try_join!(look.outbox(skip), look.newest_saved())?;
+    saved.reverse();
     let trouble = look
         .home
         .link
@@ -18,13 +27,17 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         .map(|(_, why)| why.to_owned());
     let list = |edits: &[OwnEdit], none: &str| {
         html! {
-            div { @for edit in edits.iter().rev() { (unsent::line(edit, group_name(groups, edit.state.group), html! {})) } }
+            div { @for edit in edits { (unsent::line(edit, group_name(groups, edit.state.group), html! {})) } }
             @if edits.is_empty() { p.muted { (none) } }
         }
     };
     let content = html! {
         @if let Some(why) = trouble { p.banner { (icon("cloud")) "Your server cannot reach its host: " (why) } }
-        (card("Pending and rejected", list(&unsaved, "Nothing is waiting.")))
+        (card("Pending and rejected", html! {
+            @if all > 0 { p.muted { (rejected) " rejected, " (pending) " pending" } }
+            (list(&unsaved, "Nothing is waiting."))
+            @if all > page { (pager(look, (skip + page < all).then_some(skip + page))) }
+        }))
         (card("Saved lately", list(&saved, "Nothing yet.")))
     };
     Ok(Pane::sheet("tray", "Outbox", content))

@@ -16,7 +16,9 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
         Some(Standing::Removed) => "A moderator removed you from this group, or turned you away.",
         Some(Standing::Left) => "You are no longer in this group.",
         Some(Standing::Requested) => "You have asked to join. A moderator has yet to answer.",
-        Some(Standing::Active) => "This device is revoked, or you are no longer in this group.",
+        Some(Standing::Active) => {
+            "The group no longer lets you read it. You were banned or removed, or you left or revoked this device elsewhere."
+        }
         None => "You are not a member of this group.",
     }
 }
@@ -43,13 +45,17 @@ pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Re
             "Your server has no copy of this group, and cannot get one now.",
         ),
     };
-    let may_ask = matches!(why, Some(Error::Forbidden(_)))
-        && !matches!(stands, Some(Standing::Banned | Standing::Requested));
+    let is_shut = matches!(why, Some(Error::Forbidden(_)));
+    let may_ask = is_shut && !matches!(stands, Some(Standing::Banned | Standing::Requested));
+    // A private group tells someone who is outside of nothing, not even that their ban is lifted.
+    let was_in = is_shut && !matches!(stands, None | Some(Standing::Requested));
     let unsaved = look.unsaved(Some(id)).await?;
     let content = html! {
-        div.empty {
+        div.empty data-shut=[why.is_some().then_some(id)] {
             (icon(symbol)) h2 { (title) } p { (about) }
+            @if was_in { p.muted { "That is the last that your server heard. To find out whether it still holds, try to join again, or use a new invite." } }
             div.row {
+                @if was_in { (Call::write(id, Change::Join {}).button("button", "Try to join again")) }
                 @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }
                 @if why.is_some() && stands.is_none() {
                     (Call::of(&ForgetGroup { group: id.to_string() }).then("#page=groups").button("button", "Forget this group"))
@@ -57,7 +63,7 @@ pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Re
             }
         }
         @if !unsaved.is_empty() {
-            (card("Your edits that are not saved", html! { div { @for edit in &unsaved { (unsent::line(edit, "", html! {})) } } }))
+            (card("Your edits that are not saved", html! { (unsent::earlier(&unsaved)) div { @for edit in &unsaved { (unsent::line(edit, "", html! {})) } } }))
         }
     };
     Ok(Pane::sheet("lock", title, content))

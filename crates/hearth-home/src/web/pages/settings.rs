@@ -24,7 +24,8 @@ pub(super) fn pane(group: &Group) -> Pane {
 pub(super) fn profile_fields(path: &str, profile: &Profile) -> Markup {
     html! {
         (field("Name", html! { input name={ (path) "/name" } required maxlength=(limits::NAME_BYTES) value=(profile.name); }))
-        (field("About", html! { textarea name={ (path) "/about" } maxlength=(limits::ABOUT_BYTES) { (profile.about) } }))
+        // A parser drops a line break that follows the tag.
+        (field("About", html! { textarea name={ (path) "/about" } maxlength=(limits::ABOUT_BYTES) { "\n" (profile.about) } }))
         (check(&format!("{path}/public"), profile.public, "Public", "Anyone can find it and read it."))
         (check(&format!("{path}/open"), profile.open, "Open", "Joining takes no invite."))
     }
@@ -43,8 +44,15 @@ fn profile(group: &Group) -> Markup {
         (profile_fields("change/set_profile", profile))
         div.row.end { button.button.primary { "Save the profile" } }
     };
+    let question = format!(
+        "Make “{}” public? Anyone will be able to find it, and to read all that was ever posted in it.",
+        profile.name
+    );
+    let call = Call::write(group.id, change)
+        .changes()
+        .confirm_if("change/set_profile/public", question);
     html! {
-        @if group.may(Permission::Profile) { (Call::write(group.id, change).form("stack", fields)) } @else {
+        @if group.may(Permission::Profile) { (call.form("stack", fields)) } @else {
             p { b { bdi { (profile.name) } } " " span.tag { @if profile.public { "public" } @else { "private" } } }
             p.plain dir="auto" { (profile.about) }
         }
@@ -63,7 +71,9 @@ fn door(group: &Group) -> Markup {
         (check("change/set_door/approval", door.approval, "Needs approval", "Someone without an invite asks, and a moderator answers."))
         div.row.fields { (field("Joins a minute (0 for any)", limit)) button.button.primary { "Save" } }
     };
-    Call::write(group.id, change).form("stack", fields)
+    Call::write(group.id, change)
+        .changes()
+        .form("stack", fields)
 }
 
 fn invites(group: &Group) -> Markup {
@@ -86,7 +96,7 @@ fn roles(group: &Group) -> Markup {
         div {
             @for role in &group.core.roles {
                 @let permissions: Vec<_> = role.spec.permissions.iter().map(|it| permission(*it).0).collect();
-                div.line {
+                div.line id={ "role-" (role.id) } {
                     span.grow { b { bdi { (role.spec.name) } } small { "Rank " (role.spec.rank) " · " (permissions.join(", ")) } }
                     @if may { button.button.small type="button" data-adjust={ "dialog=role&object=" (role.id) } { "Change" } }
                 }
@@ -104,7 +114,7 @@ fn membership(group: &Group) -> Markup {
                 p.muted { "You own this group. To hand it over, choose someone under Members." }
             } @else if group.is_inside() {
                 (Call::write(group.id, Change::Leave {})
-                    .confirm("Leave this group? Your posts stay until you retract them.")
+                    .confirm(format!("Leave “{}”? Your posts stay until you retract them.", group.core.profile.name))
                     .button("button danger", "Leave the group"))
             } @else if group.standing.is_none() {
                 (Call::of(&ForgetGroup { group: group.id.to_string() }).then("#page=groups").button("button", "Forget this group"))

@@ -65,13 +65,22 @@ export class Cli {
    * @param {string} group
    * @param {string[]} texts
    */
-  async postAll(group, texts) {
+  async queueAll(group, texts) {
     const { address, token } = this.contact();
     for (const text of texts) {
       const body = JSON.stringify({ group, change: { post: { channel: "general", text } } });
       const request = { method: "POST", headers: { authorization: `Bearer ${token}` }, body };
       assert.ok((await (await fetch(`http://${address}/api/write`, request)).json()).edits);
     }
+  }
+
+  /**
+   * The same, and waits until they are saved.
+   * @param {string} group
+   * @param {string[]} texts
+   */
+  async postAll(group, texts) {
+    await this.queueAll(group, texts);
     await this.run("flush");
   }
 }

@@ -82,11 +82,11 @@ fn change_channel(group: &Group, it: &Channel) -> Markup {
         }
     };
     html! {
-        (call(Change::RenameChannel { channel: channel(), name: String::new(), replaces: Some(it.version.id) }).form("row fields", rename))
-        (call(Change::LimitChannel { channel: channel(), read_only: None, slow_seconds: Some(0) }).form("stack", limits))
+        (call(Change::RenameChannel { channel: channel(), name: String::new(), replaces: Some(it.version.id) }).changes().form("row fields", rename))
+        (call(Change::LimitChannel { channel: channel(), read_only: None, slow_seconds: Some(0) }).changes().form("stack", limits))
         div.row {
             (call(Change::CloseChannel { channel: channel() })
-                .confirm("Close this channel for good? Its posts can still be read.")
+                .confirm(format!("Close #{} for good? Its posts can still be read.", it.name))
                 .button("button danger", "Close the channel"))
         }
     }
@@ -138,10 +138,9 @@ pub(super) fn role(group: &Group) -> Content {
         }
         (submit("Save the role"))
     };
-    (
-        title.into(),
-        Call::write(group.id, change).form("stack", fields),
-    )
+    let call = Call::write(group.id, change);
+    let call = if old.is_some() { call.changes() } else { call };
+    (title.into(), call.form("stack", fields))
 }
 
 pub(super) fn invite(group: &Group) -> Content {

@@ -34,6 +34,10 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
     let place = &look.place;
     let content = match (place.dialog, group) {
         (Some(Dialog::Keys), _) => Some(keys()),
+        (Some(Dialog::Text), _) => match place.object {
+            Some(id) => post::own_text(look, id).await?,
+            None => None,
+        },
         (None, _) | (_, None) => None,
         (
             Some(kind @ (Dialog::Post | Dialog::React | Dialog::Revise | Dialog::Image)),

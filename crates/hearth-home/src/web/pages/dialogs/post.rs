@@ -1,12 +1,12 @@
 //! The dialogs about one post.
 
-use hearth_core::{Permission, PostAt, limits};
+use hearth_core::{EditId, Permission, PostAt, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
 use crate::Error;
 use crate::api::Change;
-use crate::web::gather::{Body, Group, Shown};
+use crate::web::gather::{Body, Group, Look, Shown};
 use crate::web::html::post::react;
 use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
 use crate::web::place::Dialog;
@@ -32,7 +32,7 @@ pub(super) async fn dialog(group: &Group<'_>, kind: Dialog) -> Result<Option<Con
     Ok(match kind {
         Dialog::React => Some(reactions(group, &shown)),
         Dialog::Image => image(group, &shown),
-        Dialog::Revise => revise(group, &shown),
+        Dialog::Revise => revise(group, &shown).await?,
         _ => Some(menu(group, &shown).await?),
     })
 }
@@ -60,17 +60,33 @@ fn image(group: &Group, shown: &Shown) -> Option<Content> {
     Some((info.name.clone(), content))
 }
 
-fn revise(group: &Group, shown: &Shown) -> Option<Content> {
+/// It starts from the member's newest text, which the view may not show yet.
+async fn revise(group: &Group<'_>, shown: &Shown) -> Result<Option<Content>, Error> {
     let (post, text) = (shown.post.uri, String::new());
+    let Some(in_view) = shown.text() else {
+        return Ok(None);
+    };
+    let newer = group.unshown_version(shown).await?;
     let fields = html! {
         // A parser drops a line break that follows the tag.
-        textarea name="change/revise/text" required data-enter dir="auto" aria-label="Text" { "\n" (shown.text()?) }
+        textarea name="change/revise/text" required data-enter data-post=(post.post) dir="auto" aria-label="Text" {
+            "\n" (newer.as_deref().unwrap_or(in_view))
+        }
         (submit("Save"))
     };
     let form = Call::write(group.id, Change::Revise { post, text })
         .quiet()
         .form("stack", fields);
-    Some(("Revise your post".into(), form))
+    Ok(Some(("Revise your post".into(), form)))
+}
+
+/// The whole text of one of the member's own edits.
+pub(super) async fn own_text(look: &Look<'_>, id: EditId) -> Result<Option<Content>, Error> {
+    let text = look.own_text(id).await?;
+    Ok(text.map(|text| {
+        let content = html! { p.plain.whole dir="auto" { (text) } };
+        ("What you wrote".into(), content)
+    }))
 }
 
 async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {

@@ -1,0 +1,93 @@
+// What is written in each box, with its files. Drafts are kept in memory only.
+
+import { all, fixture, on, one } from "./dom.js";
+import { confirmLeavingIf, fillTray } from "./tray.js";
+
+/**
+ * @typedef {object} Draft
+ * @property {string} text
+ * @property {File[]} files
+ * @property {string} label What its box is called.
+ * @property {string[]} within The ids of its group and its channel.
+ */
+
+/** By the id of the element around each box. None is empty. @type {Map<string, Draft>} */
+const drafts = new Map();
+/** The files that each box shows. @type {WeakMap<Element, File[]>} */
+const listed = new WeakMap();
+
+export function handleDrafts() {
+  on("input", ".composer textarea", (box) => {
+    if (box instanceof HTMLTextAreaElement) changeDraft(box, { text: box.value });
+  });
+  confirmLeavingIf(() => drafts.size > 0);
+}
+
+/**
+ * @param {Element} inside Any part of a box.
+ * @returns {Draft}
+ */
+export function draftOf(inside) {
+  const { id, dataset } = around(inside);
+  const [label, within] = [dataset.label ?? "", dataset.within?.split(" ") ?? []];
+  return drafts.get(id) ?? { text: "", files: [], label, within };
+}
+
+/**
+ * @param {Element} inside
+ * @param {Partial<Draft>} change
+ */
+export function changeDraft(inside, change) {
+  const [{ id }, draft] = [around(inside), { ...draftOf(inside), ...change }];
+  if (draft.text || draft.files.length) drafts.set(id, draft);
+  else drafts.delete(id);
+  showDrafts();
+}
+
+/** Puts each draft in its box, or in the tray if the page says that it can have none. */
+export function showDrafts() {
+  for (const holder of all(".draft")) {
+    const [{ text, files }, box] = [draftOf(holder), holder.querySelector("textarea")];
+    if (box && box.value !== text) box.value = text;
+    if (listed.get(holder) !== files) showFiles(holder, files);
+  }
+  const shut = all("[data-shut]").map((notice) => notice.dataset.shut ?? "");
+  const stranded = [...drafts].filter(
+    ([, { within }]) => !fixture("signed-out").hidden || within.some((id) => shut.includes(id)),
+  );
+  const rows = stranded.map(([id, draft]) => {
+    const Discard = () => {
+      drafts.delete(id);
+      showDrafts();
+    };
+    return {
+      ...draft,
+      key: id,
+      about: `A draft that cannot be sent now: ${draft.label}`,
+      actions: { Discard },
+    };
+  });
+  fillTray("stranded", rows);
+}
+
+/**
+ * @param {HTMLElement} holder
+ * @param {File[]} files
+ */
+function showFiles(holder, files) {
+  listed.set(holder, files);
+  const chips = files.map((file, at) =>
+    Object.assign(document.createElement("button"), {
+      type: "button",
+      textContent: `${file.name} ✕`,
+      title: "Take it off",
+      onclick: () => changeDraft(holder, { files: files.toSpliced(at, 1) }),
+    }),
+  );
+  one(".chosen", holder)?.replaceChildren(...chips);
+}
+
+/** @param {Element} inside */
+function around(inside) {
+  return /** @type {HTMLElement} */ (inside.closest(".draft"));
+}

@@ -1,0 +1,106 @@
+// What the member has changed in a form. A field follows the server's value until they change it,
+// and again once that change is saved.
+
+import { all } from "./dom.js";
+
+/** @typedef {HTMLInputElement | HTMLSelectElement | HTMLTextAreaElement} Field */
+
+/** The value of each field that is on its way to the server. @type {WeakMap<Field, string>} */
+const sent = new WeakMap();
+/** The changed fields whose value on the server someone else has changed too. @type {WeakSet<Field>} */
+const overtaken = new WeakSet();
+
+/** @param {ParentNode} within */
+export function fieldsOf(within) {
+  return all("[name]", within).filter(isField);
+}
+
+/**
+ * @param {Element} element
+ * @returns {element is Field}
+ */
+export function isField(element) {
+  return element.matches("input[name], select[name], textarea[name]");
+}
+
+/** @param {Field} field Whether it holds a change that the server has not been given. */
+export function isUnsaved(field) {
+  return ![served(field), sent.get(field)].includes(held(field));
+}
+
+/** @param {Field} field */
+export function isOvertaken(field) {
+  return overtaken.has(field) && isUnsaved(field);
+}
+
+/**
+ * Notes that the server is being given these fields' values.
+ * @param {Field[]} fields
+ * @returns {(isTaken: boolean) => void} What to call once it has taken them, or has not.
+ */
+export function handOver(fields) {
+  const values = fields.map(held);
+  for (const [at, field] of fields.entries()) sent.set(field, values[at]);
+  return (isTaken) => {
+    for (const [at, field] of fields.entries()) {
+      if (sent.get(field) !== values[at]) continue;
+      sent.delete(field);
+      if (isTaken && held(field) === values[at]) restore(field);
+    }
+  };
+}
+
+/** @param {Field} field It takes the server's value. */
+export function restore(field) {
+  overtaken.delete(field);
+  hold(field, served(field));
+}
+
+/**
+ * @param {Field} field
+ * @param {() => void} redraw Something that may give it another value from the server.
+ */
+export function keepingChange(field, redraw) {
+  const [before, value] = [served(field), held(field)];
+  const chosen = field instanceof HTMLSelectElement ? field.selectedOptions[0] : undefined;
+  // A list with no value from the server is a question, and its answer is the member's alone.
+  const isOwn = value !== before || (chosen && !field.querySelector("[selected]"));
+  redraw();
+  if (!isOwn || value === served(field)) return restore(field);
+  if (chosen && chosen.parentNode !== field) field.append(chosen);
+  hold(field, value);
+  const isNews = served(field) !== before && served(field) !== sent.get(field);
+  if (isNews && (!chosen || field.querySelector("[selected]"))) overtaken.add(field);
+}
+
+/** @param {Field} field The value that the server rendered. */
+function served(field) {
+  if (field instanceof HTMLSelectElement) {
+    const options = [...field.options];
+    return (options.find((option) => option.defaultSelected) ?? options[0])?.value ?? "";
+  }
+  return isCheckbox(field) ? `${field.defaultChecked}` : field.defaultValue;
+}
+
+/** @param {Field} field */
+function held(field) {
+  return isCheckbox(field) ? `${field.checked}` : field.value;
+}
+
+/**
+ * @param {Field} field
+ * @param {string} value
+ */
+function hold(field, value) {
+  if (held(field) === value) return;
+  if (isCheckbox(field)) field.checked = value === "true";
+  else field.value = value;
+}
+
+/**
+ * @param {Field} field
+ * @returns {field is HTMLInputElement & { type: "checkbox" }}
+ */
+export function isCheckbox(field) {
+  return field.type === "checkbox";
+}

@@ -1,0 +1,145 @@
+// A form or a button does what the member saw and meant, while others change the page.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
+import { dev, signIn, together } from "./harness/scene.js";
+
+/** @param {string} group */
+const shown = (group) => dev.a.run("group", "show", group);
+
+test("going public is confirmed and audited, and an open form does not repeat it", async () => {
+  const { group, ash } = await together("--open");
+  await ash.press("Settings");
+  const isPublic = ash.page.getByLabel("Anyone can find it");
+  await isPublic.check();
+  await ash.press("Save the profile");
+  await ash.sees("Make “Makers” public?");
+  await ash.press("Cancel");
+  assert.equal((await shown(group)).public, false);
+  await ash.confirm("Save the profile");
+  await ash.sees("Saved");
+
+  await ash.fill("About", "Wood and clay");
+  await dev.a.run("group", "set", group, "--public", "false", "--name", "Potters");
+  await eventually("the form follows", async () => !(await isPublic.isChecked()));
+  const [request] = await Promise.all([
+    ash.page.waitForRequest("**/api/write"),
+    ash.press("Save the profile"),
+  ]);
+  const { replaces, ...sent } = request.postDataJSON().change.set_profile;
+  assert.deepEqual(sent, { name: null, about: "Wood and clay", public: null, open: null });
+  assert.ok(replaces);
+  await eventually("it is saved", async () => (await shown(group)).about === "Wood and clay");
+  assert.equal((await shown(group)).public, false);
+  await ash.press("Audit log");
+  await ash.sees("Makers, which is now public: anyone can read it");
+  await ash.sees("Potters, which is now private");
+});
+
+test("a role keeps what was taken from it meanwhile, and a clash is asked about", async () => {
+  const { group, ash } = await together();
+  await dev.a.run("role", "create", group, "Warden", "--permissions", "hide,ban");
+  await ash.press("Settings");
+  await ash.press("Change");
+  const ban = ash.dialog.getByLabel("Ban, and lift bans");
+  await ban.uncheck();
+  await ban.check();
+  await ash.dialog.getByLabel("Name", { exact: true }).fill("Keeper");
+  await dev.a.run("role", "change", group, "Warden", "--name", "Guard", "--permissions", "hide");
+  await eventually("the form follows", async () => !(await ban.isChecked()));
+  await ash.press("Save the role");
+  await ash.sees("“Name” was changed elsewhere");
+  await ash.page.locator("#confirm-yes").click();
+  await ash.page.locator(".line", { hasText: /Keeper.*Rank \d+ · Hide\s*Change/ }).waitFor();
+});
+
+test("any Save saves all that was changed beside it", async () => {
+  const { group, ash, birch } = await together();
+  await ash.press("Channel settings");
+  await ash.fill("Name", "news");
+  await ash.dialog.getByLabel("Read-only").check();
+  await ash.finish("Rename");
+  await Promise.all([birch.sees("#news"), birch.sees("This channel is read-only")]);
+
+  await ash.press("Settings");
+  await ash.fill("About", "By approval");
+  await ash.page.getByLabel("Needs approval").check();
+  await ash.press("Save");
+  await ash.press("Audit log");
+  await Promise.all([ash.sees("changed the profile"), ash.sees("set joining to need approval")]);
+  assert.equal((await shown(group)).about, "By approval");
+});
+
+test("a second press lets in nobody else", async () => {
+  const { group, ash } = await together();
+  await dev.a.run("group", "door", group, "--approval", "true");
+  for (const name of ["cedar", "dock", "elm"])
+    await (await dev.b.housemate(name)).run("join", group);
+  await ash.page.locator("#side").getByText("Members").click();
+  await ash.sees("3 requests to join");
+  const { mouse } = ash.page;
+  let presses = 0;
+  ash.page.on("request", (request) => {
+    presses += Number(request.url().endsWith("/api/write"));
+  });
+  // The second click may be too late to count as a double one. The last brings up a member's row.
+  for (const [clickCount, left] of /** @type {const} */ ([
+    [2, "2 requests to join"],
+    [1, "1 request to join"],
+    [2, "5 members"],
+  ])) {
+    await mouse.move(0, 0);
+    await ash.page.getByRole("button", { name: "Let in" }).first().hover();
+    await mouse.down();
+    await mouse.up();
+    await ash.sees(left);
+    await mouse.down({ clickCount });
+    await mouse.up({ clickCount });
+  }
+  await ash.press("Audit log");
+  await ash.sees("let in");
+  assert.equal(presses, 3);
+});
+
+test("the group that is chosen for retract-all stays chosen, and is named", async () => {
+  const home = await dev.addHome("desk");
+  const groups = [];
+  for (const name of ["Moss", "Reed"]) {
+    const { group } = await home.run("group", "create", name);
+    await home.run("post", group, "general", `in ${name}`);
+    groups.push(group);
+  }
+  const tab = await signIn(home);
+  await tab.press("My data");
+  const where = tab.page.getByLabel("Where");
+  await where.waitFor();
+  const untouched = await where.inputValue();
+  await home.run("group", "create", "Alder");
+  await where.getByText("Alder").waitFor({ state: "attached" });
+  assert.equal(await where.inputValue(), untouched);
+  await where.selectOption(groups[1]);
+  await home.run("group", "set", groups[1], "--name", "Birch");
+  await where.getByText("Birch").waitFor({ state: "attached" });
+  await tab.press("Retract all my posts");
+  await tab.sees("Retract all your posts in “Birch”?");
+  await tab.page.locator("#confirm-yes").click();
+  await tab.sees("Saved");
+  const { records } = await home.run("records");
+  assert.deepEqual([records.length, records[0].text], [1, "in Moss"]);
+});
+
+test("a member who was banned while their server was off is told so, and can try again", async () => {
+  const { group, birch } = await together("--open");
+  const { did } = await dev.b.run("whoami");
+  await dev.kill("home-b");
+  await dev.a.run("ban", group, did);
+  await dev.restart("home-b");
+  await birch.page.locator(".empty", { hasText: "banned" }).waitFor();
+  assert.doesNotMatch(await birch.page.content(), /This device is revoked/);
+  await birch.press("Try to join again");
+  await birch.sees(/^Rejected\. You are banned/);
+  await dev.a.run("unban", group, did);
+  await birch.press("Try to join again");
+  await birch.box.waitFor();
+});
