@@ -119,7 +119,7 @@ impl Front {
                 .leader
                 .filter(|to| cluster.reaches(self.node, *to))?;
             let command = Command::encode(
-                cluster.clock_ms(leader),
+                cluster.view(leader)?.stamp(shard),
                 u16::MAX,
                 true,
                 [&submission.run[..]],

@@ -44,7 +44,12 @@ impl Ledger {
             !self.verdicts.contains_key(&entry.id),
             "an edit was saved after its rejection"
         );
-        self.logs.entry(group).or_default().push(entry.clone());
+        let log = self.logs.entry(group).or_default();
+        assert!(
+            entry.is_reset() || log.last().is_none_or(|last| last.time_ms <= entry.time_ms),
+            "time fell without a reset"
+        );
+        log.push(entry.clone());
     }
 
     pub(super) fn seen(&self, group: GroupId, entry: &Entry) {

@@ -2,6 +2,7 @@
 //! so a story that ends converged has lost, moved and invented nothing.
 
 mod catalog;
+mod clocks;
 mod disks;
 mod failover;
 mod replication;

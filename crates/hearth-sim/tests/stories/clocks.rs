@@ -1,0 +1,50 @@
+//! Wall clocks that are wrong.
+
+use hearth_replica::machine::Stamp;
+
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// How many whole days each bound of a node's stamp is from B's clock, which is always right.
+fn days_off(cluster: &Cluster, id: NodeId) -> [i64; 2] {
+    let Stamp {
+        floor_ms,
+        ceiling_ms,
+    } = cluster.view(id).unwrap().stamp(SHARD);
+    [floor_ms, ceiling_ms].map(|ms| (ms as i64 - cluster.clock_ms(B) as i64) / (DAY_MS - 60_000))
+}
+
+#[test]
+fn a_leaders_clock_that_jumps_either_way_never_reaches_its_stamp() {
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        for by_ms in [DAY_MS, -2 * DAY_MS, DAY_MS] {
+            cluster.jump_clock(A, by_ms);
+            for _ in 0..500 {
+                cluster.wait(1);
+                assert_eq!(days_off(cluster, A), [0, 0]);
+            }
+            write(cluster, A);
+        }
+    });
+}
+
+#[test]
+fn a_new_leader_knows_a_right_clock_from_its_first_moment() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(Settings::small(3), seed);
+        cluster.jump_clock(C, DAY_MS);
+        write(&mut cluster, A);
+        cluster.kill(C);
+        cluster.kill(A);
+        cluster.start(C);
+        cluster.wait_until("one of the two leads", |cluster| {
+            [B, C]
+                .iter()
+                .any(|id| leader(cluster, *id, SHARD) == Some(*id))
+        });
+        assert_eq!(days_off(&cluster, C), [0, 1]);
+        write(&mut cluster, B);
+    }
+}
