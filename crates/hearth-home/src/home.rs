@@ -13,7 +13,7 @@ use crate::link::Link;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
-use crate::store::{Database, edits, groups, parcels, records};
+use crate::store::{Database, edits, groups, parcels, records, sweeps};
 use crate::web::Site;
 
 /// A personal server.
@@ -61,6 +61,9 @@ impl Home {
         }
         for (membership, admitted) in db.read(groups::memberships).await? {
             link.restore(membership, admitted);
+        }
+        for (group, member, swept) in db.read(sweeps::all).await? {
+            link.restore_sweep(group, &member, swept);
         }
         for group in link.group_ids() {
             let saved = db.read(move |db| groups::view(db, group)).await?;

@@ -17,8 +17,8 @@ use crate::folder::{Contact, Folder};
 use crate::home::Home;
 use crate::keys::KeyFiles;
 use crate::peers::{PeerArgs, Peers};
-use crate::store::Database;
 use crate::store::settings::{self, Host};
+use crate::store::{Database, groups};
 use crate::web::{self, Origin, Site};
 
 /// Requests share one connection and one database, so more threads would only wait.
@@ -31,7 +31,8 @@ pub struct HomeArgs {
     /// They are remembered
     #[arg(long = "server", value_name = "ADDRESS")]
     servers: Vec<Address>,
-    /// The key that the host must present [default: the first one seen]
+    /// The key that the host must present. It cannot change once you have groups there
+    /// [default: the first one seen]
     #[arg(long, value_name = "KEY")]
     host_key: Option<PublicKey>,
     /// Trust only these certificates (PEM), and not the system's. They are remembered
@@ -102,6 +103,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
             ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
             ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
+            ended = tokio::spawn(home.clone().keep_sweeping()) => ended?,
             ended = tokio::spawn(home.clone().keep_warming()) => ended?,
             ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
             ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,
@@ -118,8 +120,14 @@ impl HomeArgs {
         let remembered = db.read(settings::host).await?;
         let mut host = remembered.clone();
         host.key = self.host_key.or(host.key);
-        if host.key != remembered.key {
-            host.serial = 0;
+        if let Some(old) = remembered.key.filter(|old| Some(*old) != host.key) {
+            ensure!(
+                !db.read(groups::any_known).await?,
+                "this personal server's groups are on the host with the key {old}, and --host-key \
+                 names another; leave that option out, or give the other host a folder of its own \
+                 with --home"
+            );
+            (host.serial, host.epoch, host.skew_ms) = (0, None, 0);
         }
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
@@ -132,7 +140,8 @@ impl HomeArgs {
         if host != remembered {
             host.learned.clear();
             let host = host.clone();
-            db.write(move |db| settings::set_host(db, &host)).await?;
+            db.write_urgently(move |db| settings::set_host(db, &host))
+                .await?;
         }
         Ok(host)
     }

@@ -134,10 +134,13 @@ impl Client {
         self.session.outbox.cancel(group, *author, id)
     }
 
-    /// Drops a post's bodies from the outbox. A retraction that is pushed or seen in a frame does
-    /// this by itself.
-    pub fn erase(&mut self, group: GroupId, post: PostUri) {
+    /// Drops a post's bodies from the outbox and the view, and returns whether the view held one. A
+    /// retraction that is seen in a frame does this by itself, and one that is pushed does it for the
+    /// outbox.
+    pub fn erase(&mut self, group: GroupId, post: PostUri) -> bool {
         self.session.outbox.erase(group, post);
+        let follower = self.followers.get_mut(&group);
+        follower.is_some_and(|it| it.view.drop_body(post))
     }
 
     /// How many edits have no verdict yet.

@@ -9,13 +9,13 @@ mod saved;
 use std::ops::Range;
 
 use hearth_core::log::frame::Incoming;
-use hearth_core::page::{Core, PAGE_ROWS};
+use hearth_core::page::{Core, PAGE_ROWS, Wrapper};
 use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::wire::call::PlacedBody;
 use hearth_core::{
     Blob, ChannelNo, Did, Effect, FrameHeader, GroupId, Hash, Page, PageKey, Place, PostAt,
-    PublicKey, Seq, Signed, limits,
+    PostUri, PublicKey, Seq, Signed, limits,
 };
 
 pub(crate) use self::bodies::Bodies;
@@ -222,13 +222,26 @@ impl View {
         Applied { entry, body }
     }
 
-    /// A body whose wrapper is not held may be anyone's, so it goes too.
-    fn drop_bodies_of(&mut self, owner: &Did) {
-        let wrappers = self.pages.iter().flat_map(|(_, page)| match page {
+    fn wrappers(&self) -> impl Iterator<Item = &Wrapper> {
+        self.pages.iter().flat_map(|(_, page)| match page {
             Page::Timeline(rows) => &rows[..],
             _ => &[],
-        });
-        let others = wrappers.filter(|wrapper| wrapper.owner != *owner);
+        })
+    }
+
+    /// Drops a post's body, unless it is known to be someone else's. Returns whether one went.
+    pub(crate) fn drop_body(&mut self, PostUri { owner, post }: PostUri) -> bool {
+        let is_foreign = |it: &Wrapper| it.id == post && it.owner != owner;
+        let goes = self.bodies.get(&post).is_some() && !self.wrappers().any(is_foreign);
+        if goes {
+            self.bodies.remove(&post);
+        }
+        goes
+    }
+
+    /// A body whose wrapper is not held may be anyone's, so it goes too.
+    fn drop_bodies_of(&mut self, owner: &Did) {
+        let others = self.wrappers().filter(|wrapper| wrapper.owner != *owner);
         let kept: foldhash::HashSet<_> = others.map(|wrapper| wrapper.id).collect();
         self.bodies.retain(|post| kept.contains(post));
     }

@@ -15,7 +15,7 @@ pub use self::call::{Call, Reply};
 pub use self::message::*;
 pub use self::pass::Pass;
 pub use self::post::{PostStatus, PostView, ReactionCount};
-pub use self::problem::{Problem, ProblemCode};
+pub use self::problem::{Outsider, Problem, ProblemCode};
 pub use self::submit::{Answered, AttachedBody, Outcome, Submission};
 
 /// The path of the WebSocket.

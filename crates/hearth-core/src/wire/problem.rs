@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Invalid;
+use crate::{Did, Invalid, Seq, Standing};
 
 /// A refusal, in the shape of an XRPC error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -12,6 +12,20 @@ pub struct Problem {
     pub error: ProblemCode,
     /// The cause and the fix.
     pub message: String,
+    /// Where the asker stands, if a private group that knows them and their key refuses them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asker: Option<Box<Outsider>>,
+}
+
+/// Someone who was in a private group or asked to be, and may not read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outsider {
+    /// Who they are.
+    pub did: Did,
+    /// Where they stand.
+    pub standing: Standing,
+    /// The entry that set their standing.
+    pub since: Seq,
 }
 
 /// The kinds of refusal.
@@ -35,6 +49,7 @@ impl ProblemCode {
         Problem {
             error: self,
             message: message.into(),
+            asker: None,
         }
     }
 }

@@ -15,6 +15,17 @@ pub struct File {
     pub bytes: Blob,
 }
 
+/// An attachment that was asked for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The file.
+    #[serde(flatten)]
+    pub file: File,
+    /// How current the view is that shows its post. If it is stale, the post may be retracted.
+    #[serde(flatten)]
+    pub as_of: super::AsOf,
+}
+
 /// An attachment as it is listed under its post.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileInfo {

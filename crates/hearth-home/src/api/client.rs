@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use hearth_client::replay::Request;
 use ureq::SendBody;
 
-use super::{Follow, LocateLog, MEMBER_HEADER, Method, Update};
+use super::{Follow, Follower, LocateLog, MEMBER_HEADER, Method};
 use crate::Error;
 use crate::folder::{Contact, Folder};
 use crate::keys::KeyFiles;
@@ -79,12 +79,8 @@ impl Client {
     }
 
     /// Follows a group until the stream ends.
-    pub fn follow(
-        &self,
-        request: &Follow,
-    ) -> Result<impl Iterator<Item = Result<Update, Error>> + use<>, Error> {
-        let lines = self.send(request)?.lines();
-        Ok(lines.map(|line| serde_json::from_str(&line.map_err(lost)?).map_err(lost)))
+    pub fn follow(&self, request: &Follow) -> Result<Follower, Error> {
+        Ok(Follower::new(self.clone(), self.send(request)?))
     }
 
     /// What it takes to download a group's whole log straight from its host, as the member.
@@ -133,7 +129,7 @@ impl Read for StillThere<'_> {
     }
 }
 
-fn lost(cause: impl std::fmt::Display) -> Error {
+pub(super) fn lost(cause: impl std::fmt::Display) -> Error {
     Error::Unavailable(format!(
         "the personal server did not answer ({cause}); check that it is running, and look at \
          `hearth outbox` before you repeat a write"

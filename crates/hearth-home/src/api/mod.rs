@@ -6,6 +6,7 @@
 
 mod attachments;
 mod client;
+mod following;
 mod identity;
 mod log;
 mod moderation;
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::attachments::*;
 pub use self::client::Client;
+pub use self::following::*;
 pub use self::identity::*;
 pub use self::log::*;
 pub use self::moderation::*;
@@ -94,10 +96,11 @@ methods! {
     "list-members" ListMembers -> Members,
     "list-requests" ListRequests -> Requests,
     "list-audit" ListAudit -> Audit,
-    "get-attachment" GetAttachment -> File,
+    "get-attachment" GetAttachment -> Fetched,
     "find-groups" FindGroups -> hearth_core::wire::call::Groups,
     "list-pins" ListPins -> Pins,
     "locate-log" LocateLog -> LogLocation,
     "read" Read -> Timeline,
-    "follow" Follow -> Update,
+    "follow" Follow -> Line,
+    "list-withdrawals" ListWithdrawals -> Withdrawals,
 }

@@ -295,13 +295,17 @@ pub struct PendingPost {
     pub attachments: Vec<FileInfo>,
 }
 
-/// Asks for a group's entries as they come. The reply is one [`Update`] on each line.
+/// Asks for a group's entries as they come. The reply is one [`Line`](super::Line) on each line.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Follow {
     /// The group.
     pub group: String,
     /// Only this channel, and what every reader gets.
     pub channel: Option<String>,
+    /// Whether to repeat the `view` line after each quiet second, so that a reader that has lagged
+    /// can tell when it has caught up.
+    #[serde(default)]
+    pub beats: bool,
 }
 
 /// News of a followed group.

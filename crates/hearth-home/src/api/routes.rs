@@ -76,6 +76,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: ListAudit| async move { home.audit(&me, it).await })
             .member(|home, me, it: GetAttachment| async move { home.attachment(&me, it).await })
             .member(|home, me, it: FindGroups| async move { home.find_groups(&me, it).await })
+            .member(|home, me, it: ListWithdrawals| async move { home.withdrawals(&me, it) })
             .member(|home, me, it: ListPins| async move { home.pins(&me, it).await })
             .member(|home, me, it: Read| async move { home.read(&me, it).await });
     let unknown = async || Error::NotFound("there is no such method; use a matching hearth".into());

@@ -72,8 +72,7 @@ impl Link {
 
     /// The devices of all the members who do.
     pub(crate) fn awaiting_admission(&mut self, group: GroupId) -> Vec<Device> {
-        let seats = self.groups.get(&group).map(|it| it.seats.keys().copied());
-        let mut members: Vec<_> = seats.into_iter().flatten().collect();
+        let mut members = self.seated(group);
         members.retain(|did| self.awaits_admission(group, did));
         let device = |did| self.devices.get(did).cloned();
         members.iter().filter_map(device).collect()

@@ -165,8 +165,7 @@ impl Link {
                     self.notes
                         .push(Note::Settled(id, Fate::Refused(problem.to_string())));
                     if id.founded_group() == group {
-                        self.notes
-                            .push(Note::NoSuchGroup(group, author, problem.to_string()));
+                        self.notes.push(Note::MaybeUnfounded(group, author));
                     }
                 }
             }
@@ -176,15 +175,20 @@ impl Link {
                 entries,
                 ..
             } => return self.advanced(group, last, entries),
-            Event::Reset { group, .. } => {
+            Event::Reset { group, seq, .. } => {
                 self.files.forget(group);
                 let epoch = self.client().view(group)?.epoch();
                 self.learn_epoch(epoch);
-                self.followed(group)?.reset();
+                self.followed(group)?.reset(seq);
+                self.doubt_all_records(group);
                 self.warm(group);
                 return Some(Chore::CheckStandings(group, None));
             }
-            Event::Loaded { group } | Event::Bodies { group, .. } | Event::Erase { group, .. } => {
+            Event::Erase { group, .. } => {
+                let followed = self.followed(group)?;
+                (followed.unsaved, followed.withdrawn) = (true, true);
+            }
+            Event::Loaded { group } | Event::Bodies { group, .. } => {
                 self.followed(group)?.unsaved = true;
                 self.warm(group);
             }
@@ -194,6 +198,7 @@ impl Link {
                 let followed = self.followed(group)?;
                 followed.problem = None;
                 followed.tell(News::Changed);
+                self.doubt_all_records(group);
                 return Some(Chore::CheckStandings(group, None));
             }
             Event::Stale { group } => self.followed(group)?.tell(News::Changed),
@@ -239,6 +244,9 @@ impl Link {
         };
         self.retries.remove(&id);
         self.stirred.insert(author);
+        if let Verdict::Saved(seq) = verdict {
+            self.doubt_records(group, author, seq);
+        }
         self.notes.push(Note::Settled(id, Fate::Decided(verdict)));
         let (standing, since) = match (verdict, self.moves.remove(&id)) {
             (Verdict::Saved(seq), Some(to)) => (to, seq),
@@ -300,7 +308,10 @@ impl Link {
                     Effect::Channel { .. } | Effect::Role { .. }
                 )
             });
-            followed.tell(News::Entries(entries.into(), last));
+            followed.withdrawn |= entries.iter().any(|Applied { entry, .. }| {
+                matches!(entry.effect, Effect::Hide { .. }) || entry.hides_all().is_some()
+            });
+            followed.tell(News::Entries(entries.into(), last, Instant::now()));
         }
         self.warm(group);
         door_moved.then_some(Chore::CheckStandings(group, None))

@@ -5,17 +5,19 @@
 //! view is shared, the [door](super::door) decides who is shown it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use hearth_client::peer::warm_members;
-use hearth_client::{Applied, Following, Start, View};
+use hearth_client::{Following, Start, View};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{ChannelNo, Did, GroupId, Place, Seq, Standing};
 use tokio::sync::broadcast;
 
 use super::door::Admission;
-use super::{Link, Note};
+use super::news::Audience;
+use super::{Link, News, Note};
+use crate::api::Withdrawals;
 use crate::store::groups::Membership;
+use crate::store::sweeps::Swept;
 
 /// Bytes of bodies that a view holds.
 pub(crate) const VIEW_BODY_BYTES: usize = 8 << 20;
@@ -27,17 +29,6 @@ const VIEW_FRAME_BYTES: usize = 512 << 10;
 const WARM_CHANNELS: usize = 16;
 /// How many posts of each.
 const WARM_POSTS: u32 = 50;
-/// Frames that a listener may fall behind by before it skips some.
-const NEWS_FRAMES: usize = 256;
-
-/// What listeners to a group hear.
-#[derive(Clone)]
-pub(crate) enum News {
-    /// The entries of one frame, and its last number.
-    Entries(Arc<[Applied]>, Seq),
-    /// The view turned fresh or stale, began anew or was erased.
-    Changed,
-}
 
 /// One member's tie to a group.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +37,8 @@ pub(crate) struct Seat {
     /// The entry that set the standing.
     pub(crate) since: Seq,
     pub(super) admission: Admission,
+    /// What the last sweep of their records covered.
+    pub(super) swept: Option<Swept>,
     /// Whether the host refused this member's pass.
     pub(crate) refused: bool,
     /// Whether it is on disk. One that is not lasts only for a read that may yet fail.
@@ -66,27 +59,34 @@ pub(crate) struct Followed {
     pub(super) unsaved: bool,
     /// Whether it differs in its channels or roles, which edits made offline will need to name.
     pub(super) reshaped: bool,
+    /// Whether it has dropped a body that must leave the disk.
+    pub(super) withdrawn: bool,
     /// Whether the newest posts are still being fetched.
     pub(super) warming: bool,
-    news: Option<broadcast::Sender<News>>,
+    audience: Option<Audience>,
 }
 
 impl Followed {
-    /// Starts listening.
-    pub(crate) fn listen(&mut self) -> broadcast::Receiver<News> {
-        let news = self
-            .news
-            .get_or_insert_with(|| broadcast::Sender::new(NEWS_FRAMES));
-        news.subscribe()
+    /// Starts listening, with the view at `seq`.
+    pub(crate) fn listen(&mut self, seq: Seq) -> broadcast::Receiver<News> {
+        self.audience
+            .get_or_insert_with(|| Audience::new(seq))
+            .listen()
+    }
+
+    /// What has been withdrawn after an entry of the view's epoch, as far as listeners need to know.
+    pub(crate) fn withdrawn_after(&self, place: Place) -> Option<Withdrawals> {
+        Some(self.audience.as_ref()?.withdrawn_after(place))
     }
 
     pub(super) fn tell(&mut self, news: News) {
-        self.news.take_if(|listeners| listeners.send(news).is_err());
+        self.audience.take_if(|audience| !audience.tell(news));
     }
 
-    /// The view began anew.
-    pub(super) fn reset(&mut self) {
-        (self.unsaved, self.reshaped) = (true, true);
+    /// The view began anew at the entry `seq`.
+    pub(super) fn reset(&mut self, seq: Seq) {
+        self.audience.iter_mut().for_each(|it| it.jumped(seq));
+        (self.unsaved, self.reshaped, self.withdrawn) = (true, true, true);
         (self.warming, self.problem) = (true, None);
         self.tell(News::Changed);
     }
@@ -113,6 +113,12 @@ impl Link {
 
     pub(crate) fn seat(&mut self, group: GroupId, member: &Did) -> Option<&mut Seat> {
         self.groups.get_mut(&group)?.seats.get_mut(member)
+    }
+
+    /// The members who have to do with a group.
+    pub(super) fn seated(&self, group: GroupId) -> Vec<Did> {
+        let seats = self.groups.get(&group).map(|it| it.seats.keys().copied());
+        seats.into_iter().flatten().collect()
     }
 
     /// The groups that a member has joined, written to or read.
@@ -161,6 +167,11 @@ impl Link {
         };
         let followed = self.groups.entry(membership.group).or_default();
         followed.seats.insert(membership.member, seat);
+        let Membership { group, member, .. } = membership;
+        self.sweeps.due.insert((group, member));
+        if membership.standing.is_none() {
+            self.notes.push(Note::MaybeUnfounded(group, member));
+        }
     }
 
     /// Ties a member to a group for good.
@@ -180,6 +191,7 @@ impl Link {
                 standing,
                 since,
             }));
+            self.notes.push(Note::MaybeUnfounded(group, member));
         }
         seat
     }
@@ -284,7 +296,7 @@ impl Link {
         {
             (followed.reader, followed.unsaved, followed.reshaped) = (None, true, true);
             // Only the other server says which entries that view has skipped.
-            for member in Vec::from_iter(followed.seats.keys().copied()) {
+            for member in self.seated(group) {
                 self.shut_out(group, member);
             }
             self.follow(group, Some(view));
@@ -302,19 +314,33 @@ impl Link {
 
     /// The host does not send a group.
     pub(super) fn ended(&mut self, group: GroupId, problem: Problem) {
-        let Some(followed) = self.groups.get_mut(&group) else {
+        let Some(reader) = self.groups.get(&group).map(|it| it.reader) else {
             return;
         };
-        let forbidden = problem.error == ProblemCode::Forbidden;
-        followed.problem = Some(problem);
-        if let Some(reader) = followed.reader.filter(|_| forbidden) {
-            self.refuse(group, reader);
+        let refused = reader.filter(|_| problem.error == ProblemCode::Forbidden);
+        // The refusal may be of the pass that was used before this reader's.
+        let refused = refused.map(|reader| problem.asker.as_ref().map_or(reader, |it| it.did));
+        if let Some(member) = refused {
+            self.hear_refusal(group, member, &problem);
+        }
+        self.groups.get_mut(&group).expect("it was there").problem = Some(problem);
+        if refused.is_some() {
             self.follow(group, None);
+            self.doubt_all_records(group);
         }
     }
 
-    /// The host does not take a member's pass.
-    pub(crate) fn refuse(&mut self, group: GroupId, member: Did) {
+    /// The host does not take a member's pass, and may have said where they stand.
+    pub(crate) fn hear_refusal(&mut self, group: GroupId, member: Did, problem: &Problem) {
+        let asker = problem.asker.as_deref().filter(|it| it.did == member);
+        if let Some(asker) = asker.filter(|_| self.seat(group, &member).is_some()) {
+            self.learn_standing(group, member, asker.standing, asker.since);
+        }
+        self.refuse(group, member);
+    }
+
+    /// A member's pass is of no use.
+    pub(super) fn refuse(&mut self, group: GroupId, member: Did) {
         self.note_last_channels(group, member);
         self.shut_out(group, member);
         if let Some(seat) = self.seat(group, &member) {

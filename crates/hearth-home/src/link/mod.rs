@@ -6,10 +6,12 @@
 
 mod door;
 mod epoch;
+mod erasing;
 mod errands;
 mod events;
 mod files;
 mod following;
+mod news;
 mod saving;
 
 use std::collections::{HashMap, HashSet};
@@ -19,12 +21,14 @@ use hearth_client::peer::{Cargo, Quota};
 use hearth_client::{Client, Config, Connection, Network, Queued};
 use hearth_core::wire::call::{Body, Method};
 use hearth_core::wire::{AttachedBody, Problem, ProblemCode, Reply, Submission};
-use hearth_core::{Action, Device, Did, EditId, GroupId, PostUri, PublicKey, Retry, Standing};
+use hearth_core::{Action, Device, Did, EditId, GroupId, PublicKey, Retry, Standing};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::erasing::Sweeps;
 use self::errands::Errands;
-pub(crate) use self::following::{Followed, News, Seat, VIEW_BODY_BYTES};
+pub(crate) use self::following::{Followed, Seat, VIEW_BODY_BYTES};
+pub(crate) use self::news::News;
 pub(crate) use self::saving::Note;
 use crate::Error;
 use crate::home::{Home, now_us};
@@ -55,6 +59,7 @@ pub(crate) struct Link {
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
     errands: Errands,
+    pub(crate) sweeps: Sweeps,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
     pub(crate) files: files::Files,
@@ -87,6 +92,7 @@ impl Link {
             calls: HashMap::new(),
             notes: Vec::new(),
             errands: Errands::default(),
+            sweeps: Sweeps::default(),
             files: Default::default(),
             cargo: Cargo::new(quota),
             stirred: HashSet::new(),
@@ -122,12 +128,6 @@ impl Link {
     /// The time by the host's clock, which is the one that ends invites and timeouts.
     pub(crate) fn host_time_ms(&self) -> u64 {
         (now_us() / 1000).saturating_add_signed(self.host.skew_ms)
-    }
-
-    /// Drops a post's bodies from all that waits to be sent.
-    pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
-        self.client().erase(group, uri);
-        self.cargo.erase(group, uri);
     }
 
     pub(crate) fn client(&mut self) -> &mut Client {
@@ -188,7 +188,7 @@ impl Link {
     ) -> Result<(), Error> {
         self.stirred.insert(stored.author);
         self.cargo.discard(stored.group, stored.id());
-        if let (Action::Retract { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
+        if let Some(uri) = stored.retracts() {
             self.cargo.erase(stored.group, uri);
         }
         if record.as_ref().is_some_and(|record| record.uncached) {

@@ -5,6 +5,8 @@
 //! whose verdict is lost in a crash is sent again and gets the same one, and a view goes on from
 //! wherever it was saved. A read has its view written before it is shown, so what a member saw
 //! never goes back, and a post that they saw retracted is off the disk.
+//!
+//! On a full disk only the notes are written, and a view that holds a withdrawn body is erased.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +24,8 @@ use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::settings::{self, Host};
-use crate::store::{members, parcels, peers, records};
+use crate::store::sweeps::{self, Swept};
+use crate::store::{journal, members, parcels, peers, records};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -44,6 +47,7 @@ pub(crate) enum Note {
     /// No member here may see a group any more.
     ViewLost(GroupId),
     Retracted(GroupId, PostUri),
+    Swept(GroupId, Did, Swept),
     Revoked(Did, PublicKey),
     /// Someone who does not live here revoked a device.
     PeerRevoked(Did, PublicKey),
@@ -51,18 +55,25 @@ pub(crate) enum Note {
     Parcel(EditId, Option<Box<Parcel>>),
     /// The host has no such group, so a member's pending edits to it end with this message.
     NoSuchGroup(GroupId, Did, String),
+    /// A member's attempt to found this group may have been refused, here or on another device.
+    MaybeUnfounded(GroupId, Did),
 }
 
 /// What one transaction writes.
+#[derive(Default)]
 struct Batch {
     notes: Vec<Note>,
     views: Vec<(GroupId, Vec<u8>)>,
+    /// The groups among those whose old views hold a body that must leave the disk.
+    withdrawn: Vec<GroupId>,
 }
 
-/// What the outbox must do once a batch is on disk.
+/// What the link must do once a batch is on disk.
 enum Sending {
     Stop(Stored),
     Again(Stored, Option<Body>),
+    Erase(GroupId, PostUri),
+    Forget(GroupId, Did),
 }
 
 impl Home {
@@ -96,21 +107,35 @@ impl Home {
 
     async fn save_with(&self, wanted: impl Fn(GroupId) -> bool) -> Result<(), Error> {
         let _saving = self.saving.lock().await;
-        let batch = Arc::new(self.link.lock().take_unsaved(wanted));
+        let batch = Arc::new(self.link.lock().take_unsaved(&wanted));
         if batch.notes.is_empty() && batch.views.is_empty() {
             return Ok(());
         }
         let shared = batch.clone();
-        let written = self.db.write(move |db| shared.write(db)).await;
+        let (written, outcome) = match self.db.write(move |db| shared.write(db)).await {
+            Ok(written) => (written, Ok(())),
+            Err(error) => {
+                let (least, rest) = batch.split();
+                let written = self.db.write_urgently(move |db| least.write(db)).await;
+                let mut link = self.link.lock();
+                let written = written.inspect_err(|_| link.put_back(&batch))?;
+                // Nobody is promised that a view is written unless they asked for it.
+                let is_missed = !rest.notes.is_empty() || rest.views.iter().any(|it| wanted(it.0));
+                link.put_back(&rest);
+                (written, if is_missed { Err(error) } else { Ok(()) })
+            }
+        };
         let mut link = self.link.lock();
-        for change in written.inspect_err(|_| link.put_back(&batch))? {
+        for change in written {
             match change {
+                Sending::Erase(group, uri) => link.erase(group, uri),
+                Sending::Forget(group, member) => link.drop_seat(group, member),
                 Sending::Stop(stored) => link.cancel(stored.group, &stored.author, stored.id()),
                 Sending::Again(stored, record) => link.send(&stored, record, true)?,
             }
         }
         self.settled.notify_waiters();
-        Ok(())
+        outcome
     }
 }
 
@@ -120,7 +145,7 @@ impl Link {
     }
 
     fn take_unsaved(&mut self, wanted: impl Fn(GroupId) -> bool) -> Batch {
-        let mut views = Vec::new();
+        let (mut views, mut withdrawn) = (Vec::new(), Vec::new());
         for (&group, followed) in &mut self.groups {
             if followed.unsaved
                 && (followed.reshaped || wanted(group))
@@ -128,12 +153,17 @@ impl Link {
             {
                 (followed.unsaved, followed.reshaped) = (false, false);
                 views.push((group, view.save()));
+                withdrawn.extend(std::mem::take(&mut followed.withdrawn).then_some(group));
             }
         }
         let parcels = self.cargo.changes().into_iter();
         (self.notes).extend(parcels.map(|(id, parcel)| Note::Parcel(id, parcel.map(Box::new))));
         let notes = std::mem::take(&mut self.notes);
-        Batch { notes, views }
+        Batch {
+            notes,
+            views,
+            withdrawn,
+        }
     }
 
     fn put_back(&mut self, batch: &Batch) {
@@ -141,12 +171,33 @@ impl Link {
         for (group, _) in &batch.views {
             if let Some(followed) = self.groups.get_mut(group) {
                 followed.unsaved = true;
+                followed.withdrawn |= batch.withdrawn.contains(group);
             }
         }
     }
 }
 
 impl Batch {
+    /// The part that takes next to no room, and the rest. What would have been replaced is erased.
+    fn split(&self) -> (Self, Self) {
+        let is_parcel = |note: &&Note| matches!(note, Note::Parcel(..));
+        let bare = self.notes.iter().map(|note| match note {
+            Note::Parcel(id, _) => Note::Parcel(*id, None),
+            note => note.clone(),
+        });
+        let lost = self.withdrawn.iter().map(|&group| Note::ViewLost(group));
+        let least = Self {
+            notes: bare.chain(lost).collect(),
+            ..Self::default()
+        };
+        let rest = Self {
+            notes: self.notes.iter().filter(is_parcel).cloned().collect(),
+            views: self.views.iter().map(|it| (it.0, Vec::new())).collect(),
+            ..Self::default()
+        };
+        (least, rest)
+    }
+
     fn write(&self, db: &Connection) -> Result<Vec<Sending>, Error> {
         let mut sending = Vec::new();
         for note in &self.notes {
@@ -159,7 +210,7 @@ impl Batch {
                         sending.push(Sending::Again(stored, record));
                     }
                 }
-                Note::Settled(id, fate) => settle(db, *id, fate)?,
+                Note::Settled(id, fate) => sending.extend(settle(db, *id, fate)?),
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Admission(group, member, place) => {
                     groups::put_admission(db, *group, member, *place)?;
@@ -169,7 +220,8 @@ impl Batch {
                     groups::put_last_channels(db, *group, member, channels)?;
                 }
                 Note::ViewLost(group) => groups::erase_view(db, *group)?,
-                Note::Retracted(group, uri) => records::retract(db, *group, uri)?,
+                Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
+                Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
                 Note::Revoked(member, key) => {
                     members::note_device(db, member, &KnownDevice::revoked(*key))?;
                 }
@@ -181,18 +233,44 @@ impl Batch {
                         .try_for_each(|parcel| keep_if_disowned(db, parcel))?;
                 }
                 Note::NoSuchGroup(group, author, message) => {
-                    for stored in edits::pending_in(db, author, *group)? {
-                        edits::settle(db, stored.id(), &Fate::Refused(message.clone()))?;
-                        sending.push(Sending::Stop(stored));
+                    sending.extend(give_up(db, *group, author, message)?);
+                }
+                Note::MaybeUnfounded(group, author) => {
+                    if let Some(message) = groups::refusal_to_found(db, *group, author)? {
+                        sending.extend(give_up(db, *group, author, &message)?);
+                        sending.push(Sending::Forget(*group, *author));
                     }
                 }
             }
+        }
+        if !self.withdrawn.is_empty() {
+            journal::wipe_after_commit(db)?;
         }
         for (group, view) in &self.views {
             groups::put_view(db, *group, view)?;
         }
         Ok(sending)
     }
+}
+
+/// Erases a post's records, and says what is left to erase from memory.
+fn retract(db: &Connection, group: GroupId, uri: PostUri) -> Result<Sending, Error> {
+    records::retract(db, group, &uri)?;
+    Ok(Sending::Erase(group, uri))
+}
+
+/// Ends a member's pending edits to a group.
+fn give_up(
+    db: &Connection,
+    group: GroupId,
+    author: &Did,
+    message: &str,
+) -> Result<Vec<Sending>, Error> {
+    let pending = edits::pending_in(db, author, group)?;
+    for stored in &pending {
+        edits::settle(db, stored.id(), &Fate::Refused(message.into()))?;
+    }
+    Ok(pending.into_iter().map(Sending::Stop).collect())
 }
 
 /// A revoked device's retraction may come back to its member by way of a fellow member.
@@ -208,18 +286,18 @@ fn keep_if_disowned(db: &Connection, parcel: &Parcel) -> Result<(), Error> {
 }
 
 /// Two rejections are also news: that the post was retracted, or the key revoked, elsewhere.
-fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
+fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<Option<Sending>, Error> {
     edits::settle(db, id, fate)?;
     if let Fate::Decided(Verdict::Rejected(rejection)) = fate
         && let Some(stored) = edits::get(db, id)?
     {
         match (rejection.reason, stored.uri()) {
-            (Reason::Retracted, Some(uri)) => records::retract(db, stored.group, &uri)?,
+            (Reason::Retracted, Some(uri)) => return retract(db, stored.group, uri).map(Some),
             (Reason::KeyRevoked, _) => {
                 members::note_device(db, &stored.author, &KnownDevice::revoked(stored.key))?;
             }
             _ => {}
         }
     }
-    Ok(())
+    Ok(None)
 }

@@ -6,7 +6,7 @@
 use futures_util::future::join_all;
 use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
+use hearth_core::{Action, Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
 use crate::Error;
@@ -15,7 +15,7 @@ use crate::api::{
     Records,
 };
 use crate::home::Home;
-use crate::link::Link;
+use crate::link::{Link, Note};
 use crate::members::Member;
 use crate::peers::whole_item;
 use crate::store::edits::{self, Fate, Stored};
@@ -88,7 +88,7 @@ impl Home {
         Import { items }: Import,
     ) -> Result<Imported, Error> {
         Invalid::within("the number of items", items.len(), PAGE_ITEMS)?;
-        let did = member.did;
+        let (did, is_last) = (member.did, matches!(items.last(), Some(Item::End {})));
         let checked = tokio::task::spawn_blocking(move || Checked::of(did, items)).await;
         let checked = checked.map_err(std::io::Error::other)??;
         let _turn = member.turn.lock().await;
@@ -104,6 +104,9 @@ impl Home {
             .iter()
             .map(|membership| membership.group);
         join_all(groups.map(|group| self.visit(member, group, CONFIRM_PATIENCE))).await;
+        if is_last {
+            self.await_sweeps().await;
+        }
         Ok(imported)
     }
 }
@@ -249,7 +252,18 @@ impl Checked {
         let mut imported = Imported::default();
         for edit in added {
             imported.edits += 1;
-            link.keep_seat(edit.stored.group, edit.stored.author);
+            let Stored { group, author, .. } = edit.stored;
+            link.keep_seat(group, author);
+            if let Some(uri) = edit.stored.retracts() {
+                link.erase(group, uri);
+            }
+            // Its sender may not have heard of a retraction. A pending post waits for its verdict.
+            match (&edit.stored.edit.action, edit.stored.seq()) {
+                (Action::Post { .. }, Some(seq)) => link.doubt_records(group, author, seq),
+                (Action::Revise { .. }, _) => link.doubt_records(group, author, 0),
+                (Action::Found { .. }, None) => link.note(Note::MaybeUnfounded(group, author)),
+                _ => {}
+            }
             if edit.stored.fate == Fate::Pending {
                 imported.pending += 1;
                 link.send(&edit.stored, edit.record, edit.backlog)?;

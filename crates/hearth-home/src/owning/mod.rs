@@ -6,5 +6,6 @@ mod devices;
 mod retract_all;
 mod revoking;
 mod search;
+mod sweep;
 
 pub(crate) use self::archive::Checked;

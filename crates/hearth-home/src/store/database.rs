@@ -1,20 +1,23 @@
 //! The one SQLite connection, on a thread of its own.
 //!
 //! Writes that queue up while the disk is busy share a transaction, and so a sync. None is reported
-//! done before that sync. The rollback journal is emptied by every commit, so it never keeps the
-//! old bytes of an erased body, as a write-ahead log would.
+//! done before that sync, nor before what it erased has left the [journal](super::journal). A
+//! write-ahead log would keep the old bytes of an erased body, so there is none.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use rusqlite::Connection;
 use tokio::sync::{mpsc, oneshot};
 
-use super::schema;
+use super::journal::{self, Journal};
+use super::{ballast, schema};
 use crate::Error;
 
 const QUEUED_JOBS: usize = 1024;
 const SETTINGS: &str = "
-    PRAGMA journal_mode = TRUNCATE;
+    PRAGMA journal_mode = PERSIST;
+    PRAGMA locking_mode = NORMAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = ON;
@@ -29,6 +32,8 @@ type Write = Box<dyn FnOnce(&Connection) -> Reply + Send>;
 enum Job {
     Read(Box<dyn FnOnce(&Connection) + Send>),
     Write(Write),
+    /// A write that may use the [ballast]'s pages, in a transaction of its own.
+    Urgent(Write),
 }
 
 /// A handle on the database. Its thread ends with the last handle.
@@ -41,16 +46,28 @@ impl Database {
     /// Opens the database at `path`, or makes it.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let mut db = Connection::open(path)?;
+        // After a crash the first read plays the journal back, before its mode can be set. Only
+        // under this lock does SQLite then keep the file.
+        db.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
         // Nothing is changed in a database that cannot be read.
         let format = schema::format_of(&db)?;
         db.execute_batch(SETTINGS)?;
         db.set_prepared_statement_cache_capacity(128);
         schema::upgrade(&mut db, format)?;
         db.execute_batch(super::stamps::WATCH)?;
+        db.execute_batch(journal::WATCH)?;
+        let mut writer = Writer {
+            db,
+            journal: Journal::of(path),
+            replies: Vec::new(),
+            lacks_ballast: false,
+        };
+        writer.tend_journal();
+        writer.lacks_ballast = ballast::restore(&writer.db).is_err();
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         std::thread::Builder::new()
             .name("database".into())
-            .spawn(move || serve(&db, queue))?;
+            .spawn(move || writer.serve(queue))?;
         Ok(Self { jobs })
     }
 
@@ -69,8 +86,29 @@ impl Database {
         &self,
         write: impl FnOnce(&Connection) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
+        self.write_as(Job::Write, write).await
+    }
+
+    /// The same, for a small write that a full disk must not hold up, such as a retraction.
+    pub(crate) async fn write_urgently<T: Send + 'static>(
+        &self,
+        write: impl Fn(&Connection) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        let write = Arc::new(write);
+        let again = write.clone();
+        match self.write(move |db| write(db)).await {
+            Err(Error::Storage(_)) => self.write_as(Job::Urgent, move |db| again(db)).await,
+            written => written,
+        }
+    }
+
+    async fn write_as<T: Send + 'static>(
+        &self,
+        kind: fn(Write) -> Job,
+        write: impl FnOnce(&Connection) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
         let (reply, result) = oneshot::channel();
-        let job = Job::Write(Box::new(move |db| {
+        let job = kind(Box::new(move |db| {
             let written = in_savepoint(db, write);
             Box::new(|committed| {
                 drop(reply.send(written.and_then(|value| committed.map(|()| value))));
@@ -90,31 +128,86 @@ impl Database {
     }
 }
 
-fn serve(db: &Connection, mut queue: mpsc::Receiver<Job>) {
-    let mut jobs = Vec::new();
-    while queue.blocking_recv_many(&mut jobs, QUEUED_JOBS) > 0 {
-        let (mut reads, mut replies) = (Vec::new(), Vec::new());
-        for job in jobs.drain(..) {
-            match job {
-                Job::Read(read) => reads.push(read),
-                Job::Write(write) => {
-                    replies.push(write(db));
-                    // A full or failing disk can make SQLite undo the whole transaction.
-                    if db.is_autocommit() {
-                        let undone = Error::Storage("the disk is full or failing".into());
-                        tell(&mut replies, &Err(undone));
+/// What the database's thread owns.
+struct Writer {
+    db: Connection,
+    journal: Journal,
+    /// Those who wait for the open transaction.
+    replies: Vec<Reply>,
+    /// Whether the ballast was released, and has yet to be restored.
+    lacks_ballast: bool,
+}
+
+impl Writer {
+    fn serve(mut self, mut queue: mpsc::Receiver<Job>) {
+        let mut jobs = Vec::new();
+        while queue.blocking_recv_many(&mut jobs, QUEUED_JOBS) > 0 {
+            let mut reads = Vec::new();
+            for job in jobs.drain(..) {
+                match job {
+                    Job::Read(read) => reads.push(read),
+                    Job::Write(write) if self.lacks_ballast => self.write_sparingly(write),
+                    Job::Write(write) => self.write(write),
+                    Job::Urgent(write) => {
+                        self.finish(Ok(()));
+                        self.lacks_ballast = true;
+                        // If this fails, the write may still find room.
+                        drop(ballast::release(&self.db));
+                        self.write(write);
+                        self.finish(Ok(()));
                     }
                 }
             }
+            self.finish(Ok(()));
+            // Outside a transaction, each statement would lock the file and look for a journal.
+            let begun = !reads.is_empty() && self.db.execute_batch("BEGIN").is_ok();
+            reads.into_iter().for_each(|read| read(&self.db));
+            if begun && let Err(error) = commit(&self.db) {
+                tracing::error!("{error}");
+            }
         }
-        if !db.is_autocommit() {
-            tell(&mut replies, &commit(db));
+    }
+
+    fn write(&mut self, write: Write) {
+        self.replies.push(write(&self.db));
+        // A full or failing disk can make SQLite undo the whole transaction.
+        if self.db.is_autocommit() {
+            self.finish(Err(Error::Storage("the disk is full or failing".into())));
         }
-        // Outside a transaction, each statement would lock the file and look for a journal.
-        let begun = !reads.is_empty() && db.execute_batch("BEGIN").is_ok();
-        reads.into_iter().for_each(|read| read(db));
-        if begun && let Err(error) = commit(db) {
-            tracing::error!("{error}");
+    }
+
+    /// Commits a write at once, and only if it takes none of the ballast's pages or can restore it.
+    fn write_sparingly(&mut self, write: Write) {
+        let before = ballast::pages_in_use(&self.db).unwrap_or(0);
+        self.write(write);
+        if self.replies.is_empty() || ballast::pages_in_use(&self.db).is_ok_and(|it| it <= before) {
+            self.finish(Ok(()));
+        } else {
+            self.lacks_ballast = !self.finish(ballast::restore(&self.db));
+        }
+    }
+
+    /// Ends the open transaction, tells its writers, and returns whether it was committed.
+    fn finish(&mut self, so_far: Result<(), Error>) -> bool {
+        if self.replies.is_empty() {
+            return false;
+        }
+        let outcome = so_far.and_then(|()| {
+            self.journal.is_tainted |= journal::take_request(&self.db)?;
+            commit(&self.db)
+        });
+        match &outcome {
+            Err(_) => roll_back(&self.db),
+            Ok(()) => self.tend_journal(),
+        }
+        (self.replies.drain(..)).for_each(|reply| reply(outcome.clone()));
+        outcome.is_ok()
+    }
+
+    /// What was committed stands even if this fails, and the next commit tries again.
+    fn tend_journal(&mut self) {
+        if let Err(error) = self.journal.tend() {
+            tracing::error!("could not wipe the database's journal: {error}");
         }
     }
 }
@@ -149,8 +242,4 @@ fn roll_back(db: &Connection) {
     {
         tracing::error!("could not roll back a failed transaction: {error}");
     }
-}
-
-fn tell(replies: &mut Vec<Reply>, outcome: &Result<(), Error>) {
-    replies.drain(..).for_each(|reply| reply(outcome.clone()));
 }

@@ -93,6 +93,12 @@ impl Stored {
         PostUri::touched_by(self.author, self.id(), &self.edit.action)
     }
 
+    /// The post that this retracts, unless it is known to be a revoked device's retraction.
+    pub(crate) fn retracts(&self) -> Option<PostUri> {
+        let retracts = matches!(self.edit.action, Action::Retract { .. });
+        self.uri().filter(|_| retracts && !self.is_disowned())
+    }
+
     /// The record that this pins, unless that was erased.
     pub(crate) fn record(&self, db: &Connection) -> Result<Option<Body>, Error> {
         let Some((uri, content)) = self.uri().zip(self.edit.action.content()) else {

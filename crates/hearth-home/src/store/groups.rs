@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 
 use hearth_core::page::Channel;
-use hearth_core::{Did, GroupId, Place, Seq, Standing, cbor};
+use hearth_core::{Did, EditId, GroupId, Place, Seq, Standing, cbor};
 use rusqlite::{Connection, Row};
 
 use super::{damaged, did, execute, rows, slots};
 use crate::Error;
+
+const DELETE_VIEW: &str = "DELETE FROM views WHERE grp = ? RETURNING slot, size";
 
 /// Where a member here stands with a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +86,30 @@ pub(crate) fn drop_membership(db: &Connection, group: GroupId, member: &Did) -> 
     execute(db, sql, (group.0, member.as_str())).map(drop)
 }
 
+/// Why the host would not found a group, if a member tried to and has never been in it.
+pub(crate) fn refusal_to_found(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+) -> Result<Option<String>, Error> {
+    let sql = "SELECT id, refusal FROM edits INDEXED BY shaping_edits
+               WHERE shapes AND author = ?1 AND grp = ?2 AND refusal NOT NULL AND NOT EXISTS
+               (SELECT 1 FROM memberships WHERE member = ?1 AND grp = ?2 AND standing NOT NULL)";
+    let refused = rows(db, sql, (member.as_str(), group.0), |row| {
+        Ok((EditId(row.get(0)?), row.get(1)?))
+    })?;
+    let founding = refused
+        .into_iter()
+        .find(|(id, _)| id.founded_group() == group);
+    Ok(founding.map(|(_, refusal)| refusal))
+}
+
+/// Whether anything here came from the host's groups: a view, or a member's standing.
+pub(crate) fn any_known(db: &Connection) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM views UNION ALL SELECT 1 FROM memberships WHERE standing NOT NULL";
+    Ok(db.prepare_cached(sql)?.exists([])?)
+}
+
 /// Remembers the channels that a member saw last, before they lost sight of a group.
 pub(crate) fn put_last_channels(
     db: &Connection,
@@ -115,20 +141,16 @@ pub(crate) fn view(db: &Connection, group: GroupId) -> Result<Option<Vec<u8>>, E
     Ok(rows(db, sql, [group.0], |row| Ok(row.get(0)?))?.pop())
 }
 
-/// Saves a group's view, and erases the one before.
+/// Saves a group's view in place of the one before, of which the journal may keep a copy.
 pub(crate) fn put_view(db: &Connection, group: GroupId, state: &[u8]) -> Result<(), Error> {
-    erase_view(db, group)?;
+    slots::vacate(db, DELETE_VIEW, [group.0])?;
     let row = (group.0, slots::fill(db, state)?, state.len());
     execute(db, "INSERT INTO views VALUES (?, ?, ?)", row).map(drop)
 }
 
 /// Erases a group's view, and the bodies in it.
 pub(crate) fn erase_view(db: &Connection, group: GroupId) -> Result<(), Error> {
-    slots::erase(
-        db,
-        "DELETE FROM views WHERE grp = ? RETURNING slot, size",
-        [group.0],
-    )
+    slots::erase(db, DELETE_VIEW, [group.0])
 }
 
 fn membership(row: &Row) -> Result<Membership, Error> {

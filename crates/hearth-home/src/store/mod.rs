@@ -3,9 +3,11 @@
 //! Each module holds the statements for its tables. They take the connection that
 //! [`Database::read`] or [`Database::write`] lends, so a caller can join several in one transaction.
 
+mod ballast;
 mod database;
 pub(crate) mod edits;
 pub(crate) mod groups;
+pub(crate) mod journal;
 pub(crate) mod members;
 pub(crate) mod parcels;
 pub(crate) mod peers;
@@ -15,6 +17,7 @@ mod schema;
 pub(crate) mod settings;
 mod slots;
 pub(crate) mod stamps;
+pub(crate) mod sweeps;
 #[cfg(test)]
 mod tests;
 pub(crate) mod uploads;

@@ -34,12 +34,21 @@ pub(super) fn fill(db: &Connection, bytes: &[u8]) -> Result<Slot, Error> {
 
 /// Runs a statement that deletes rows and returns their `slot, size`, and erases those slots.
 pub(super) fn erase(db: &Connection, delete: &str, params: impl Params) -> Result<(), Error> {
-    for (slot, size) in super::rows(db, delete, params, |row| Ok((row.get(0)?, row.get(1)?)))? {
+    match vacate(db, delete, params)? {
+        true => super::journal::wipe_after_commit(db),
+        false => Ok(()),
+    }
+}
+
+/// The same, but the journal may keep a copy. Returns whether there were any.
+pub(super) fn vacate(db: &Connection, delete: &str, params: impl Params) -> Result<bool, Error> {
+    let slots = super::rows(db, delete, params, |row| Ok((row.get(0)?, row.get(1)?)))?;
+    for &(slot, size) in &slots {
         overwrite(db, slot, &vec![0; size])?;
         let sql = "INSERT INTO free_slots (room, slot) VALUES (?, ?)";
         super::execute(db, sql, (room_for(size), slot))?;
     }
-    Ok(())
+    Ok(!slots.is_empty())
 }
 
 fn overwrite(db: &Connection, slot: Slot, bytes: &[u8]) -> Result<(), Error> {

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Database, groups, records};
+use super::{Database, groups, journal, records};
 use crate::Error;
 
 const GROUP: GroupId = GroupId([1; 20]);
@@ -126,9 +126,11 @@ async fn saving_a_view_erases_the_one_before() {
     let (folder, db) = open();
     for (number, padding) in [(1, 10), (2, 100_000), (3, 90_000), (4, 10)] {
         let view = record(number, padding).bytes;
-        db.write(move |db| groups::put_view(db, GROUP, &view))
-            .await
-            .unwrap();
+        let saved = db.write(move |db| {
+            groups::put_view(db, GROUP, &view)?;
+            journal::wipe_after_commit(db)
+        });
+        saved.await.unwrap();
         assert_eq!(marks_in(folder.path()), [number].into());
     }
 }
@@ -156,7 +158,7 @@ async fn on_a_full_disk_exactly_the_writes_that_were_reported_done_are_kept() {
     let (_folder, db) = open();
     let limit =
         |pages: u32| db.read(move |db| Ok(db.pragma_update(None, "max_page_count", pages)?));
-    limit(100).await.unwrap();
+    limit(400).await.unwrap();
     let put = |number| db.write(move |db| records::put(db, GROUP, &record(number, 5000)));
     let mut results = Vec::new();
     for batch in 0..40 {

@@ -9,7 +9,7 @@ use hearth_core::{Attachment, Blob, Cid, GroupId, PostAt, PostUri, Record};
 
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
-use crate::api::{File, GetAttachment};
+use crate::api::{Fetched, File, GetAttachment};
 use crate::home::Home;
 use crate::link::Link;
 use crate::members::Member;
@@ -29,7 +29,7 @@ impl Home {
         &self,
         member: &Member,
         request: GetAttachment,
-    ) -> Result<File, Error> {
+    ) -> Result<Fetched, Error> {
         let GetAttachment {
             group,
             post: uri,
@@ -65,7 +65,8 @@ impl Home {
         }
         link.files.insert(group, post, file, bytes.clone());
         let Attachment { name, kind, .. } = attachment;
-        Ok(File { name, kind, bytes })
+        let (file, as_of) = (File { name, kind, bytes }, visit.view(&mut link)?.1);
+        Ok(Fetched { file, as_of })
     }
 
     /// A post's current version, and its record if its body is one.

@@ -1,26 +1,33 @@
 //! Passing a group's entries to a member as they come.
 //!
 //! Listeners share one short buffer, so a slow one costs nobody else anything: it is told openly
-//! that it has skipped ahead.
+//! that it has skipped ahead. One that lags is marked stale, and gets no text that has been withdrawn
+//! in the meantime.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use hearth_client::{Applied, View};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::PostStatus;
-use hearth_core::{ChannelNo, Effect, GroupId, PostAt};
+use hearth_core::{ChannelNo, Effect, GroupId, Place, PostAt};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
+use tokio::time::timeout;
 
 use super::deeds::deed;
 use super::{CONFIRM_PATIENCE, Visit, text_of};
 use crate::Error;
-use crate::api::{AsOf, FileInfo, Follow, NewEntry, Update};
+use crate::api::{
+    AsOf, FileInfo, Follow, Line, ListWithdrawals, NewEntry, STALE_LAG, Update, Withdrawals, now_ms,
+};
 use crate::home::Home;
-use crate::link::News;
+use crate::link::{Link, News};
 use crate::members::Member;
 use crate::writes::channel_in;
+
+const BEAT: Duration = Duration::from_secs(1);
 
 struct Listener {
     home: Arc<Home>,
@@ -33,6 +40,8 @@ struct Listener {
     told: AsOf,
     /// The epoch that its number belongs to.
     epoch: Option<u32>,
+    /// Whether it is told again after each quiet [`BEAT`].
+    beats: bool,
 }
 
 impl Home {
@@ -40,7 +49,7 @@ impl Home {
         self: Arc<Self>,
         member: Arc<Member>,
         request: Follow,
-    ) -> Result<impl Stream<Item = Vec<Update>>, Error> {
+    ) -> Result<impl Stream<Item = Vec<Line>>, Error> {
         let group = self.group_named(&member, &request.group).await?;
         let visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
         let (told, epoch, channel, news) = {
@@ -60,7 +69,9 @@ impl Home {
                 told,
                 view.epoch(),
                 channel,
-                link.followed(group).expect("it has a view").listen(),
+                link.followed(group)
+                    .expect("it has a view")
+                    .listen(told.seq),
             )
         };
         let listener = Listener {
@@ -71,36 +82,72 @@ impl Home {
             news,
             told,
             epoch,
+            beats: request.beats,
         };
+        let first = listener.lines(vec![Update::View(told)]);
         let updates = stream::unfold(Some(listener), async |listener| {
             let mut listener = listener?;
             Some(match listener.next().await {
-                Ok(updates) => (updates, Some(listener)),
-                Err(error) => (
-                    vec![Update::Ended {
-                        message: error.to_string(),
-                    }],
-                    None,
-                ),
+                Ok(updates) => (listener.lines(updates), Some(listener)),
+                Err(error) => {
+                    let message = error.to_string();
+                    (listener.lines(vec![Update::Ended { message }]), None)
+                }
             })
         });
-        Ok(stream::iter([vec![Update::View(told)]]).chain(updates))
+        Ok(stream::iter([first]).chain(updates))
+    }
+
+    /// For a listener whose lines have waited.
+    pub(crate) fn withdrawals(
+        &self,
+        member: &Member,
+        request: ListWithdrawals,
+    ) -> Result<Withdrawals, Error> {
+        let (group, epoch, seq) = (request.group, request.epoch, request.after);
+        let mut link = self.link.lock();
+        Ok(match link.view_for(group, &member.did) {
+            Some(_) => withdrawn_after(&mut link, group, Place { epoch, seq }),
+            None => Withdrawals::unknown(epoch),
+        })
     }
 }
 
+fn withdrawn_after(link: &mut Link, group: GroupId, place: Place) -> Withdrawals {
+    let is_known = link.client().view(group).and_then(View::epoch) == Some(place.epoch);
+    let followed = link.followed(group).filter(|_| is_known);
+    let listed = followed.and_then(|it| it.withdrawn_after(place));
+    listed.unwrap_or_else(|| Withdrawals::unknown(place.epoch))
+}
+
 impl Listener {
+    fn lines(&self, updates: Vec<Update>) -> Vec<Line> {
+        let (sent, group, epoch) = (now_ms(), self.group, self.epoch.unwrap_or_default());
+        let line = |update| Line {
+            update,
+            sent,
+            group,
+            epoch,
+        };
+        updates.into_iter().map(line).collect()
+    }
+
     async fn next(&mut self) -> Result<Vec<Update>, Error> {
-        let news = match self.news.recv().await {
-            Err(RecvError::Closed) => {
+        let patience = if self.beats { BEAT } else { Duration::MAX };
+        let news = match timeout(patience, self.news.recv()).await {
+            Err(_) => return Ok(vec![Update::View(self.told)]),
+            Ok(Err(RecvError::Closed)) => {
                 return Err(Error::NotFound("the group was forgotten".into()));
             }
-            news => news.unwrap_or(News::Changed),
+            Ok(news) => news.unwrap_or(News::Changed),
         };
         let (member, group) = (&*self.member, self.group);
         if matches!(news, News::Changed) {
             self.home.check_standing(&member.device, group).await;
         }
         let mut link = self.home.link.lock();
+        let (epoch, seq) = (self.epoch.unwrap_or_default(), self.told.seq);
+        let withdrawn = withdrawn_after(&mut link, group, Place { epoch, seq });
         let visit = Visit {
             member,
             group,
@@ -122,7 +169,10 @@ impl Listener {
         }
         let mut updates = Vec::new();
         let (entries, from, to) = match &news {
-            News::Entries(entries, last) => {
+            News::Entries(entries, last, applied) => {
+                if applied.elapsed() > STALE_LAG && !std::mem::replace(&mut self.told.stale, true) {
+                    updates.push(Update::View(self.told));
+                }
                 let first = entries.first().map_or(*last, |first| first.entry.seq);
                 (&entries[..], first - 1, *last)
             }
@@ -136,7 +186,9 @@ impl Listener {
         let wanted = entries.iter().filter(|applied| {
             applied.entry.seq > self.told.seq && follows(channels, applied.entry.section())
         });
-        updates.extend(wanted.map(|applied| Update::Entry(Box::new(shown(view, applied)))));
+        updates.extend(
+            wanted.map(|applied| Update::Entry(Box::new(shown(view, applied, &withdrawn)))),
+        );
         self.told.seq = self.told.seq.max(to);
         // The view's freshness is the listener's only once the listener has caught up.
         if now.stale != self.told.stale && (now.stale || now.seq <= self.told.seq) {
@@ -147,8 +199,8 @@ impl Listener {
     }
 }
 
-/// An entry with its channel's name, and with its text unless the view now bars that.
-fn shown(view: &View, Applied { entry, body }: &Applied) -> NewEntry {
+/// An entry with its channel's name, and with its text unless that has been withdrawn.
+fn shown(view: &View, Applied { entry, body }: &Applied, withdrawn: &Withdrawals) -> NewEntry {
     let at = match entry.effect {
         Effect::Post(post) => Some(post.at),
         Effect::Revise(revision) => Some(revision.at),
@@ -161,16 +213,20 @@ fn shown(view: &View, Applied { entry, body }: &Applied) -> NewEntry {
         _ => None,
     };
     let channel = at.and_then(|at| view.core()?.channels.get(usize::from(at.channel)));
-    let body = body.as_deref().filter(|_| {
-        let status = at.and_then(|at| view.post(at)).map(|post| post.status);
-        let banned = view.core().and_then(|core| core.hides(&entry.author));
-        banned.is_none() && !matches!(status, Some(PostStatus::Retracted | PostStatus::Hidden))
-    });
-    NewEntry {
+    let is_hidden = view
+        .core()
+        .is_none_or(|core| core.hides(&entry.author).is_some())
+        || at
+            .and_then(|at| view.post(at))
+            .is_some_and(|post| post.status == PostStatus::Hidden);
+    let body = body.as_deref().filter(|_| !is_hidden);
+    let mut shown = NewEntry {
         channel: channel.map(|channel| channel.name.clone()),
         text: body.and_then(text_of),
         attachments: FileInfo::all_of(body),
         summary: deed(view, entry),
         ..NewEntry::of(entry)
-    }
+    };
+    withdrawn.apply(&mut shown);
+    shown
 }

@@ -1,48 +1,108 @@
 //! Finding a post from its address, which names its owner but not its group or channel.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::wire::call::{GetLog, GetVerdicts};
 use hearth_core::{EditId, Effect, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
+use tokio::time::timeout;
 
 use super::Visit;
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits;
+use crate::store::edits::{self, Stored};
+
+/// How long an edit waits for the host to say which group its post is in.
+const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Home {
     /// Which of a member's groups a post is in: by what this server holds, or else by asking.
     pub(crate) async fn group_of(&self, member: &Member, uri: PostUri) -> Result<GroupId, Error> {
-        if uri.owner == member.did
-            && let Some(made) = self
-                .db
-                .read(move |db| edits::of_post(db, &uri))
-                .await?
-                .first()
-        {
-            return Ok(made.group);
-        }
-        let memberships = self.link.lock().memberships(&member.did);
-        let groups = || memberships.iter().map(|membership| membership.group);
-        let holds = |&group: &GroupId| {
-            let mut link = self.link.lock();
-            link.view_for(group, &member.did)
-                .and_then(|view| place_in(view, uri.post))
-                .is_some()
+        let groups = self.groups_of(member);
+        let found = match self.known_group(member, &groups, uri).await? {
+            None => self.asked_group(member, &groups, uri).await,
+            known => known,
         };
-        if let Some(group) = groups().find(holds) {
-            return Ok(group);
-        }
-        let asked = join_all(groups().map(|group| self.seq_of(member, group, uri.post))).await;
-        let found = groups().zip(asked).find(|(_, seq)| seq.is_some());
-        found.map(|(group, _)| group).ok_or_else(|| {
+        found.ok_or_else(|| {
             Error::NotFound(format!(
                 "the post {uri} is in none of your groups that can be read now; check the \
                  address, or name its group with --group"
             ))
         })
+    }
+
+    /// Refuses a post that is in another group than the one named. An edit that went to the named one
+    /// would wait there for ever, or be saved and change nothing.
+    pub(crate) async fn check_group(
+        &self,
+        member: &Member,
+        named: GroupId,
+        uri: PostUri,
+    ) -> Result<(), Error> {
+        let mut others = self.groups_of(member);
+        others.retain(|group| *group != named);
+        let all = [&[named], &others[..]].concat();
+        let asked = async {
+            match self.seq_of(member, named, uri.post).await {
+                Some(_) => Some(named),
+                None => self.asked_group(member, &others, uri).await,
+            }
+        };
+        let found = match self.known_group(member, &all, uri).await? {
+            None => timeout(CHECK_PATIENCE, asked).await.unwrap_or_default(),
+            known => known,
+        };
+        match found.filter(|group| *group != named) {
+            Some(group) => Err(Error::Invalid(format!(
+                "the post {uri} is in the group {group}, and not in {named}; name that one"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn groups_of(&self, member: &Member) -> Vec<GroupId> {
+        let memberships = self.link.lock().memberships(&member.did);
+        memberships.iter().map(|it| it.group).collect()
+    }
+
+    /// The group that the member posted it to, or else the first of these whose view holds it.
+    async fn known_group(
+        &self,
+        member: &Member,
+        groups: &[GroupId],
+        uri: PostUri,
+    ) -> Result<Option<GroupId>, Error> {
+        if uri.owner == member.did {
+            let own = self.db.read(move |db| edits::of_post(db, &uri)).await?;
+            // Any other edit proves where the post is only by having been saved with a text.
+            let proves = |it: &&Stored| {
+                it.id() == uri.post || it.seq().and(it.edit.action.content()).is_some()
+            };
+            if let Some(made) = own.iter().find(proves) {
+                return Ok(Some(made.group));
+            }
+        }
+        let holds = |&group: &GroupId| {
+            let mut link = self.link.lock();
+            let view = link.view_for(group, &member.did);
+            view.is_some_and(|view| place_in(view, uri.post).is_some())
+        };
+        Ok(groups.iter().copied().find(holds))
+    }
+
+    /// The one of these groups in which the host has saved it.
+    async fn asked_group(
+        &self,
+        member: &Member,
+        groups: &[GroupId],
+        uri: PostUri,
+    ) -> Option<GroupId> {
+        let asked = join_all(groups.iter().map(|&it| self.seq_of(member, it, uri.post))).await;
+        let found = groups.iter().zip(asked).find(|(_, seq)| seq.is_some());
+        found.map(|(group, _)| *group)
     }
 
     /// A post's current version and the number of that version's entry, if they can be had.

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use hearth_client::View;
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Did, GroupId, PageKey};
+use hearth_core::{Did, GroupId, PageKey, Standing};
 use tokio::time::Instant;
 
 pub(crate) use self::posts::text_of;
@@ -144,10 +144,10 @@ fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
         .followed(group)
         .and_then(|followed| followed.problem.clone());
     match problem.as_ref().map(|problem| problem.error) {
-        code if held || code == Some(ProblemCode::Forbidden) => Error::Forbidden(format!(
-            "the group {group} is private, and you are not a member or this device is revoked; \
-             ask a member for an invite code, and run `hearth join CODE`"
-        )),
+        code if held || code == Some(ProblemCode::Forbidden) => {
+            let why = why_outside(link.seat(group, did).and_then(|seat| seat.standing));
+            Error::Forbidden(format!("the group {group} is private, and {why}"))
+        }
         Some(ProblemCode::NotFound) => {
             Error::NotFound(format!("the host knows of no group {group}; check the id"))
         }
@@ -165,5 +165,17 @@ fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
                 why.unwrap_or("the host did not answer".into())
             ))
         }
+    }
+}
+
+/// Why the host refuses someone who stands so, and what they can do.
+fn why_outside(standing: Option<Standing>) -> String {
+    const JOIN: &str = "ask a member for an invite code, and run `hearth join CODE`";
+    match standing {
+        Some(Standing::Banned) => "you are banned from it; once that is lifted you can join again".into(),
+        Some(Standing::Requested) => "a moderator has yet to answer your request to join".into(),
+        Some(Standing::Active) => "this device is revoked, or the host no longer lists you; use another device, or join again".into(),
+        Some(Standing::Removed | Standing::Left) => format!("you are not in it; {JOIN}"),
+        None => format!("you are not a member or this device is revoked; {JOIN}"),
     }
 }

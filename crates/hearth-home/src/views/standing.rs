@@ -53,7 +53,9 @@ impl Home {
                 let seq = reply.seq;
                 link.hear_standing(group, did, Place { epoch, seq }, row, admitted);
             }
-            Err(problem) if problem.error == ProblemCode::Forbidden => link.refuse(group, did),
+            Err(problem) if problem.error == ProblemCode::Forbidden => {
+                link.hear_refusal(group, did, &problem)
+            }
             _ => return,
         }
         self.unsaved.notify_one();

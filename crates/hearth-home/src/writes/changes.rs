@@ -53,7 +53,13 @@ impl Home {
                 invitation = Some(code.invitation(&member.did));
                 code.group
             }
-            (_, Some(text)) => self.group_named(member, &text).await?,
+            (_, Some(text)) => {
+                let group = self.group_named(member, &text).await?;
+                for post in posts_named(&change) {
+                    self.check_group(member, group, post).await?;
+                }
+                group
+            }
             (_, None) => self.group_meant(member, &change).await?,
         };
         let plain = |action| (writing(action), Vec::new());
@@ -186,15 +192,9 @@ impl Home {
 
     /// The group of the post or edit that a change names.
     async fn group_meant(&self, member: &Member, change: &Change) -> Result<GroupId, Error> {
-        match change {
-            Change::Pin { post, .. }
-            | Change::MovePin { post, .. }
-            | Change::Unpin { post, .. }
-            | Change::Hide { post, .. }
-            | Change::Revise { post, .. }
-            | Change::React { post, .. }
-            | Change::Retract { post } => self.group_of(member, *post).await,
-            Change::Abandon { edit } => Ok(self.own_edit(member, *edit).await?.group),
+        match (change, posts_named(change).first()) {
+            (Change::Abandon { edit }, _) => Ok(self.own_edit(member, *edit).await?.group),
+            (_, Some(post)) => self.group_of(member, *post).await,
             _ => Err(Error::Invalid("this change needs a group; name one".into())),
         }
     }
@@ -355,5 +355,21 @@ fn unchanged(what: &str, seen: Option<EditId>, newest: EditId) -> Result<EditId,
             "the {what} has changed since it was shown to you; look at it, and save again"
         ))),
         _ => Ok(newest),
+    }
+}
+
+/// The posts that a change names, which must all be in its group.
+fn posts_named(change: &Change) -> Vec<PostUri> {
+    match *change {
+        Change::Pin { post, below, .. } | Change::MovePin { post, below, .. } => {
+            [post].into_iter().chain(below).collect()
+        }
+        Change::Unpin { post, .. }
+        | Change::Hide { post, .. }
+        | Change::Revise { post, .. }
+        | Change::React { post, .. }
+        | Change::Retract { post } => vec![post],
+        Change::Post { parent, .. } => Vec::from_iter(parent),
+        _ => Vec::new(),
     }
 }

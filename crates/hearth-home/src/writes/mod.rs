@@ -10,6 +10,7 @@ mod outlook;
 mod texts;
 mod warming;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::Writing;
@@ -68,14 +69,11 @@ impl Prepared {
     /// unless it is known to be a revoked device's.
     pub(crate) fn store(&self, db: &Connection) -> Result<bool, Error> {
         let (stored, group) = (&self.stored, self.stored.group);
-        match (&stored.edit.action, stored.uri()) {
-            (Action::Retract { .. }, Some(uri)) if !stored.is_disowned() => {
-                records::retract(db, group, &uri)?
-            }
-            (Action::RevokeKey { key, sig }, _) => {
-                members::note_revocation(db, &stored.author, *key, sig.as_deref().copied())?
-            }
-            _ => {}
+        if let Some(uri) = stored.retracts() {
+            records::retract(db, group, &uri)?;
+        }
+        if let Action::RevokeKey { key, sig } = &stored.edit.action {
+            members::note_revocation(db, &stored.author, *key, sig.as_deref().copied())?;
         }
         if let Some(record) = &self.record {
             records::put(db, group, record)?;
@@ -139,18 +137,23 @@ impl Home {
 
     /// Syncs edits to disk, all or none, and then starts sending them.
     pub(crate) async fn accept(&self, prepared: Vec<Prepared>) -> Result<Vec<EditState>, Error> {
-        let stored = self.db.write(move |db| {
-            prepared
-                .iter()
-                .try_for_each(|edit| edit.store(db).map(drop))?;
-            Ok(prepared)
-        });
-        let (stored, mut link) = (stored.await?, self.link.lock());
+        let withdraws = |edit: &Prepared| edit.stored.edit.action.class() == Class::Withdrawal;
+        let (is_urgent, prepared) = (prepared.iter().all(withdraws), Arc::new(prepared));
+        let shared = prepared.clone();
+        let store = move |db: &Connection| shared.iter().try_for_each(|it| it.store(db).map(drop));
+        match is_urgent {
+            true => self.db.write_urgently(store).await?,
+            false => self.db.write(store).await?,
+        }
+        let mut link = self.link.lock();
         link.hurry();
-        let send = |edit: Prepared| {
-            link.send(&edit.stored, edit.record, edit.backlog)?;
+        let send = |edit: &Prepared| {
+            if let Some(uri) = edit.stored.retracts() {
+                link.erase(edit.stored.group, uri);
+            }
+            link.send(&edit.stored, edit.record.clone(), edit.backlog)?;
             Ok(link.state_of(&edit.stored))
         };
-        stored.into_iter().map(send).collect()
+        prepared.iter().map(send).collect()
     }
 }

@@ -1,8 +1,9 @@
 //! Who may read a group: anyone if it is public, and else its current members, by a key that they
 //! have not revoked.
 
+use hearth_core::page::Member;
 use hearth_core::wire::call::Verdicts;
-use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::wire::{Outsider, Pass, Problem, ProblemCode};
 use hearth_core::{Did, PageKey, Seq, Standing, Verdict};
 use hearth_replica::machine::GroupReader;
 
@@ -35,12 +36,39 @@ pub(super) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
         {
             (_, true) => Ok(()),
             _ if stale => Err(unconfirmed()),
-            _ => Err(ProblemCode::Forbidden.because(
-                "this group is private, and the pass is not a current member's, or its key is \
-                 revoked; join the group, or use another device",
-            )),
+            _ => Err(Problem {
+                asker: outsider(group, pass)?.map(Box::new),
+                ..ProblemCode::Forbidden.because(
+                    "this group is private, and the pass is not a current member's, or its key is \
+                     revoked; join the group, or use another device",
+                )
+            }),
         },
     }
+}
+
+/// The row of the member whose pass this is, and the entry that it is as of. A stranger and a
+/// revoked key have none.
+fn own_row(group: &GroupReader, pass: &Pass) -> Result<Option<(Seq, Member)>, Problem> {
+    let is_revoked = group.is_revoked(&pass.author, pass.key);
+    let is_revoked = is_revoked.map_err(unreadable)?;
+    let number = group.member(&pass.author).map_err(unreadable)?;
+    let Some(number) = number.filter(|_| !is_revoked) else {
+        return Ok(None);
+    };
+    let (head, pages) = (group.pages(&[PageKey::member(number)])).map_err(unreadable)?;
+    let member = pages[0].member(number);
+    let member = member.ok_or_else(|| unreadable("a member has no row"))?;
+    Ok(Some((head, member.clone())))
+}
+
+/// Someone who is refused is told where they stand, as the verdict on any edit of theirs would.
+fn outsider(group: &GroupReader, pass: &Pass) -> Result<Option<Outsider>, Problem> {
+    Ok(own_row(group, pass)?.map(|(_, member)| Outsider {
+        did: member.did,
+        standing: member.standing,
+        since: member.since,
+    }))
 }
 
 /// Who `asker` is, and the last entry that can be a post of theirs. For someone who has gone, that
@@ -56,13 +84,7 @@ pub(super) fn check_author(
     let (Asker::Member(pass), false) = (asker, stale) else {
         return Err(unknown_group(stale));
     };
-    let is_revoked = group.is_revoked(&pass.author, pass.key);
-    let is_revoked = is_revoked.map_err(unreadable)?;
-    let number = group.member(&pass.author).map_err(unreadable)?;
-    let number = (number.filter(|_| !is_revoked)).ok_or_else(|| unknown_group(false))?;
-    let (head, pages) = (group.pages(&[PageKey::member(number)])).map_err(unreadable)?;
-    let member = pages[0].member(number);
-    let member = member.ok_or_else(|| unreadable("a member has no row"))?;
+    let (head, member) = own_row(group, pass)?.ok_or_else(|| unknown_group(false))?;
     Ok(match member.standing {
         Standing::Active => (pass.author, head),
         _ => (pass.author, member.since),

@@ -8,10 +8,11 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use hearth_core::{Invalid, limits};
-use hearth_home::api::{File, FileInfo, GetAttachment};
+use hearth_home::api::{AsOf, Fetched, File, FileInfo, GetAttachment};
+use serde::Serialize;
 
-use super::Session;
 use super::posts::Target;
+use super::{Session, show_currency};
 use crate::output;
 
 #[derive(Args)]
@@ -25,16 +26,27 @@ pub(crate) struct Save {
     number: u8,
 }
 
+#[derive(Serialize)]
+struct Saved {
+    #[serde(flatten)]
+    file: FileInfo,
+    #[serde(flatten)]
+    as_of: AsOf,
+}
+
 impl Save {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
         let (Target { uri: post, group }, file) = (self.post, self.number - 1);
-        let File { name, kind, bytes } = session.home.call(&GetAttachment { group, post, file })?;
+        let Fetched { file, as_of } = session.home.call(&GetAttachment { group, post, file })?;
+        let File { name, kind, bytes } = file;
         let path = self.file.display();
         let written = fs::File::create_new(&self.file).and_then(|mut file| file.write_all(&bytes));
         written.with_context(|| format!("cannot write {path}; name a new file"))?;
         let size = bytes.len() as u32;
-        session.show(&FileInfo { name, kind, size }, |_| {
-            output::line(format!("wrote {size} bytes to {path}"))
+        let file = FileInfo { name, kind, size };
+        session.show(&Saved { file, as_of }, |_| {
+            output::line(format!("wrote {size} bytes to {path}"))?;
+            show_currency(as_of)
         })
     }
 }

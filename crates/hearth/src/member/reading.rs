@@ -78,7 +78,12 @@ impl Command {
                 session.show(&timeline, show_timeline)
             }
             Self::Follow { group, channel } => {
-                for update in home.follow(&Follow { group, channel })? {
+                let beats = true;
+                for update in home.follow(&Follow {
+                    group,
+                    channel,
+                    beats,
+                })? {
                     match update? {
                         Update::Ended { message } => bail!(message),
                         update => session.show(&update, show_update)?,

@@ -16,6 +16,8 @@ const FORMATS: &[(u32, &[&str])] = &[
         &[
             // What each member may read.
             include_str!("7-reading.sql"),
+            // Erasing what was retracted unseen, and on a full disk.
+            include_str!("7-erasure.sql"),
             // Which edit was sent in place of which.
             include_str!("7-resends.sql"),
             // Sessions that a stranger on the server's port cannot take.

@@ -1,0 +1,195 @@
+//! Following a group without showing late what has since been withdrawn.
+//!
+//! The lines of a `follow` stream can wait in a socket for as long as their reader stalls. So each
+//! says when it was written. [`Follower`] holds a late one against what has been withdrawn since,
+//! and marks the stream stale while it is far behind.
+
+use std::collections::HashSet;
+use std::io::{BufRead, Lines};
+use std::time::Duration;
+
+use hearth_core::{Did, EditId, GroupId, PostUri, Seq};
+use serde::{Deserialize, Serialize};
+
+use super::client::lost;
+use super::{AsOf, Client, NewEntry, Update};
+use crate::Error;
+use crate::home::now_us;
+
+/// A listener that is this far behind its server's view is stale.
+pub(crate) const STALE_LAG: Duration = Duration::from_secs(5);
+/// For how long a line, or a list of withdrawals, is taken to be current.
+const CURRENT_MS: u64 = 200;
+
+/// One line of a `follow` stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    /// What it tells.
+    #[serde(flatten)]
+    pub update: Update,
+    /// When it was written, in milliseconds since 1970 by this machine's clock.
+    pub sent: u64,
+    /// The group's id.
+    pub group: GroupId,
+    /// The epoch that its numbers belong to.
+    pub epoch: u32,
+}
+
+/// Asks what has been withdrawn from a group that is being followed, after one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListWithdrawals {
+    /// The group's id.
+    pub group: GroupId,
+    /// The entry's epoch.
+    pub epoch: u32,
+    /// Its number.
+    pub after: Seq,
+}
+
+/// What may no longer be shown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withdrawals {
+    /// The epoch that was asked about.
+    pub epoch: u32,
+    /// The list is whole only after this entry, so no text of an earlier one may be shown.
+    pub after: Seq,
+    /// The list.
+    pub withdrawn: HashSet<Withdrawal>,
+}
+
+/// One withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Withdrawal {
+    /// Its owner retracted this post.
+    Retracted(PostUri),
+    /// A moderator hid this one.
+    Hidden(EditId),
+    /// A ban hid all of this member's.
+    AllOf(Did),
+}
+
+impl Withdrawals {
+    /// The answer when nothing is known, which allows no text.
+    pub(crate) fn unknown(epoch: u32) -> Self {
+        Self {
+            epoch,
+            after: Seq::MAX,
+            withdrawn: HashSet::new(),
+        }
+    }
+
+    /// Takes an entry's text and attachments away, unless they may still be shown.
+    pub fn apply(&self, entry: &mut NewEntry) {
+        let is_withdrawn = |uri: PostUri| {
+            use Withdrawal::{AllOf, Hidden, Retracted};
+            let ways = [Retracted(uri), Hidden(uri.post), AllOf(uri.owner)];
+            ways.iter().any(|way| self.withdrawn.contains(way))
+        };
+        if entry.seq < self.after || entry.uri.is_none_or(is_withdrawn) {
+            (entry.text, entry.attachments) = (None, Vec::new());
+        }
+    }
+}
+
+/// The updates of a followed group, each as it may be shown at the moment when it is taken.
+pub struct Follower {
+    client: Client,
+    lines: Lines<Box<dyn BufRead + Send>>,
+    /// A line that waits behind a stale mark.
+    held: Option<Line>,
+    /// What the server last said of the stream, and whether the caller was told that it is stale.
+    said: AsOf,
+    told_stale: Option<bool>,
+    /// The last list of withdrawals, and when it was asked for.
+    withdrawals: Option<(u64, Withdrawals)>,
+}
+
+impl Follower {
+    pub(super) fn new(client: Client, stream: Box<dyn BufRead + Send>) -> Self {
+        Self {
+            client,
+            lines: stream.lines(),
+            held: None,
+            said: AsOf {
+                seq: 0,
+                stale: true,
+            },
+            told_stale: None,
+            withdrawals: None,
+        }
+    }
+
+    fn next_update(&mut self) -> Result<Option<Update>, Error> {
+        loop {
+            let mut line: Line = match self.held.take() {
+                Some(line) => line,
+                None => match self.lines.next() {
+                    Some(text) => serde_json::from_str(&text.map_err(lost)?).map_err(lost)?,
+                    None => return Ok(None),
+                },
+            };
+            let age_ms = now_ms().abs_diff(line.sent);
+            if let Update::View(as_of) = line.update {
+                self.said = as_of;
+            }
+            let stale = self.said.stale || Duration::from_millis(age_ms) > STALE_LAG;
+            let is_news = self.told_stale.replace(stale) != Some(stale);
+            let mark = Update::View(AsOf { stale, ..self.said });
+            match &mut line.update {
+                Update::View(_) if is_news => return Ok(Some(mark)),
+                Update::View(_) => continue,
+                _ if is_news => {
+                    self.held = Some(line);
+                    return Ok(Some(mark));
+                }
+                Update::Entry(entry) => {
+                    self.said.seq = entry.seq;
+                    if age_ms > CURRENT_MS && entry.text.is_some() {
+                        self.withdrawn_after(line.group, line.epoch, entry.seq)?
+                            .apply(entry);
+                    }
+                }
+                Update::Skipped { seq } => self.said.seq = *seq,
+                Update::Rewound { .. } => self.told_stale = None,
+                Update::Ended { .. } => {}
+            }
+            return Ok(Some(line.update));
+        }
+    }
+
+    fn withdrawn_after(
+        &mut self,
+        group: GroupId,
+        epoch: u32,
+        after: Seq,
+    ) -> Result<&Withdrawals, Error> {
+        let asked_ms = now_ms();
+        let last = (self.withdrawals.take())
+            .filter(|(at_ms, list)| asked_ms.abs_diff(*at_ms) <= CURRENT_MS && list.epoch == epoch);
+        let ask = || {
+            Ok::<_, Error>((
+                asked_ms,
+                self.client.call(&ListWithdrawals {
+                    group,
+                    epoch,
+                    after,
+                })?,
+            ))
+        };
+        Ok(&self.withdrawals.insert(last.map_or_else(ask, Ok)?).1)
+    }
+}
+
+impl Iterator for Follower {
+    type Item = Result<Update, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_update().transpose()
+    }
+}
+
+/// This machine's clock, which a server and its clients share.
+pub(crate) fn now_ms() -> u64 {
+    now_us() / 1000
+}

@@ -1,0 +1,69 @@
+//! Erasing a member's retracted posts, however this server learns of them.
+//!
+//! On disk that is `records::retract`, and in memory [`Link::erase`]. A view tells of each retraction
+//! that it applies. It cannot tell of those before it began, in a jump, or while the member could not
+//! read the group. Records that may have such a retraction wait here for a *sweep*, which asks the
+//! host.
+
+use std::collections::HashSet;
+
+use hearth_core::{Did, GroupId, PostUri, Seq};
+
+use super::{Link, Note};
+use crate::store::sweeps::Swept;
+
+/// The members whose records in a group need a sweep.
+#[derive(Default)]
+pub(crate) struct Sweeps {
+    pub(crate) due: HashSet<(GroupId, Did)>,
+    /// Whether some are under way.
+    pub(crate) running: bool,
+}
+
+impl Link {
+    /// Drops a post's bodies from the view, and from all that waits to be sent.
+    pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
+        self.cargo.erase(group, uri);
+        if self.client().erase(group, uri)
+            && let Some(followed) = self.followed(group)
+        {
+            (followed.unsaved, followed.withdrawn) = (true, true);
+        }
+    }
+
+    /// Whether any retraction of a member's posts from the entry `oldest` on is sure to be known.
+    pub(crate) fn is_swept(&mut self, group: GroupId, member: &Did, oldest: Seq) -> bool {
+        let swept = self.seat(group, member).and_then(|seat| seat.swept);
+        let both = swept.zip(self.client().view(group));
+        both.is_some_and(|(swept, view)| {
+            swept.after < oldest.max(1) && view.is_unbroken_since(Some(swept.through))
+        })
+    }
+
+    /// Asks for a sweep, unless that is so.
+    pub(crate) fn doubt_records(&mut self, group: GroupId, member: Did, oldest: Seq) {
+        if !self.is_swept(group, &member, oldest) {
+            self.sweeps.due.insert((group, member));
+        }
+    }
+
+    /// The group's view may have skipped entries, or is gone.
+    pub(crate) fn doubt_all_records(&mut self, group: GroupId) {
+        for member in self.seated(group) {
+            self.doubt_records(group, member, Seq::MAX);
+        }
+    }
+
+    /// A sweep has ended, and its erasures are noted.
+    pub(crate) fn note_sweep(&mut self, group: GroupId, member: Did, swept: Swept) {
+        self.restore_sweep(group, &member, swept);
+        self.notes.push(Note::Swept(group, member, swept));
+    }
+
+    /// Takes up a sweep from the disk.
+    pub(crate) fn restore_sweep(&mut self, group: GroupId, member: &Did, swept: Swept) {
+        if let Some(seat) = self.seat(group, member) {
+            seat.swept = Some(swept);
+        }
+    }
+}

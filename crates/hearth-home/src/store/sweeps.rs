@@ -1,0 +1,56 @@
+//! How far members' records have been held against the retractions that their host knows of.
+
+use hearth_core::{Did, GroupId, Place, Seq};
+use rusqlite::Connection;
+
+use super::{did, execute, rows};
+use crate::Error;
+
+/// What one sweep covered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Swept {
+    /// It covered the member's posts after this entry.
+    pub(crate) after: Seq,
+    /// It found every retraction of them up to this one.
+    pub(crate) through: Place,
+}
+
+/// The last sweep of each member in each group.
+pub(crate) fn all(db: &Connection) -> Result<Vec<(GroupId, Did, Swept)>, Error> {
+    let sql = "SELECT grp, member, swept_after, swept_epoch, swept_seq FROM memberships
+               WHERE swept_after NOT NULL";
+    rows(db, sql, [], |row| {
+        let (after, epoch, seq) = (row.get(2)?, row.get(3)?, row.get(4)?);
+        let swept = Swept {
+            after,
+            through: Place { epoch, seq },
+        };
+        Ok((GroupId(row.get(0)?), did(row, "member")?, swept))
+    })
+}
+
+/// Remembers a sweep.
+pub(crate) fn put(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+    swept: Swept,
+) -> Result<(), Error> {
+    let sql = "UPDATE memberships SET swept_after = ?, swept_epoch = ?, swept_seq = ?
+               WHERE grp = ? AND member = ?";
+    let (after, Place { epoch, seq }) = (swept.after, swept.through);
+    execute(db, sql, (after, epoch, seq, group.0, member.as_str())).map(drop)
+}
+
+/// The number of a member's oldest saved post that has a record here, or 0 if that is not known
+/// because only a revision of it is here.
+pub(crate) fn oldest_post(
+    db: &Connection,
+    group: GroupId,
+    owner: &Did,
+) -> Result<Option<Seq>, Error> {
+    let sql =
+        "SELECT min(iif(id IS NULL, 0, seq)) FROM records LEFT JOIN edits ON id = records.post
+               WHERE owner = ? AND records.grp = ?";
+    Ok(db.query_row(sql, (owner.as_str(), group.0), |row| row.get(0))?)
+}
