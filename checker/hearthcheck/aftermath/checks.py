@@ -39,7 +39,7 @@ def check_verdicts(facts: Facts) -> Iterator[str]:
         return any(
             (needed not in held and needed not in facts.final)
             or awaits_absent(needed, passed | {needed})
-            for needed in facts.needs(facts.edits[id])
+            for needed in (*facts.needs(facts.edits[id]), *own_joins(facts, facts.edits[id]))
             if needed not in early and needed not in passed
         )
 
@@ -56,6 +56,17 @@ def check_verdicts(facts: Facts) -> Iterator[str]:
         for edit in facts.record.edits.values():
             if edit.device == device and edit.id not in listed:
                 yield f"{device}'s outbox has dropped {facts.describe(edit)}"
+
+
+def own_joins(facts: Facts, edit: Edit) -> list[str]:
+    """An edit may wait for the verdict on a join that its author made before it."""
+    return [
+        join.id
+        for join in facts.edits.values()
+        if (join.action, join.group, join.member) == ("join", edit.group, edit.member)
+        and join.made < edit.made
+        and edit.action not in ("join", "retract", "revoke_key")
+    ]
 
 
 def check_agreement(facts: Facts) -> Iterator[str]:

@@ -281,6 +281,9 @@ class Play:
             group.channels.append(channel.id)
 
     async def close_channel(self, group: Group) -> None:
+        if not group.channels[1:]:
+            await self.open_channel(group)
+            await self.post(group)
         if group.channels[1:]:
             id = self.random.choice(group.channels[1:])
             home, fields = self.moderator(group), {"channel": id}

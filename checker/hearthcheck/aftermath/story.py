@@ -16,7 +16,7 @@ from .checks import LOST_WAIT_S, PROMPT_S, check_outboxes, check_views
 from .devices import UNANSWERED, Home
 from .facts import Facts
 from .host import Host
-from .play import EMOJI, INVITE_S, SHORT_INVITE_S, Play
+from .play import EMOJI, INVITE_S, SHORT_INVITE_S, Group, Play
 from .record import Disaster, Ending, Record
 
 STEP_S = 0.15
@@ -65,6 +65,8 @@ class Story:
         self.play = Play(record, Random(random.random()), self.people)
         self._backup = cluster.folder / "host.backup"
         self._acts: set[asyncio.Task[None]] = set()
+        self._brief_invites: list[tuple[Group, str]] = []
+        """Someone tries each just after a disaster, to be first in line if it starts again."""
         self._taken: set[Home] = set()
         """The devices that are in the midst of an episode."""
 
@@ -227,6 +229,7 @@ class Story:
         group = self.play.groups[1]
         if invite := await self.play.make_invite(group, self.play.owner(group), SHORT_INVITE_S):
             await self.play.join(group, invite=invite.id)
+            self._brief_invites.append((group, invite.id))
         await self.play.oust(group)
 
     async def _go(self) -> None:
@@ -318,6 +321,8 @@ class Story:
         stays = [it for it in self.people if it.member in self.absent]
         stays = [it for it in stays if it in self.first or not everyone or random.random() < 0.5]
         away = [it for it in self.people if not it.online and it not in stays]
+        for group, invite in self._brief_invites:
+            self._begin(self.play.join(group, invite=invite))
         for home in random.sample(away, len(away) if everyone else len(away) // 2):
             for _ in range(2):
                 self._begin(self.play.act())
