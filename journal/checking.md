@@ -135,6 +135,33 @@ Two sharper runs test the last two fixes. A seed does not fix the timing, so the
 The checker's own faults were [dropped runs](separate-machines.md#the-outside-checker-on-separate-machines), and proxies that shared a thread with the
 clients. On a busy machine their retries slowed the nodes' links to seconds, so that a cluster never recovered.
 
+## The aftermath of a disaster
+
+The outside checker's `--disaster` sends every lost edit again itself, in the order of writing, so it could not see what goes wrong when real
+personal servers return in any order. `checker/run.sh aftermath` was written for that, from the promises and the manual, before the remedy existed.
+
+**What is the truth?** The final log cannot say what should have happened, and a model of the rules would have had to guess the remedy. So the test
+reads each epoch's log while it lasts, and orders all edits by their first admission. It then asks only that the end agrees with that order
+wherever a member who returned was told `saved`. It compares states and not entries, so a remedy may add kinds of entry.
+
+**Release 0.1.0 fails 20 of the seeds 1 to 20.** That is a debug build, six seeds at a time, on 32 cores that were busy with builds.
+
+| Check | Seeds that fail | How |
+|---|---|---|
+| `kept` | 19 | Saved posts, joins and moderation are now rejected, as `banned` or `not_member` for example. |
+| `readers` | 14 | Strangers, former members and revoked devices read private posts, through their servers, calls and feeds. |
+| `undone` | 13 | Among 36 edits that were undone are 7 removals, 5 bans or unbans, 3 changes of profile and a retraction. |
+| `verdicts` | 7 | Edits wait behind unrelated ones, or for good for an absent member's post, invite or founding. |
+| `agreement` | 1 | A post that was rejected as `read_only` is saved after the disaster, while the outbox still says rejected. |
+| `invites`, `lengths`, `views` | 0 | Only bent records have failed these. In 0.1.0 an invite names its end, so it cannot start again. Views are not read once an outbox is wrong. |
+
+The seeds took 20 to 56 seconds, except two that waited out an absent member in 105.
+
+**A control for false alarms.** With the backup or the image moved to the last moment, so that next to nothing is lost, 0.1.0 held 23 of 24 seeds, and a
+later build held 18 of 18. The one failure was real, and needed no loss. A new device had taken the old one's retraction while that was still
+pending, and then revoked the old device. It marked the retraction `refused` for good, though the host had saved it. The control cannot show
+that the excuses are wide enough when much is lost; only a product that passes can.
+
 ## Wrong guesses
 
 - That all 48 stories could run at once. The load average reached 500, and 15 failed because links between

@@ -51,7 +51,6 @@ def summary(record: Record) -> str:
 
 def run_seed(seed: int, hearth: Path, keep: bool) -> tuple[list[str], str]:
     """Gives the checks that failed, and what to print."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix=f"hearthcheck-aftermath-{seed}-"))
     layout = "%(created).3f %(message)s"
     logging.basicConfig(
@@ -76,6 +75,7 @@ def run_seed(seed: int, hearth: Path, keep: bool) -> tuple[list[str], str]:
 
 
 def run_seeds(seeds: range, jobs: int, hearth: Path, keep: bool) -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     failed: list[int] = []
     checks: Counter[str] = Counter()
     pool = ProcessPoolExecutor(jobs)
