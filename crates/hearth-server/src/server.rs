@@ -113,7 +113,7 @@ impl Running {
         let lookout = Lookout::start(&node);
         crate::signing::start(&node);
         crate::orders::start(&node);
-        crate::backup::serve_snapshots(&node);
+        let backup_lag = crate::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);
         let reads = Reads::new(
@@ -127,6 +127,7 @@ impl Running {
             node: node.clone(),
             admission: admission.clone(),
             steward,
+            backup_lag,
             feeds: reads.feeds.clone(),
             places: listener.places.clone(),
             pulse: page::Pulse::start(&node),

@@ -36,6 +36,11 @@ impl Extent {
         self.checksum = hasher.finalize();
         self.size_bytes += bytes.len() as u64;
     }
+
+    /// Whether this is `whole`, or is short enough to be its start.
+    pub(crate) fn may_grow_into(self, whole: Self) -> bool {
+        self.size_bytes < whole.size_bytes || self == whole
+    }
 }
 
 /// An open file of blocks. Clones share it.
@@ -51,8 +56,16 @@ impl BlockFile {
         Ok(Self(disk.open(name).map_err(damage_if_missing)?.into()))
     }
 
+    pub(crate) fn of(file: Box<dyn File>) -> Self {
+        Self(file.into())
+    }
+
     pub(crate) fn size_bytes(&self) -> io::Result<u64> {
         self.0.size_bytes()
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.0.sync()
     }
 
     /// The block that lies at `place`.
@@ -80,9 +93,9 @@ impl BlockFile {
         }
     }
 
-    /// Cuts the file, durably, to `limit_bytes` or to a little before its first bad block. `known`
-    /// is a start that need not be read again.
-    pub(crate) fn salvage(&self, mut known: Extent, limit_bytes: u64) -> Result<Extent, Error> {
+    /// The file up to `limit_bytes`, or to a little before its first bad block. `known` is a start
+    /// that need not be read again.
+    pub(crate) fn sound_start(&self, mut known: Extent, limit_bytes: u64) -> Result<Extent, Error> {
         let end = self.size_bytes()?.min(limit_bytes);
         while known.size_bytes < end {
             match self.read_span(known.size_bytes..end, BUFFER_BYTES as u64) {
@@ -91,9 +104,15 @@ impl BlockFile {
                 Err(error) => return Err(error),
             }
         }
-        self.0.truncate(known.size_bytes)?;
-        self.0.sync()?;
         Ok(known)
+    }
+
+    /// Cuts the file, durably, to its [sound start](Self::sound_start).
+    pub(crate) fn salvage(&self, known: Extent, limit_bytes: u64) -> Result<Extent, Error> {
+        let sound = self.sound_start(known, limit_bytes)?;
+        self.0.truncate(sound.size_bytes)?;
+        self.0.sync()?;
+        Ok(sound)
     }
 
     /// Goes on writing after `start`. One thread at a time may write.

@@ -79,6 +79,7 @@ pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json
     let order = xrpc::input(body).await?;
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
     orders::spread(&admin.node, ordered.map_err(|_| no_majority())??).await;
+    admin.backup_lag.until_orders_are_stored(&admin.node).await;
     tracing::info!(?order, "the operator gave an order");
     Ok(Json(json!({})))
 }

@@ -1,6 +1,6 @@
 //! A blocking client of a node's admin port.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ use crate::{Config, credentials};
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
 /// How long a node may take to begin its reply.
 const REPLY_WAIT: Duration = Duration::from_secs(90);
+/// How long a whole answer to a backup that follows the cluster may take.
+const FOLLOW_WAIT: Duration = Duration::from_secs(15);
 
 /// Which node a command asks, and with what token.
 #[derive(Clone, Debug, Default, Args)]
@@ -94,6 +96,7 @@ impl AdminClient {
         let config = ureq::Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
+            .max_idle_connections_per_host(10)
             .http_status_as_error(false)
             .timeout_connect(Some(CONNECT_WAIT))
             .timeout_recv_response(Some(REPLY_WAIT))
@@ -118,10 +121,31 @@ impl AdminClient {
 
     /// Sends `input` to `path` as JSON.
     pub fn post<T: DeserializeOwned>(&self, path: &str, input: &impl Serialize) -> Result<T> {
+        self.json(self.send(path, serde_json::to_vec(input)?, None)?)
+    }
+
+    /// The same for a backup that follows the cluster, whose answers are binary and come soon.
+    pub(crate) fn ask<T: DeserializeOwned>(&self, path: &str, input: &impl Serialize) -> Result<T> {
+        let mut body = self.send(path, serde_json::to_vec(input)?, Some(FOLLOW_WAIT))?;
+        let (mut bytes, unread) = (Vec::new(), || self.unread());
+        body.read_to_end(&mut bytes).with_context(unread)?;
+        postcard::from_bytes(&bytes).with_context(unread)
+    }
+
+    pub(crate) fn url(&self) -> &str {
+        &self.url
+    }
+
+    fn send(
+        &self,
+        path: &str,
+        input: Vec<u8>,
+        wait: Option<Duration>,
+    ) -> Result<impl BufRead + use<>> {
         let request = self.agent.post(format!("{}{path}", self.url));
         let request = request.header("authorization", &self.authorization);
-        let input = serde_json::to_vec(input)?;
-        self.json(self.reply(request.content_type("application/json").send(input))?)
+        let request = request.config().timeout_global(wait).build();
+        self.reply(request.content_type("application/json").send(input))
     }
 
     /// The answer to `path`, as it arrives.
@@ -150,7 +174,10 @@ impl AdminClient {
     }
 
     fn json<T: DeserializeOwned>(&self, body: impl BufRead) -> Result<T> {
-        let unread = || format!("cannot read the answer from {}", self.url);
-        serde_json::from_reader(body).with_context(unread)
+        serde_json::from_reader(body).with_context(|| self.unread())
+    }
+
+    fn unread(&self) -> String {
+        format!("cannot read the answer from {}", self.url)
     }
 }

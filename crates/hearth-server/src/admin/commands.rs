@@ -34,6 +34,8 @@ pub(crate) enum Command {
         #[command(flatten)]
         node: AdminArgs,
     },
+    /// Keeps a backup in a folder, seconds behind the cluster, until it is stopped.
+    Follow(backup::FollowArgs),
     /// Writes a new cluster, as `init` does, that goes on from a backup in a new epoch.
     Restore(Box<RestoreArgs>),
     /// Goes on in a new epoch from the replicas that are left, after a majority's disks are lost.
@@ -82,7 +84,7 @@ pub(crate) struct GroupArgs {
 #[derive(Debug, Args)]
 #[command(mut_arg("shards", |shards| shards.hide(true).conflicts_with("file")))]
 pub(crate) struct RestoreArgs {
-    /// The file that `hearth cluster backup` wrote.
+    /// The file that `hearth cluster backup` wrote, or the folder that `hearth cluster follow` keeps.
     file: PathBuf,
     /// The old cluster's host.key, in its authority/ folder. The orders beside it are kept in force.
     #[arg(long, value_name = "FILE")]
@@ -103,6 +105,7 @@ impl Command {
                 Ok(())
             }
             Self::Backup { file, node } => back_up(&node.client()?, &file),
+            Self::Follow(args) => args.run(),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
                 backup::restore(&args.file, &args.host_key, &args.record, layout, folder)
                     .with_context(|| format!("cannot restore {}", args.file.display()))

@@ -87,6 +87,11 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    if let Some(lag) = admin.backup_lag.get() {
+        let help = "How old a restore from the backup that follows the cluster would be";
+        let lag = ConstGauge::new(lag.as_secs_f64());
+        registry.register("backup_lag_seconds", help, lag);
+    }
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }

@@ -26,6 +26,7 @@ use crate::Config;
 use crate::admission::Admission;
 use crate::api::xrpc::Failure;
 use crate::api::{Listener, Places};
+use crate::backup;
 use crate::cluster::{self, Steward};
 use crate::feed::Feeds;
 use crate::node::Node;
@@ -36,6 +37,7 @@ pub(crate) struct Admin {
     pub(crate) node: Arc<Node>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) steward: Arc<Steward>,
+    pub(crate) backup_lag: Arc<backup::Lag>,
     pub(crate) feeds: Arc<Feeds>,
     /// The clients' connections.
     pub(crate) places: Arc<Places>,
@@ -63,6 +65,8 @@ impl AdminListener {
             .merge(cluster::admin::actions())
             .route("/epoch", post(actions::epoch))
             .route("/backup", get(actions::backup))
+            .route("/backup/look", post(backup::look::look))
+            .route("/backup/chunk", post(backup::look::chunk))
             .route("/signing-key", post(actions::signing_key))
             .route("/ids/{short}", get(short_id::expand))
             .route("/orders", post(actions::order))

@@ -17,6 +17,7 @@ pub(super) async fn status(
         node,
         admission,
         places,
+        backup_lag,
         ..
     }): State<Admin>,
 ) -> Json<Value> {
@@ -38,6 +39,7 @@ pub(super) async fn status(
         "serial": node.signing_key().warrant().serial,
         "leastSerial": catalog.least_serial(),
         "revokedRelays": catalog.orders().revoked,
+        "backupLagSeconds": backup_lag.get().map(|lag| lag.as_secs_f64()),
         "linked": node.peers().linked(),
         "groups": catalog.groups().len(),
         "shards": shards.collect::<Value>(),

@@ -13,6 +13,7 @@ use hearth_replica::ShardId;
 use hearth_replica::catalog::{Heritage, OrderBook};
 use serde::{Deserialize, Serialize};
 
+use super::folder::Index;
 use crate::files;
 use crate::format::{self, FORMAT};
 
@@ -38,6 +39,8 @@ pub(super) enum Record {
     Failed(String),
     /// The operator's orders, just before the end. Format 1 has none.
     Orders(OrderBook),
+    /// The only one in the index of a backup's folder.
+    Index(Index),
 }
 
 /// Encodes records, in their order.

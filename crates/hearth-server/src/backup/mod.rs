@@ -2,13 +2,22 @@
 //!
 //! A backup is one snapshot of each shard, as a lagging replica would be sent, and then the
 //! catalog. No snapshot holds a body. Groups are independent, so the shards need no common moment.
+//! It is either [taken](take) once, as a file, or kept in a folder that [follows](follow) the cluster.
 
+mod copy;
 mod file;
+mod folder;
+mod follow;
+mod lag;
+pub(crate) mod look;
 mod restore;
 mod source;
 mod take;
+mod track;
 
 pub(crate) use self::file::{Summary, save};
+pub(crate) use self::follow::FollowArgs;
+pub(crate) use self::lag::Lag;
 pub(crate) use self::restore::{Restored, restore};
-pub(crate) use self::source::serve_snapshots;
+pub(crate) use self::source::serve;
 pub(crate) use self::take::take;

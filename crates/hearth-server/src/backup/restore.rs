@@ -6,14 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, ErrorKind};
+use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::{Heritage, OrderBook};
 use hearth_replica::consensus::Consensus;
-use hearth_store::disk::Disk;
+use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::state::{Import, Store};
 use serde::{Deserialize, Serialize};
 
@@ -75,12 +75,19 @@ pub(crate) fn restore(
     mut layout: Layout,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
-    let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
+    let (mut next, as_of): (Box<dyn FnMut() -> Result<Record>>, _) = if backup.is_dir() {
+        crate::cli::raise_descriptor_limit();
+        let (next, as_of) = super::folder::Folder(backup.into()).records()?;
+        (Box::new(next), Some(as_of))
+    } else {
+        let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
+        (Box::new(move || reader.next()), None)
+    };
     let Record::Start {
         host,
         serial,
         shards,
-    } = reader.next()?
+    } = next()?
     else {
         bail!(DAMAGED);
     };
@@ -94,7 +101,7 @@ pub(crate) fn restore(
     let old_authority = files::folder_of(host_key)?;
     let mut orders = record.read(host, Some(&old_authority))?;
     ensure_empty(folder)?;
-    fs::create_dir_all(folder)?;
+    RealDisk::new(folder)?;
     let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
     layout.shards = shards;
     let paths = layout.write(draft.path())?;
@@ -109,7 +116,7 @@ pub(crate) fn restore(
 
     let data = Folder::lock(&configs[0].data)?;
     let (store, _) = Store::open(data.disk.folder("state")?)?;
-    let restored = import(&mut reader, &store, &mut orders)?;
+    let restored = import(next, &store, &mut orders)?;
     for holder in holders.chain([authority]) {
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
@@ -129,17 +136,20 @@ pub(crate) fn restore(
     paths
         .iter_mut()
         .for_each(|path| *path = folder.join(&*path));
+    if let Some(as_of) = as_of.map(humantime::format_rfc3339_seconds) {
+        println!("The backup holds every edit that was saved before {as_of}.");
+    }
     Ok(paths)
 }
 
 fn import(
-    reader: &mut Reader<impl BufRead>,
+    mut next: impl FnMut() -> Result<Record>,
     store: &Store,
     orders: &mut OrderBook,
 ) -> Result<Restored> {
     let (mut indexes, mut current) = (BTreeMap::new(), None::<(ShardId, u64, Import)>);
     loop {
-        match (reader.next()?, current.take()) {
+        match (next()?, current.take()) {
             (Record::Shard(shard, index), unfinished) => {
                 unfinished.map_or(Ok(()), |(.., import)| import.abandon())?;
                 current = Some((shard, index, Import::new(store, shard)));

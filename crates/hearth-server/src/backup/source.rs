@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use futures_util::future::join_all;
 use hearth_core::Blob;
 use hearth_replica::ShardId;
 use hearth_store::state::Export;
@@ -12,9 +13,12 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::Lag;
 use crate::node::{Node, Request};
 
-const CHUNK_BYTES: usize = 1 << 20;
+pub(super) const CHUNK_BYTES: usize = 1 << 20;
+/// How long a backup that follows the cluster waits for a majority's word.
+pub(super) const CONFIRM_WAIT: Duration = Duration::from_secs(2);
 /// Two periods between checkpoints, and less than a request waits for its reply.
 const FLUSH_WAIT: Duration = Duration::from_secs(9);
 /// A snapshot that nobody asks after is dropped after one to two times this long.
@@ -29,6 +33,25 @@ impl Request for Settle {
     type Reply = Option<u64>;
 }
 
+/// Asks how far a node's replicas of these shards have come. It answers for those that a majority
+/// confirms.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Heads(pub(super) Vec<ShardId>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub(super) shard: ShardId,
+    /// A checkpoint at this index holds all that was committed before the request.
+    pub(super) committed: u64,
+    /// The replica's last checkpoint.
+    pub(super) flushed: u64,
+}
+
+impl Request for Heads {
+    const NAME: &str = "heads for a backup";
+    type Reply = Vec<Head>;
+}
+
 /// Asks for the next chunk of a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Next {
@@ -36,6 +59,8 @@ pub(super) struct Next {
     pub(super) name: u32,
     /// The shard to begin it of, in the first request.
     pub(super) begin: Option<ShardId>,
+    /// Where the chunk starts, if that is not where the last one ended.
+    pub(super) position: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,7 +79,10 @@ impl Request for Next {
 type Exports = Mutex<HashMap<u32, (Export, Instant)>>;
 
 /// Has this node answer those that take a backup. It must be called inside the server's runtime.
-pub(crate) fn serve_snapshots(node: &Arc<Node>) {
+pub(crate) fn serve(node: &Arc<Node>) -> Arc<Lag> {
+    let this = node.clone();
+    node.peers()
+        .on_request(move |_, Heads(shards)| heads(this.clone(), shards));
     let this = node.clone();
     node.peers()
         .on_request(move |_, Settle(shard)| settle(this.clone(), shard));
@@ -74,6 +102,25 @@ pub(crate) fn serve_snapshots(node: &Arc<Node>) {
             exports.lock().retain(|_, (_, used)| used.elapsed() < IDLE);
         }
     });
+    Lag::start(node)
+}
+
+async fn heads(node: Arc<Node>, shards: Vec<ShardId>) -> Vec<Head> {
+    let confirm = async |shard| {
+        let confirmed = timeout(CONFIRM_WAIT, node.confirm(shard)).await;
+        confirmed.ok()?.ok().map(|()| shard)
+    };
+    let confirmed = join_all(shards.into_iter().map(confirm)).await;
+    let replicas = node.status().await.replicas;
+    let head = |shard| {
+        let replica = replicas.get(&shard)?;
+        Some(Head {
+            shard,
+            committed: replica.task_index,
+            flushed: replica.flushed_index,
+        })
+    };
+    confirmed.into_iter().flatten().filter_map(head).collect()
 }
 
 async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
@@ -88,15 +135,16 @@ async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
     timeout(FLUSH_WAIT, settled).await.ok()?
 }
 
-fn piece(node: &Node, exports: &Exports, Next { name, begin }: Next) -> Option<Piece> {
-    let (position, mut export) = match begin {
+fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
+    let name = next.name;
+    let (position, mut export) = match next.begin {
         Some(shard) => (0, node.machine().snapshot(shard)),
         None => {
             let (export, _) = exports.lock().remove(&name)?;
             (export.position(), export)
         }
     };
-    let chunk = export.chunk(position, CHUNK_BYTES);
+    let chunk = export.chunk(next.position.unwrap_or(position), CHUNK_BYTES);
     let chunk = chunk.inspect_err(|error| tracing::warn!(%error, "cannot read for a backup"));
     let ((bytes, last), index) = (chunk.ok()?, export.index());
     if !last {

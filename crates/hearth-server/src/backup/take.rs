@@ -85,7 +85,12 @@ impl Taking<'_> {
     async fn copy(&mut self, shard: ShardId, from: NodeId, least_index: u64) -> Result<bool> {
         let (name, mut begin) = (rand::random(), Some(shard));
         loop {
-            let piece = self.node.peers().ask(from, &Next { name, begin }).await;
+            let next = Next {
+                name,
+                begin,
+                position: None,
+            };
+            let piece = self.node.peers().ask(from, &next).await;
             let Some(piece) = piece.ok().flatten().filter(|it| it.index >= least_index) else {
                 return Ok(false);
             };
@@ -117,7 +122,7 @@ async fn current_catalog(node: &Node) -> Result<Arc<Catalog>> {
     bail!("the catalog has no majority; bring nodes back, and try again")
 }
 
-fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
+pub(super) fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
     let shards = catalog.placements().keys().copied();
     shards.filter(|shard| *shard != ShardId::CATALOG).collect()
 }

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use hearth_core::PublicKey;
+use hearth_core::{Hash, PublicKey};
 use hearth_replica::catalog::{Given, OrderBook};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,11 @@ pub(crate) fn add(path: &Path, host: PublicKey, book: &OrderBook) -> Result<()> 
 pub(crate) fn save(path: &Path, host: PublicKey, book: OrderBook) -> Result<()> {
     let text = serde_json::to_vec(&Addressed::new(host, book))?;
     files::write_private(path, &text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// It is the same for two books only if they hold the same orders.
+pub(crate) fn digest(book: &OrderBook) -> Hash {
+    Hash::of(&[&postcard::to_stdvec(book).expect("plain data")])
 }
 
 /// Cuts orders into messages.

@@ -12,6 +12,7 @@ mod duties;
 mod erasure;
 mod false_peers;
 mod finding;
+mod following;
 mod formats;
 mod harness;
 mod host_keys;

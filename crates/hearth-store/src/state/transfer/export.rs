@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT};
+use crate::file::BlockFile;
 use crate::layers::Rows;
 use crate::state::{Head, Shard};
 use crate::{Error, codec};
@@ -62,23 +63,33 @@ impl Export {
         let layers = layers.map(|layer| (Some(layer.span), layer.extent, &layer.file));
         let log = (None, self.head.log, self.shard.space.log()?);
         let files = std::iter::once(log).chain(layers);
-        let Some(mut start) = position.checked_sub(1) else {
-            let listed = files.map(|(span, whole, _)| Listed { span, whole });
-            return Ok((LIST, codec::encode(&Vec::from_iter(listed))));
-        };
-        for (_, whole, file) in files {
-            if start < whole.size_bytes {
-                return match file.read_span(start..whole.size_bytes, limit_bytes as u64) {
-                    Ok(blocks) => Ok((BLOCKS, blocks)),
-                    // The fault may be the receiver's. If not, it is met again from the start.
-                    Err(Error::Damaged(_)) if start > 0 && position != self.next => {
-                        Ok((MISFIT, Vec::new()))
-                    }
-                    Err(error) => Err(error),
-                };
-            }
-            start -= whole.size_bytes;
-        }
-        Ok((END, Vec::new()))
+        let files = files.map(|(span, whole, file)| (Listed { span, whole }, file));
+        read(files, position, position == self.next, limit_bytes)
     }
+}
+
+/// The kind and the payload of the chunk at `position` of a snapshot of `files`. `is_sure` says
+/// that a block is known to start there.
+pub(super) fn read<'a>(
+    files: impl Iterator<Item = (Listed, &'a BlockFile)>,
+    position: u64,
+    is_sure: bool,
+    limit_bytes: usize,
+) -> Result<(u8, Vec<u8>), Error> {
+    let Some(mut start) = position.checked_sub(1) else {
+        let listed = files.map(|(listed, _)| listed);
+        return Ok((LIST, codec::encode(&Vec::from_iter(listed))));
+    };
+    for (Listed { whole, .. }, file) in files {
+        if start < whole.size_bytes {
+            return match file.read_span(start..whole.size_bytes, limit_bytes as u64) {
+                Ok(blocks) => Ok((BLOCKS, blocks)),
+                // The fault may be the receiver's. If not, it is met again from the start.
+                Err(Error::Damaged(_)) if start > 0 && !is_sure => Ok((MISFIT, Vec::new())),
+                Err(error) => Err(error),
+            };
+        }
+        start -= whole.size_bytes;
+    }
+    Ok((END, Vec::new()))
 }

@@ -21,12 +21,12 @@ pub struct Import {
     index: Option<u64>,
 }
 
-struct Part {
-    listed: Listed,
-    name: String,
-    file: BlockFile,
+pub(super) struct Part {
+    pub(super) listed: Listed,
+    pub(super) name: String,
+    pub(super) file: BlockFile,
     /// How much of it is here, and synced.
-    held: Extent,
+    pub(super) held: Extent,
 }
 
 impl Import {
@@ -51,9 +51,9 @@ impl Import {
     /// for next. [`Error::Damaged`] is a fault of the chunk's, and any error ends the transfer.
     pub fn take(&mut self, index: u64, chunk: &[u8]) -> Result<u64, Error> {
         let is_under_way = self.index.take() == Some(index);
-        let (chunk, (position, wanted)) = (Chunk::decode(chunk)?, self.wanted());
+        let (chunk, (position, place)) = (Chunk::decode(chunk)?, wanted(&self.parts));
         let is_next = is_under_way && chunk.position == position;
-        match (chunk.kind, wanted) {
+        match (chunk.kind, place) {
             _ if chunk.index != index => return Err(REFUSED),
             (LIST, _) => self.begin(codec::decode(chunk.payload)?)?,
             (BLOCKS, Some(place)) if is_next => self.parts[place].extend(chunk.payload)?,
@@ -61,12 +61,12 @@ impl Import {
             _ => return Err(REFUSED),
         }
         self.index = Some(index);
-        Ok(self.wanted().0)
+        Ok(wanted(&self.parts).0)
     }
 
     /// Takes the last chunk, which is refused unless every part is whole.
     pub fn end(&mut self, index: u64, chunk: &[u8]) -> Result<(), Error> {
-        let is_whole = self.index.take() == Some(index) && self.wanted().1.is_none();
+        let is_whole = self.index.take() == Some(index) && wanted(&self.parts).1.is_none();
         let chunk = Chunk::decode(chunk)?;
         let is_end = (chunk.kind, chunk.index) == (END, index);
         (is_whole && is_end).then_some(()).ok_or(REFUSED)
@@ -111,18 +111,6 @@ impl Import {
         self.remove_unlisted()
     }
 
-    /// The first position that is lacking, and the place of its part.
-    fn wanted(&self) -> (u64, Option<usize>) {
-        let mut position = 1;
-        for (place, part) in self.parts.iter().enumerate() {
-            position += part.held.size_bytes;
-            if part.held != part.listed.whole {
-                return (position, Some(place));
-            }
-        }
-        (position, None)
-    }
-
     fn begin(&mut self, list: Vec<Listed>) -> Result<(), Error> {
         let (disk, earlier) = (&*self.disk, std::mem::take(&mut self.parts));
         for listed in list {
@@ -163,19 +151,36 @@ impl Import {
     }
 }
 
+/// The first position that `parts` lack, and the place of its part.
+pub(super) fn wanted(parts: &[Part]) -> (u64, Option<usize>) {
+    let mut position = 1;
+    for (place, part) in parts.iter().enumerate() {
+        position += part.held.size_bytes;
+        if part.held != part.listed.whole {
+            return (position, Some(place));
+        }
+    }
+    (position, None)
+}
+
 impl Part {
     fn extend(&mut self, blocks: &[u8]) -> Result<(), Error> {
-        let (mut out, whole) = (self.file.append(self.held), self.listed.whole);
+        match self.append(blocks)? {
+            true => Ok(()),
+            false => self.start_again(),
+        }
+    }
+
+    /// Adds blocks, durably, and says whether it may still become the sender's file.
+    pub(super) fn append(&mut self, blocks: &[u8]) -> io::Result<bool> {
+        let mut out = self.file.append(self.held);
         out.push_span(blocks)?;
         self.held = out.sync()?;
-        if blocks.is_empty() || self.held.size_bytes >= whole.size_bytes && self.held != whole {
-            return self.start_again();
-        }
-        Ok(())
+        Ok(!blocks.is_empty() && self.held.may_grow_into(self.listed.whole))
     }
 
     /// Drops what it holds, which is not the sender's, and so ends the transfer.
-    fn start_again<T>(&mut self) -> Result<T, Error> {
+    pub(super) fn start_again<T>(&mut self) -> Result<T, Error> {
         self.held = Extent::default();
         self.file.salvage(self.held, 0)?;
         Err(REFUSED)

@@ -8,12 +8,14 @@
 
 mod export;
 mod import;
+mod mirror;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::export::Export;
 pub use self::import::Import;
+pub use self::mirror::{Mirror, Mirrored, Reading};
 use crate::Error;
 use crate::codec::{Put, Take};
 use crate::file::Extent;
@@ -34,7 +36,7 @@ const MISFIT: u8 = 2;
 const END: u8 = 3;
 
 /// One of a snapshot's files. The log comes first, and has no span.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Listed {
     span: Option<Span>,
     whole: Extent,

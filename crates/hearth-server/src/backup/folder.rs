@@ -1,0 +1,203 @@
+//! The folder of a backup that follows the cluster.
+//!
+//! | Name | Holds |
+//! |---|---|
+//! | `index` | The cluster, and which files make up the backup. It is replaced in one step. |
+//! | `catalog-EPOCH` | Each group's shard. It is written before an index that needs it. |
+//! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
+//! | `orders.json` | The operator's [orders](crate::orders) |
+//!
+//! What the index names is synced before it, and is removed only after another has replaced it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, BufReader, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail, ensure};
+use hearth_core::{Blob, PublicKey};
+use hearth_replica::catalog::Heritage;
+use hearth_replica::{NodeId, ShardId};
+use hearth_store::disk::{self, Disk, RealDisk};
+use hearth_store::state::{Mirrored, Reading};
+use serde::{Deserialize, Serialize};
+
+use super::file::{DAMAGED, Reader, Record, Writer};
+use super::source::CHUNK_BYTES;
+use crate::files;
+use crate::orders::book;
+
+const INDEX: &str = "index";
+const CATALOG: &str = "catalog-";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Index {
+    pub(super) host: PublicKey,
+    /// It is missing until the first copy of every shard is whole.
+    pub(super) whole: Option<Whole>,
+}
+
+/// A backup that can be restored. All of it is from one epoch.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Whole {
+    pub(super) epoch: u64,
+    pub(super) serial: u32,
+    pub(super) shards: u16,
+    /// It holds all that was saved before this, by the clock of its own machine.
+    pub(super) as_of: SystemTime,
+    /// Each shard that has any state.
+    pub(super) copies: BTreeMap<ShardId, Mirrored>,
+    /// The replicas that they came from.
+    pub(super) sources: BTreeMap<ShardId, NodeId>,
+}
+
+/// The folder, which any number of processes may read while one writes.
+#[derive(Clone)]
+pub(super) struct Folder(pub(super) PathBuf);
+
+impl Folder {
+    /// Makes the folder if it is missing, and locks it for as long as the file is open.
+    pub(super) fn lock(&self) -> Result<File> {
+        let (is_new, disk) = (!self.0.exists(), RealDisk::new(&self.0)?);
+        if is_new {
+            fs::set_permissions(&self.0, Permissions::from_mode(0o700))?;
+        }
+        let lock = File::open(&self.0)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another process is using it"),
+            locked => locked?,
+        }
+        let is_draft = |name: &str| name.starts_with(files::DRAFT);
+        let is_foreign = |item: io::Result<fs::DirEntry>| {
+            let name = item.map(|it| it.file_name()).unwrap_or_default();
+            name != "lost+found" && !name.to_str().is_some_and(is_draft)
+        };
+        ensure!(
+            self.index()?.is_some() || !fs::read_dir(&self.0)?.any(is_foreign),
+            "it is not empty, and is not a backup's folder; name another"
+        );
+        files::close(&self.0)?;
+        for name in disk.list()?.iter().filter(|name| is_draft(name)) {
+            disk.remove(name)?;
+        }
+        // An earlier run may have replaced the index, and been killed before its sync.
+        disk.sync()?;
+        Ok(lock)
+    }
+
+    pub(super) fn index(&self) -> Result<Option<Index>> {
+        match self.read(INDEX)? {
+            Some(Record::Index(index)) => Ok(Some(index)),
+            Some(_) => bail!(DAMAGED),
+            None => Ok(None),
+        }
+    }
+
+    pub(super) fn write_index(&self, index: &Index) -> Result<()> {
+        self.write(INDEX, &Record::Index(index.clone()))
+    }
+
+    pub(super) fn catalog(&self, epoch: u64) -> Result<Heritage> {
+        match self.read(&format!("{CATALOG}{epoch}"))? {
+            Some(Record::End(heritage)) => Ok(heritage),
+            _ => bail!("{DAMAGED}: its catalog is missing"),
+        }
+    }
+
+    pub(super) fn write_catalog(&self, heritage: Heritage) -> Result<()> {
+        let name = format!("{CATALOG}{}", heritage.epoch);
+        self.write(&name, &Record::End(heritage))
+    }
+
+    /// Removes the catalogs of the epochs before `epoch`.
+    pub(super) fn prune_catalogs(&self, epoch: u64) -> io::Result<()> {
+        let disk = RealDisk::new(&self.0)?;
+        let epoch_of = |name: &str| name.strip_prefix(CATALOG)?.parse::<u64>().ok();
+        let mut names = disk.list()?;
+        names.retain(|name| epoch_of(name).is_some_and(|it| it < epoch));
+        names.iter().try_for_each(|name| disk.remove(name))
+    }
+
+    pub(super) fn orders(&self) -> PathBuf {
+        self.0.join(book::FILE)
+    }
+
+    /// A shard's folder, which is made if it is missing.
+    pub(super) fn shard(&self, shard: ShardId) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(RealDisk::new(self.shard_path(shard))?))
+    }
+
+    /// Opens a copy, for reading only.
+    pub(super) fn open(&self, shard: ShardId, copy: &Mirrored) -> io::Result<Reading> {
+        let folder = self.shard_path(shard);
+        copy.open(|name| Ok(Box::new(File::open(folder.join(name))?) as Box<dyn disk::File>))
+    }
+
+    /// The backup as it is now, as the records of a backup's file, and how recent it is.
+    pub(super) fn records(&self) -> Result<(impl FnMut() -> Result<Record> + use<>, SystemTime)> {
+        let index = || self.index()?.context("it is not a backup");
+        let (host, whole, mut readings, heritage) = loop {
+            let before = index()?;
+            let whole = before.whole.clone();
+            let whole = whole.context("its first copy is not whole yet")?;
+            let open = |(shard, copy): (&ShardId, &Mirrored)| {
+                let reading = self.open(*shard, copy);
+                let reading = reading.with_context(|| format!("{DAMAGED} in shard {shard}"))?;
+                Ok((*shard, copy.index, reading))
+            };
+            let readings = whole.copies.iter().map(open).collect::<Result<Vec<_>>>();
+            match readings.and_then(|it| Ok((it, self.catalog(whole.epoch)?))) {
+                // Its follower has moved on, and removed a file before it could be opened.
+                Err(_) if index()? != before => {}
+                Err(error) => return Err(error),
+                Ok((readings, heritage)) => break (before.host, whole, readings, heritage),
+            }
+        };
+        let (serial, shards) = (whole.serial, whole.shards);
+        let mut start = Some(Record::Start {
+            host,
+            serial,
+            shards,
+        });
+        let orders = Record::Orders(book::load(&self.orders(), host)?);
+        let (mut end, mut current) = ([orders, Record::End(heritage)].into_iter(), None);
+        let next = move || {
+            if let Some(start) = start.take() {
+                return Ok(start);
+            }
+            let Some((shard, mut reading)) = current.take() else {
+                let Some((shard, index, reading)) = readings.pop() else {
+                    return end.next().context(DAMAGED);
+                };
+                current = Some((shard, reading));
+                return Ok(Record::Shard(shard, index));
+            };
+            let chunk = Reading::chunk(&mut reading, CHUNK_BYTES);
+            let (bytes, last) = chunk.with_context(|| format!("{DAMAGED} in shard {shard}"))?;
+            current = (!last).then_some((shard, reading));
+            let bytes = Blob(bytes);
+            Ok(Record::Chunk { bytes, last })
+        };
+        Ok((next, whole.as_of))
+    }
+
+    fn shard_path(&self, shard: ShardId) -> PathBuf {
+        self.0.join(format!("shard-{shard}"))
+    }
+
+    fn read(&self, name: &str) -> Result<Option<Record>> {
+        let read = |path: &Path| match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            file => Reader::new(BufReader::new(file?))?.next().map(Some),
+        };
+        read(&self.0.join(name)).with_context(|| format!("cannot read its file {name}"))
+    }
+
+    fn write(&self, name: &str, record: &Record) -> Result<()> {
+        files::write_private(&self.0.join(name), &Writer::default().encode(record))
+            .with_context(|| format!("cannot write its file {name}"))
+    }
+}

@@ -1,0 +1,140 @@
+//! A node's answers to a backup that follows the cluster.
+
+use std::collections::BTreeMap;
+
+use axum::body::Body;
+use axum::extract::State;
+use futures_util::future::join_all;
+use hearth_core::{Hash, PublicKey};
+use hearth_replica::catalog::Heritage;
+use hearth_replica::{NodeId, ShardId};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::lag::Report;
+use super::source::{CONFIRM_WAIT, Head, Heads, Next};
+use super::take::data_shards;
+use crate::admin::Admin;
+use crate::api::xrpc::{self, Failure};
+use crate::node::{Node, Request};
+use crate::orders::book;
+
+/// Asks how far the cluster has come.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Look {
+    /// The backup's cluster, once it has one. Another ignores the report.
+    pub(super) host: Option<PublicKey>,
+    pub(super) report: Report,
+    /// The epoch and the number of groups in the catalog that the backup has.
+    pub(super) catalog: Option<(u64, usize)>,
+    /// The replicas that it would like to go on with, since each has layers of its own.
+    pub(super) sources: BTreeMap<ShardId, NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sight {
+    pub(super) host: PublicKey,
+    pub(super) serial: u32,
+    /// The digest of the node's orders.
+    pub(super) orders: Hash,
+    /// It takes a majority of the catalog.
+    pub(super) cluster: Option<Cluster>,
+}
+
+/// The cluster, as majorities confirmed it after the request had come.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Cluster {
+    pub(super) epoch: u64,
+    pub(super) shards: u16,
+    /// The catalog, unless the backup has it.
+    pub(super) heritage: Option<Heritage>,
+    /// One replica of each shard that has a majority.
+    pub(super) heads: Vec<(NodeId, Head)>,
+}
+
+/// Answers a [`Look`] with a [`Sight`].
+pub(crate) async fn look(
+    State(Admin { node, .. }): State<Admin>,
+    body: Body,
+) -> Result<Vec<u8>, Failure> {
+    let look: Look = xrpc::input(body).await?;
+    if look.host == Some(node.host()) {
+        let peers = node.peers();
+        peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &look.report);
+    }
+    let cluster = cluster(&node, &look).await;
+    Ok(encode(&Sight {
+        host: node.host(),
+        serial: node.signing_key().warrant().serial,
+        orders: book::digest(&node.orders.book()),
+        cluster,
+    }))
+}
+
+async fn cluster(node: &Node, look: &Look) -> Option<Cluster> {
+    let heads = heads(node, &look.sources).await;
+    let confirmed = timeout(CONFIRM_WAIT, node.confirm(ShardId::CATALOG)).await;
+    confirmed.ok()?.ok()?;
+    let catalog = Some(node.catalog()).filter(|it| it.is_founded())?;
+    let is_news = look.catalog < Some((catalog.epoch(), catalog.groups().len()));
+    Some(Cluster {
+        epoch: catalog.epoch(),
+        shards: data_shards(&catalog).len() as u16,
+        heritage: is_news.then(|| catalog.heritage()),
+        heads,
+    })
+}
+
+/// Asks each node once about all its shards, and then the next replica of those that had no answer.
+async fn heads(node: &Node, sources: &BTreeMap<ShardId, NodeId>) -> Vec<(NodeId, Head)> {
+    let linked = node.peers().linked();
+    let candidates = |shard| {
+        let mut replicas = node.replicas(shard);
+        replicas.retain(|it| *it == node.id() || linked.contains(it));
+        replicas.shuffle(&mut rand::rng());
+        replicas.sort_by_key(|it| sources.get(&shard) == Some(it));
+        (shard, replicas)
+    };
+    let shards = data_shards(&node.catalog()).into_iter();
+    let shards = shards.filter(|shard| node.route(*shard).leader.is_some());
+    let (mut waiting, mut found) = (BTreeMap::from_iter(shards.map(candidates)), Vec::new());
+    // If a second replica cannot answer either, the shard waits for the next look.
+    for _ in 0..2 {
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        for (shard, replicas) in &mut waiting {
+            if let Some(replica) = replicas.pop() {
+                asked.entry(replica).or_default().push(*shard);
+            }
+        }
+        let ask = async |(to, shards)| (to, ask(node, to, &Heads(shards)).await);
+        for (from, heads) in join_all(asked.into_iter().map(ask)).await {
+            for head in heads.into_iter().flatten() {
+                waiting.remove(&head.shard);
+                found.push((from, head));
+            }
+        }
+    }
+    found
+}
+
+/// Asks a node for a chunk, and answers with the [`Piece`](super::source::Piece), if any.
+pub(crate) async fn chunk(
+    State(Admin { node, .. }): State<Admin>,
+    body: Body,
+) -> Result<Vec<u8>, Failure> {
+    let (from, next): (NodeId, Next) = xrpc::input(body).await?;
+    Ok(encode(&ask(&node, from, &next).await.flatten()))
+}
+
+/// It does not wait for a node that is frozen.
+async fn ask<R: Request>(node: &Node, to: NodeId, request: &R) -> Option<R::Reply> {
+    tokio::select! {
+        reply = node.peers().ask(to, request) => reply.ok(),
+        () = node.peers().until_quiet(to), if to != node.id() => None,
+    }
+}
+
+fn encode(reply: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(reply).expect("plain data")
+}
