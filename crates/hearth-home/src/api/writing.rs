@@ -228,6 +228,10 @@ pub struct Retracting {
     pub edits: Vec<EditState>,
     /// Groups that could not be searched for posts that were made on other devices.
     pub unsearched: Vec<GroupId>,
+    /// Those of them where asking again will not help: the host has no such group, the member never
+    /// joined it, or this device is revoked there.
+    #[serde(default)]
+    pub refused: Vec<GroupId>,
 }
 
 /// Waits until edits are no longer pending.

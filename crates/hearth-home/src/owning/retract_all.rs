@@ -1,13 +1,14 @@
 //! Retracting everything that a member posted.
 //!
 //! This server knows the posts that were made on it. Those from other devices, lost ones included,
-//! are found in the groups' logs. How far each log has been searched is stored once its posts'
+//! are found in the groups' logs, by the host if the member may not read them. How far each log has been searched is stored once its posts'
 //! retractions are, so a search that is cut short goes on from there.
 
 use std::collections::HashSet;
 use std::pin::pin;
 use std::time::Duration;
 
+use hearth_core::wire::ProblemCode;
 use hearth_core::{Action, GroupId, PostUri};
 use tokio::time::timeout;
 
@@ -33,15 +34,20 @@ impl Home {
         request: RetractAll,
     ) -> Result<Retracting, Error> {
         let did = member.did;
-        let groups = match request.group {
-            Some(name) => vec![self.group_named(member, &name).await?],
-            None => self
-                .link
-                .lock()
-                .memberships(&did)
-                .iter()
-                .map(|it| it.group)
-                .collect(),
+        let memberships = self.link.lock().memberships(&did);
+        let groups = match &request.group {
+            Some(name) => vec![self.group_named(member, name).await?],
+            None if memberships.is_empty() => {
+                return Err(Error::NotFound(
+                    "this server knows none of your groups; name each by its id".into(),
+                ));
+            }
+            None => memberships.iter().map(|it| it.group).collect(),
+        };
+        // A group that was only looked at, or whose founding is still queued, need not know them.
+        let must_know = |group: &GroupId| {
+            let mut joined = memberships.iter().filter(|it| it.standing.is_some());
+            request.group.is_some() || joined.any(|it| it.group == *group)
         };
         self.save(false).await?;
         let marks = self.db.read(move |db| {
@@ -60,12 +66,15 @@ impl Home {
                 .collect::<Vec<_>>()
         };
         let (mut found, mut edits) = (untraced(), Vec::new());
-        let mut unsearched = groups.clone();
+        let (mut unsearched, mut refused) = (groups.clone(), Vec::new());
         {
             let mut search = pin!(timeout(SEARCH_PATIENCE, async {
                 for (group, traces) in &mut found {
-                    if self.search_posts(member, *group, traces).await.is_ok() {
-                        unsearched.retain(|other| other != group);
+                    let searched = self.search_posts(member, *group, traces).await;
+                    match searched.map_err(|problem| problem.error) {
+                        Err(ProblemCode::NotFound) if must_know(group) => refused.push(*group),
+                        Ok(()) | Err(ProblemCode::NotFound) => unsearched.retain(|it| it != group),
+                        Err(_) => {}
                     }
                 }
             }));
@@ -92,7 +101,11 @@ impl Home {
         if !marked.await? {
             unsearched = groups;
         }
-        Ok(Retracting { edits, unsearched })
+        Ok(Retracting {
+            edits,
+            unsearched,
+            refused,
+        })
     }
 
     /// Retracts the posts that were `found` in these groups, and those that this server knows of.

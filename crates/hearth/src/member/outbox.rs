@@ -152,6 +152,15 @@ impl Session {
 
     /// Waits for many edits, showing progress, and reports them. The exit code is the worst one's.
     pub(super) fn report_all(&self, edits: Vec<EditState>) -> Result<ExitCode> {
+        self.report_all_as(edits, |edits| Outbox { edits })
+    }
+
+    /// The same, where the JSON is what `wrap` makes of the edits.
+    pub(super) fn report_all_as<T: serde::Serialize>(
+        &self,
+        edits: Vec<EditState>,
+        wrap: impl FnOnce(Vec<EditState>) -> T,
+    ) -> Result<ExitCode> {
         let mut shown = 0;
         let edits = self.settle(edits, |edits| {
             let decided = edits.len() - count(edits, Status::Pending);
@@ -161,8 +170,10 @@ impl Session {
         });
         let [saved, pending, rejected] =
             [Status::Saved, Status::Pending, Status::Rejected].map(|status| count(&edits, status));
-        self.show(&Outbox { edits }, |Outbox { edits }| {
-            show_edits(edits.iter().filter(|edit| edit.status == Status::Rejected))?;
+        let refusals = edits.iter().filter(|edit| edit.status == Status::Rejected);
+        let refusals: Vec<_> = refusals.cloned().collect();
+        self.show(&wrap(edits), |_| {
+            show_edits(&refusals)?;
             output::line(format!(
                 "{saved} saved, {pending} pending, {rejected} rejected"
             ))

@@ -10,6 +10,7 @@ use clap::Subcommand;
 use hearth_core::Invalid;
 use hearth_home::api::{
     Archive, Export, Import, Imported, Item, ListRecords, PAGE_ITEMS, REQUEST_BYTES, RetractAll,
+    Retracting,
 };
 
 use super::{Session, outbox};
@@ -72,14 +73,34 @@ impl Command {
                 })
             }
             Self::RetractAll { group, .. } => {
-                let retracting = session.home.call(&RetractAll { group })?;
-                for group in &retracting.unsearched {
-                    output::note(format!(
-                        "warning: the log of {group} could not be searched to its end, so posts \
-                         from your other devices may remain; run this again to go on"
-                    ));
+                let Retracting {
+                    edits,
+                    unsearched,
+                    refused,
+                } = session.home.call(&RetractAll { group })?;
+                for group in &unsearched {
+                    output::note(match refused.contains(group) {
+                        true => format!(
+                            "warning: {group} was not searched: the host has no such group, you \
+                             never joined it, or this device is revoked there; check the id, or \
+                             use another device"
+                        ),
+                        false => format!(
+                            "warning: the log of {group} could not be searched to its end, so \
+                             posts from your other devices may remain; run this again to go on"
+                        ),
+                    });
                 }
-                session.report_all(retracting.edits)
+                let is_whole = unsearched.is_empty();
+                let code = session.report_all_as(edits, |edits| Retracting {
+                    edits,
+                    unsearched,
+                    refused,
+                })?;
+                Ok(match code == ExitCode::SUCCESS && !is_whole {
+                    true => ExitCode::FAILURE,
+                    false => code,
+                })
             }
         }
     }

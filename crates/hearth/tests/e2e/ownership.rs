@@ -196,3 +196,39 @@ fn everything_is_retracted_in_one_group_and_then_everywhere() {
         });
     }
 }
+
+#[test]
+fn a_new_device_retracts_posts_in_private_groups_that_its_member_can_no_longer_read() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let [banned, left, never] = &[&[&b][..], &[&b], &[]].map(|it| a.found_private_with(it));
+    for group in [banned, left] {
+        let first = b.post(group, "one");
+        b.post(group, "two");
+        b.ok(&["retract", &first]);
+        a.post(group, "not theirs");
+    }
+    a.ok(&["ban", banned, &b.did()]);
+    b.ok(&["leave", left]);
+    let phrase = b.ok(&["key", "phrase"]).text("phrase");
+    dev.kill("home-b");
+
+    let new = dev.add_home("new").typing(&phrase);
+    new.ok(&["account", "recover"]);
+    let unnamed = new.fails(&["retract-all", "--everywhere"]);
+    assert!(unnamed.contains("name each by its id"), "{unnamed}");
+    for group in [banned, left] {
+        let retracted = new.ok(&["retract-all", group]);
+        assert_eq!(retracted.column("edits", "status"), ["saved"]);
+        assert_eq!(a.texts(group), ["(retracted)", "(retracted)", "not theirs"]);
+        let again = new.run(&["retract-all", group]);
+        assert_eq!((again.code, &*again.err), (0, ""));
+    }
+
+    let refused = new.run(&["retract-all", never]);
+    assert!(refused.code == 1 && refused.err.contains("never joined"));
+    assert!(!refused.err.contains("again"), "{refused:?}");
+    dev.go_offline("new");
+    let unsearched = new.expect(1, &["retract-all", left]);
+    assert_eq!(unsearched["unsearched"][0], **left);
+}
