@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Cid, GroupId};
-use hearth_replica::ShardId;
+use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -133,7 +133,9 @@ impl Bodies {
             heard.boxed()
         };
         let mut replies: FuturesUnordered<_> = peers.linked().into_iter().map(remote).collect();
-        replies.push(self.holders.ask(ask.group, &ask.wanted, owner_wait).boxed());
+        let me = self.node.id();
+        let here = self.ask_owners(me, ask.shard, ask.group, &ask.wanted, owner_wait);
+        replies.push(here.boxed());
         while found.len() < ask.wanted.len()
             && let Ok(Some(bodies)) = timeout_at(deadline, replies.next()).await
         {
@@ -164,7 +166,7 @@ impl Bodies {
         }
     }
 
-    pub(super) async fn answer(self: Arc<Self>, ask: Ask) -> Vec<Body> {
+    pub(super) async fn answer(self: Arc<Self>, asker: NodeId, ask: Ask) -> Vec<Body> {
         let owner_wait = ask.owner_wait();
         let Ask {
             shard,
@@ -189,7 +191,8 @@ impl Bodies {
             found = here.into_values().collect();
         }
         if owners {
-            found.extend(self.holders.ask(group, &missing, owner_wait).await);
+            let supplied = self.ask_owners(asker, shard, group, &missing, owner_wait);
+            found.extend(supplied.await);
         }
         found
     }

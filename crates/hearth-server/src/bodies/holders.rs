@@ -2,27 +2,29 @@
 //!
 //! A connection offers to hold a member's bodies by showing that member's pass. Few offers are ever
 //! used, so a pass is checked only when its holder is about to be asked: a reconnect storm then
-//! costs no signature here.
+//! costs no signature here. Whether its key is revoked is for each group to say, which
+//! [`owners`](super::owners) sees to.
 //!
 //! Someone who keeps another's body offers it by its digest. That needs no pass: they are asked only
 //! for a body that they have shown that they know of.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hearth_core::wire::call::Body;
 use hearth_core::wire::{ClientMessage, Hold, Pass, ServerMessage};
-use hearth_core::{Did, GroupId, Hash};
+use hearth_core::{Did, GroupId, Hash, PublicKey};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, timeout_at};
 
 use super::Shown;
 use super::wants::Wants;
 use crate::api::{Outgoing, Part};
+use crate::read::Passes;
 
 /// Members, and single bodies, that one connection may hold. Further offers are ignored.
 const CONNECTION_MEMBERS: usize = 1 << 16;
@@ -41,10 +43,18 @@ pub(crate) struct Holders(
     Mutex<HashMap<Hash, Vec<Arc<Holder>>>>,
 );
 
+/// One connection's offer of one member's bodies.
 #[derive(Clone)]
-struct Offer {
+pub(super) struct Offer {
     holder: Arc<Holder>,
     pass: Arc<Pass>,
+}
+
+impl Offer {
+    /// The member, and the key that speaks for them.
+    pub(super) fn device(&self) -> (Did, PublicKey) {
+        (self.pass.author, self.pass.key)
+    }
 }
 
 /// One connection.
@@ -79,9 +89,15 @@ impl Holders {
         }
     }
 
-    /// The right bytes of those of `wanted` that their owners supply within `wait`.
-    pub(super) async fn ask(&self, group: GroupId, wanted: &[Shown], wait: Duration) -> Vec<Body> {
-        let deadline = Instant::now() + wait;
+    /// The right bytes of those of `wanted` that are supplied by `deadline`: by their keepers, or by
+    /// the first few of `offers` for each owner.
+    pub(super) async fn ask(
+        &self,
+        group: GroupId,
+        wanted: &[Shown],
+        offers: Vec<Offer>,
+        deadline: Instant,
+    ) -> Vec<Body> {
         let mut by_owner = HashMap::<_, Vec<_>>::default();
         for shown in wanted {
             by_owner
@@ -90,9 +106,9 @@ impl Holders {
                 .push(*shown);
         }
         let mut asked = self.keepers(group, wanted);
-        for (owner, wanted) in &by_owner {
-            asked.extend(self.of(owner).into_iter().map(|it| (it, wanted.clone())));
-            tokio::task::coop::consume_budget().await;
+        for offers in offers.chunk_by(|a, b| a.pass.author == b.pass.author) {
+            let theirs = |it: &Offer| (it.holder.clone(), by_owner[&it.pass.author].clone());
+            asked.extend(offers.iter().take(ASKED_HOLDERS).map(theirs));
         }
         let mut replies = FuturesUnordered::new();
         for (holder, wanted) in &asked {
@@ -110,12 +126,15 @@ impl Holders {
         found
     }
 
-    /// The connections that keep some of `wanted` for their owners, and which.
+    /// The connections that keep some of `wanted` for their owners, and which. Anyone who has seen a
+    /// post can claim to keep it, so they are drawn at random, and none can shut out another.
     fn keepers(&self, group: GroupId, wanted: &[Shown]) -> Vec<(Arc<Holder>, Vec<Shown>)> {
         let (kept, mut asked) = (self.1.lock(), HashMap::default());
         for shown in wanted.iter().filter(|_| !kept.is_empty()) {
-            let keepers = kept.get(&shown.reference.digest(group));
-            for holder in keepers.into_iter().flatten().take(ASKED_HOLDERS) {
+            let Some(keepers) = kept.get(&shown.reference.digest(group)) else {
+                continue;
+            };
+            for holder in keepers.choose_multiple(&mut rand::rng(), ASKED_HOLDERS) {
                 let theirs = asked.entry(Arc::as_ptr(holder));
                 let (_, theirs) = theirs.or_insert_with(|| (holder.clone(), Vec::new()));
                 theirs.push(*shown);
@@ -124,8 +143,8 @@ impl Holders {
         asked.into_values().collect()
     }
 
-    /// The connections to ask for a member's bodies. An offer with a bad pass is dropped.
-    fn of(&self, member: &Did) -> Vec<Arc<Holder>> {
+    /// The offers of a member's bodies, newest first. One with a bad pass is dropped.
+    pub(super) fn offers(&self, member: &Did) -> Vec<Offer> {
         let offers = self.0.lock().get(member).cloned().unwrap_or_default();
         let good = offers.into_iter().rev().filter(|offer| {
             let is_good = (offer.holder.verify)(&offer.pass);
@@ -134,7 +153,7 @@ impl Holders {
             }
             is_good
         });
-        good.take(ASKED_HOLDERS).map(|offer| offer.holder).collect()
+        good.collect()
     }
 }
 
@@ -169,7 +188,7 @@ impl Supplier {
                 withdraw(&mut offers, member, &self.holder);
             }
         }
-        for pass in passes {
+        for pass in passes.into_iter().filter(Passes::is_plausible) {
             let has_room = self.members.len() < CONNECTION_MEMBERS && offers.len() < NODE_MEMBERS;
             if has_room && self.members.insert(pass.author) {
                 let own = offers.entry(pass.author).or_default();

@@ -13,6 +13,7 @@ mod caught_up;
 mod fetch;
 mod holders;
 mod inherit;
+mod owners;
 mod parts;
 mod purge;
 mod recipients;
@@ -133,7 +134,9 @@ impl Bodies {
             .on_message(move |_, Parcels::<false>(parcels)| this.transit.receive(parcels));
         let this = bodies.clone();
         node.peers()
-            .on_request(move |_, ask| this.clone().answer(ask));
+            .on_request(move |from, ask| this.clone().answer(from, ask));
+        let this = bodies.clone();
+        node.peers().on_request(move |_, vet| this.clone().vet(vet));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, share| this.clone().take_share(share));
@@ -209,21 +212,22 @@ impl Bodies {
         if refs.is_empty() || !self.caught_up.has(shard) {
             return Ok(Vec::new());
         }
-        let look_up = move |this: &Self| this.look_up(shard, group, &refs);
-        let (mut found, missing) = self.read(line, look_up).await?;
+        let look_up = move |this: &Self| (this.look_up(shard, group, &refs), refs);
+        let ((found, missing), refs) = self.read(line, look_up).await?;
         if missing.is_empty() {
             return Ok(found);
         }
-        found.extend(self.fetch(shard, group, missing).await);
-        if found.is_empty() {
-            return Ok(found);
+        // What is here is read again afterwards, so a call that waits for an owner holds no bodies.
+        let has_any = !found.is_empty();
+        drop(found);
+        let fetched = self.fetch(shard, group, missing).await;
+        if !has_any && fetched.is_empty() {
+            return Ok(fetched);
         }
         let recheck = move |this: &Self| {
-            let posts: Vec<_> = found.iter().map(|body| body.uri.post).collect();
-            let states = found.into_iter().zip(this.shown(shard, group, &posts));
-            states
-                .filter_map(|(body, shown)| shown.map(|_| body))
-                .collect()
+            let (mut found, missing) = this.look_up(shard, group, &refs);
+            found.extend(fetch::genuine(&missing, fetched).map(|(_, body)| body));
+            found
         };
         self.read(Line::Feeds, recheck).await
     }

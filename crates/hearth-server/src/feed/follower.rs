@@ -13,13 +13,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use hearth_core::Seq;
 use hearth_core::wire::{CatchUp, Follow, Pass, Problem, ProblemCode};
+use tokio::sync::watch;
 
 use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame};
-use super::{Feed, Seat, State, retry};
+use super::{Clearance, Feed, Seat, State, retry};
 use crate::api::Outgoing;
-use crate::read::{Caller, Line};
+use crate::read::{Caller, Line, Passes};
 
 /// A feed's readers past this many are its crowd.
 const FEW_READERS: usize = 8;
@@ -40,6 +41,8 @@ pub(crate) struct Follower {
     cursor: Seq,
     /// The reader could read the group as of this entry.
     checked: Seq,
+    /// The same for their probes, once they are let in.
+    cleared: watch::Sender<Option<Seq>>,
     /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
     /// cost far more, and keep the reader behind.
     bodies_after: Seq,
@@ -62,7 +65,7 @@ enum Step {
 }
 
 impl Follower {
-    /// Joins the group's feed. The reader must be [admitted](Self::admit) next.
+    /// Joins the group's feed.
     pub(crate) fn new(order: Follow, caller: Arc<Caller>) -> Self {
         let seat = caller
             .reads
@@ -74,10 +77,11 @@ impl Follower {
             part: in_crowd.then(|| seat.0.crowd().join()),
             seat,
             caller,
-            pass: order.pass,
+            pass: order.pass.filter(|pass| Passes::is_plausible(pass)),
             filter: Filter::new(order.channels, order.bodies),
             cursor: order.after,
             checked: 0,
+            cleared: watch::Sender::new(None),
             bodies_after: 0,
             is_confirmed: false,
             next_checkpoint: order.after,
@@ -89,13 +93,20 @@ impl Follower {
         &self.seat.0
     }
 
+    pub(crate) fn clearance(&self) -> Clearance {
+        Clearance {
+            checked: self.cleared.subscribe(),
+            member: self.pass.as_ref().map(|pass| pass.author),
+        }
+    }
+
     /// Whether the reader's connection belongs on the [send threads](super::SendThreads).
     pub(crate) fn is_in_crowd(&self) -> bool {
         self.part.is_some()
     }
 
     /// Waits for the feed to open, and lets the reader in if they may read the group.
-    pub(crate) async fn admit(&mut self) -> Result<(), Problem> {
+    async fn admit(&mut self) -> Result<(), Problem> {
         self.caller.check_route(&self.seat.0.group)?;
         let public_at = loop {
             let rung = self.feed().bell(self.part).notified();
@@ -111,11 +122,15 @@ impl Follower {
             None => self.access().await?,
         };
         self.bodies_after = self.checked.saturating_sub(BODIES_BEHIND);
+        self.cleared.send_replace(Some(self.checked));
         Ok(())
     }
 
     /// The reader's next frame or checkpoint, or why there will be none.
     pub(crate) async fn next(&mut self) -> Result<Outgoing, Problem> {
+        if self.cleared.borrow().is_none() {
+            self.admit().await?;
+        }
         let feed = self.feed().clone();
         loop {
             let rung = feed.bell(self.part).notified();
@@ -157,6 +172,9 @@ impl Follower {
             return Ok(Step::Check(exclusion));
         }
         self.checked = self.checked.max(buffer.head());
+        if *self.cleared.borrow() != Some(self.checked) {
+            self.cleared.send_replace(Some(self.checked));
+        }
         self.is_confirmed = buffer.head() >= self.seat.0.confirmed.load(Relaxed);
         Ok(match &contents.checkpoint {
             Some((seq, message)) if (self.next_checkpoint..=self.cursor).contains(seq) => {
@@ -220,6 +238,10 @@ impl Follower {
         };
         let (past, readers) = (&self.feed().past, self.feed().readers.load(Relaxed));
         let frame = past.frame(ask, allowed, readers, read).await?;
+        // A feed that has closed no longer takes withdrawn bodies out of such frames.
+        if let State::Closed(problem) = &*self.feed().state.read() {
+            return Err(problem.clone());
+        }
         self.cursor = frame.last;
         Ok(frame.message(&self.filter))
     }

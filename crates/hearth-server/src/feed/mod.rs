@@ -7,6 +7,7 @@
 //! so a slow one holds up only itself.
 
 mod buffer;
+mod clearance;
 mod crowd;
 mod follower;
 mod pace;
@@ -32,6 +33,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use self::buffer::Buffer;
+pub(crate) use self::clearance::Clearance;
 use self::crowd::Crowd;
 pub(crate) use self::follower::Follower;
 pub(crate) use self::pace::Progress;

@@ -5,9 +5,10 @@
 //! read. Readers who began at different numbers thus fall into step.
 //!
 //! Safety: a frame's bodies are as of the newest entry that was [noted](Past::note) before its read
-//! began. Every later withdrawal is taken out before the frame is given to anyone.
+//! began. Every later withdrawal is taken out before the frame is given to anyone. A reader may stall
+//! for any length of time while it waits, so that goes on for as long as anyone holds the read.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
@@ -24,6 +25,8 @@ const STAY: Duration = Duration::from_secs(2);
 /// One frame is kept for every so many readers, up to a limit.
 const READERS_PER_FRAME: usize = 4;
 const MOST_FRAMES: usize = 64;
+/// The withdrawals that are listed for a frame which nobody takes.
+const MOST_WITHDRAWALS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Past(Mutex<Spans>);
@@ -32,8 +35,10 @@ pub(super) struct Past(Mutex<Spans>);
 struct Spans {
     /// The newest entry that has been noted.
     head: Seq,
-    /// Oldest first.
+    /// Those that further readers may join, oldest first.
     spans: Vec<Arc<Span>>,
+    /// All that bring bodies, whether or not they may be joined.
+    held: Vec<Weak<Span>>,
 }
 
 /// One read of the log.
@@ -49,6 +54,8 @@ struct Span {
 struct Withdrawn {
     posts: HashSet<EditId>,
     owners: HashSet<Did>,
+    /// Whether there were too many to list, so that every body goes.
+    all: bool,
 }
 
 struct Read {
@@ -60,18 +67,24 @@ struct Read {
 impl Past {
     /// Takes entries that the feed is about to pass on, and lets go of old frames.
     pub(super) fn note<'a>(&self, entries: impl Iterator<Item = &'a Entry>, now: Instant) {
-        let Spans { head, spans } = &mut *self.0.lock();
+        let Spans { head, spans, held } = &mut *self.0.lock();
         spans.retain(|span| now.saturating_duration_since(span.began) < STAY);
+        held.retain(|span| span.strong_count() > 0);
+        let (mut posts, mut owners) = (Vec::<EditId>::new(), Vec::<Did>::new());
         for entry in entries {
             *head = entry.seq.max(*head);
-            let (post, owner) = (entry.withdraws(), entry.hides_all());
-            for span in spans
-                .iter()
-                .take_while(|_| post.is_some() || owner.is_some())
-            {
-                let mut withdrawn = span.withdrawn.lock();
-                withdrawn.posts.extend(post);
-                withdrawn.owners.extend(owner);
+            posts.extend(entry.withdraws());
+            owners.extend(entry.hides_all());
+        }
+        if posts.is_empty() && owners.is_empty() {
+            return;
+        }
+        for span in held.iter().filter_map(Weak::upgrade) {
+            let withdrawn = &mut *span.withdrawn.lock();
+            withdrawn.all |= withdrawn.posts.len() + withdrawn.owners.len() > MOST_WITHDRAWALS;
+            if !withdrawn.all {
+                withdrawn.posts.extend(&posts);
+                withdrawn.owners.extend(&owners);
             }
         }
     }
@@ -91,7 +104,7 @@ impl Past {
         let most_frames = (readers / READERS_PER_FRAME).min(MOST_FRAMES);
         loop {
             let span = {
-                let Spans { head, spans } = &mut *self.0.lock();
+                let Spans { head, spans, held } = &mut *self.0.lock();
                 let fits = |span: &&Arc<Span>| span.serves(ask, allowed);
                 spans.iter().find(fits).cloned().unwrap_or_else(|| {
                     let bodies_as_of = ask.bodies_as_of.map(|seq| seq.max(*head));
@@ -100,6 +113,7 @@ impl Past {
                         ..ask
                     };
                     let span = Arc::new(Span::new(ask, read(ask)));
+                    held.extend(bodies_as_of.map(|_| Arc::downgrade(&span)));
                     spans.push(span.clone());
                     spans.drain(..spans.len().saturating_sub(most_frames));
                     span
@@ -156,10 +170,10 @@ impl Span {
         let read = self.read.clone().await?;
         // The lock is held until the bodies are gone, so that nobody else takes the frame sooner.
         let mut withdrawn = self.withdrawn.lock();
-        let Withdrawn { posts, owners } = std::mem::take(&mut *withdrawn);
-        let any = !(posts.is_empty() && owners.is_empty());
+        let Withdrawn { posts, owners, all } = std::mem::take(&mut *withdrawn);
+        let any = all || !(posts.is_empty() && owners.is_empty());
         for (channel, seq, post, owner) in read.bodies.iter().take_while(|_| any) {
-            if posts.contains(post) || owners.contains(owner) {
+            if all || posts.contains(post) || owners.contains(owner) {
                 read.frame.drop_body(*channel, *seq);
             }
         }

@@ -32,6 +32,10 @@ pub(crate) struct Caller {
     pub(crate) reads: Arc<Reads>,
     origin: Origin,
     opened: SystemTime,
+    /// How many relays were revoked then.
+    revocations: u32,
+    /// Whether a client has shown any pass.
+    has_pass: AtomicBool,
     share: Share,
     /// Whether it has shown the operator's pass.
     vouched: AtomicBool,
@@ -47,6 +51,8 @@ impl Caller {
     pub(crate) fn new(reads: Arc<Reads>, origin: Origin) -> Self {
         Self {
             opened: reads.passes.now(),
+            revocations: reads.passes.revocations(),
+            has_pass: AtomicBool::new(false),
             reads,
             origin,
             share: Share::default(),
@@ -81,6 +87,7 @@ impl Caller {
 
     /// Checks a pass's challenge and signatures, once for each connection.
     pub(crate) fn verify(&self, pass: &Pass) -> Result<(), Problem> {
+        self.note_pass();
         self.check_credentials()?;
         if self.is_vouched() || self.origin == Origin::Node {
             return Ok(());
@@ -88,7 +95,8 @@ impl Caller {
         let hash = Hash::of(&[&cbor::encode(pass)]);
         if !self.verified.lock().contains(&hash) {
             let passes = &self.reads.passes;
-            passes.check(pass, self.opened, passes.now())?;
+            let checked = passes.check(pass, self.opened, passes.now());
+            self.check_credentials().and(checked)?;
             remember(&self.verified, hash);
         }
         Ok(())
@@ -107,12 +115,23 @@ impl Caller {
         Ok(asker)
     }
 
-    /// Refuses a relay whose credentials are revoked. That must not look like a verdict on its
-    /// readers, who would erase what they hold.
+    /// Notes that the connection relies on a pass, even one that is yet to be checked.
+    pub(super) fn note_pass(&self) {
+        self.has_pass.store(self.origin == Origin::Client, Relaxed);
+    }
+
+    /// Refuses a relay whose credentials are revoked, and any connection whose passes a revoked relay
+    /// may have seen. That must not look like a verdict on readers, who would erase what they hold.
     pub(crate) fn check_credentials(&self) -> Result<(), Problem> {
         match self.relay.get() {
             Some(key) if self.reads.passes.is_revoked(key) => Err(ProblemCode::Unavailable
                 .because("the relay's credentials are revoked; use another server")),
+            _ if self.has_pass.load(Relaxed)
+                && self.revocations != self.reads.passes.revocations() =>
+            {
+                Err(ProblemCode::Unavailable
+                    .because("a relay was revoked, which ends all passes; connect again"))
+            }
             _ => Ok(()),
         }
     }
@@ -141,6 +160,8 @@ impl Caller {
         self.check_route(&group)?;
         let needs_access = call.needs_access();
         let mut reply = self.reads.source.call(call, &asker, line).await?;
+        // A relay that has just started hears of revocations only now.
+        self.check_credentials()?;
         if !asked.is_recent() {
             reply.mark_stale();
         }

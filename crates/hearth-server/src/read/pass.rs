@@ -1,7 +1,10 @@
 //! Challenges, and the passes that answer them.
 //!
-//! A challenge is a time and a nonce under a secret that all of a host's nodes and relays share.
-//! So any of them can check a challenge that another gave out, and none stores anything.
+//! A challenge is a time, a nonce and a [`Stamp`], under a secret that all of a host's nodes and
+//! relays share. So any of them can check a challenge that another gave out, and none stores anything.
+//!
+//! A relay sees its readers' passes, and chooses what they sign. So the stamp changes whenever a relay
+//! is revoked, to a value that only nodes can work out, and every pass from before is then void.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use aws_lc_rs::hmac;
 use hearth_core::wire::{Hello, Pass, Problem, ProblemCode};
-use hearth_core::{Blob, Device, Did, Hash, PublicKey, SecretKey, Warrant};
+use hearth_core::{Blob, Device, Did, Hash, PublicKey, SecretKey, Warrant, cbor};
 use parking_lot::RwLock;
 
 use crate::credentials::Secret;
@@ -19,8 +22,14 @@ use crate::node::clock::{self, Clock};
 
 /// How far a challenge's time may lie from the checker's, either way, since clocks differ.
 const LIFETIME: Duration = Duration::from_secs(600);
-/// The time in seconds (8 bytes), then the nonce (8).
-const STATEMENT_BYTES: usize = 16;
+/// The time in seconds (8 bytes), the nonce (8), then the stamp.
+const STATEMENT_BYTES: usize = 16 + size_of::<Stamp>();
+/// The statement, then its tag.
+const CHALLENGE_BYTES: usize = STATEMENT_BYTES + 32;
+
+/// How many relays are revoked (4 bytes, big-endian), then a keyed hash of their keys. It is all
+/// zero while there are none, so a relay can greet clients before it has heard from upstream.
+type Stamp = [u8; 20];
 
 /// Who a request is from, once their pass has been checked.
 #[derive(Clone, Debug)]
@@ -55,6 +64,7 @@ enum Orders {
 struct Heard {
     warrant: Option<Warrant>,
     revoked: BTreeSet<PublicKey>,
+    stamp: Stamp,
     /// The time by each node. Relays have no number.
     clocks: BTreeMap<Option<u16>, Clock>,
 }
@@ -104,6 +114,11 @@ impl Passes {
                 .chain(warrant)
                 .max_by_key(|it| it.serial);
             heard.revoked.extend(&hello.revoked);
+            if let Some((_, stamp)) = self.open(&hello.challenge)
+                && count_in(&stamp) > count_in(&heard.stamp)
+            {
+                heard.stamp = stamp;
+            }
             if let Some(time_ms) = hello.time_ms() {
                 heard.clocks.entry(hello.node).or_default().set(time_ms);
             }
@@ -139,6 +154,43 @@ impl Passes {
         }
     }
 
+    /// How many revocations the present stamp stands for.
+    pub(crate) fn revocations(&self) -> u32 {
+        match &self.orders {
+            Orders::Node(node) => node.catalog().orders().revoked.len() as u32,
+            Orders::Relay(heard) => count_in(&heard.read().stamp),
+        }
+    }
+
+    fn stamp(&self) -> Stamp {
+        let node = match &self.orders {
+            Orders::Node(node) => node,
+            Orders::Relay(heard) => return heard.read().stamp,
+        };
+        let (revoked, mut stamp) = (self.revoked(), Stamp::default());
+        if !revoked.is_empty() {
+            let secret = node.credentials.secret.of("revocations");
+            let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
+            let tag = hmac::sign(&key, &cbor::encode(&revoked));
+            stamp[..4].copy_from_slice(&(revoked.len() as u32).to_be_bytes());
+            stamp[4..].copy_from_slice(&tag.as_ref()[..16]);
+        }
+        stamp
+    }
+
+    /// The time in seconds and the stamp of a challenge, if it is this host's.
+    fn open(&self, challenge: &[u8]) -> Option<(u64, Stamp)> {
+        let (statement, tag) = challenge.split_first_chunk::<STATEMENT_BYTES>()?;
+        hmac::verify(&self.secret, statement, tag).ok()?;
+        let made_s = u64::from_be_bytes(*statement.first_chunk()?);
+        Some((made_s, *statement.last_chunk()?))
+    }
+
+    /// Whether a pass is worth keeping until it is checked. A longer one would only take memory.
+    pub(crate) fn is_plausible(pass: &Pass) -> bool {
+        pass.challenge.len() <= CHALLENGE_BYTES
+    }
+
     /// The host's key.
     pub(crate) fn host(&self) -> PublicKey {
         self.host
@@ -165,7 +217,7 @@ impl Passes {
     /// A new challenge.
     pub(crate) fn challenge(&self, now: SystemTime) -> Blob {
         let nonce: [u8; 8] = rand::random();
-        let mut challenge = [unix_s(now).to_be_bytes(), nonce].concat();
+        let mut challenge = [&unix_s(now).to_be_bytes()[..], &nonce, &self.stamp()].concat();
         challenge.extend(hmac::sign(&self.secret, &challenge).as_ref());
         challenge.into()
     }
@@ -188,12 +240,15 @@ impl Passes {
                 "{cause}; sign a new challenge from example.hearth.describeServer"
             ))
         };
-        let (statement, _) = pass
-            .challenge
-            .split_first_chunk::<STATEMENT_BYTES>()
-            .filter(|(statement, tag)| hmac::verify(&self.secret, &statement[..], tag).is_ok())
+        let (made_s, stamp) = (self.open(&pass.challenge))
             .ok_or_else(|| refuse("the pass's challenge is not from this host"))?;
-        let made_s = u64::from_be_bytes(*statement.first_chunk().expect("8 of 16 bytes"));
+        if count_in(&stamp) > self.revocations() {
+            return Err(ProblemCode::Unavailable
+                .because("this server has yet to hear of a relay's revocation; try again soon"));
+        }
+        if stamp != self.stamp() {
+            return Err(refuse("a relay was revoked after the pass was made"));
+        }
         let good_at = |time| made_s.abs_diff(unix_s(time)) <= LIFETIME.as_secs();
         if !good_at(opened) && !good_at(now) {
             return Err(refuse("the pass's challenge has expired"));
@@ -209,6 +264,10 @@ impl Passes {
         }
         Asker::Member(Arc::new(pass))
     }
+}
+
+fn count_in(stamp: &Stamp) -> u32 {
+    u32::from_be_bytes(*stamp.first_chunk().expect("4 of 20 bytes"))
 }
 
 fn unix_s(time: SystemTime) -> u64 {

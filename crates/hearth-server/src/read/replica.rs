@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream};
-use hearth_core::wire::call::BodyRef;
-use hearth_core::wire::{Call, PostStatus, Problem, ProblemCode, Reply};
-use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
+use hearth_core::wire::call::{Body, BodyRef, GetPosts, Method, Posts};
+use hearth_core::wire::{Call, PostStatus, PostView, Problem, ProblemCode, Reply};
+use hearth_core::{Checkpoint, Cid, Frame, GroupId, Seq, Signed};
 use hearth_replica::NodeId;
 use hearth_replica::machine::GroupReader;
 use hearth_store::ShardId;
@@ -192,6 +192,48 @@ impl Replica {
         line: Line<'_>,
     ) -> Result<Reply, Problem> {
         let stale = !self.all.confirm(self.shard).await;
+        let (call, reply) = self.build(call, asker, stale, line).await?;
+        let get = |refs| self.all.bodies.get(self.shard, self.group, refs, line);
+        let reply = match (call, reply) {
+            (Call::GetBodies(wanted), Reply::GetBodies(mut found)) => {
+                found.bodies = get(wanted.refs).await?;
+                Reply::GetBodies(found)
+            }
+            (Call::GetParts(wanted), Reply::GetParts(mut found)) => {
+                found.parts = self.all.bodies.get_parts(self.shard, wanted, line).await?;
+                Reply::GetParts(found)
+            }
+            (Call::GetPosts(wanted), Reply::GetPosts(mut page)) => {
+                let refs: Vec<_> = lacking(&mut page).map(|(it, _)| it).collect();
+                if refs.is_empty() {
+                    return Ok(Reply::GetPosts(page));
+                }
+                let before = page.posts.last().map(|post| post.index + 1);
+                drop(page);
+                let bodies = get(refs).await?;
+                // The search can take seconds, in which any post of the page may be withdrawn.
+                let same = Call::GetPosts(GetPosts { before, ..wanted });
+                let mut page = GetPosts::output(self.build(same, asker, stale, line).await?.1)?;
+                fill(&mut page, bodies);
+                return Ok(Reply::GetPosts(page.into()));
+            }
+            (_, reply) => return Ok(reply),
+        };
+        // They were looked up later, and may have been posted after the asker's access ended.
+        let asker = asker.clone();
+        let judge = move |_: &Self, group: &_| access::check(group, &asker, stale);
+        self.read(Line::Feeds, judge).await?;
+        Ok(reply)
+    }
+
+    /// The call again, and its reply, but for bodies that must be looked up or fetched.
+    async fn build(
+        &self,
+        call: Call,
+        asker: &Asker,
+        stale: bool,
+        line: Line<'_>,
+    ) -> Result<(Call, Reply), Problem> {
         let asker = asker.clone();
         let build = self.read(line, move |replica, group| {
             // Access is judged before, to spare the work, and after, in case it ended meanwhile.
@@ -218,51 +260,9 @@ impl Replica {
             {
                 access::withhold_head(group, &asker, found);
             }
-            Ok((call, reply, asker))
+            Ok((call, reply))
         });
-        let (call, mut reply, asker) = build.await?;
-        let names_bodies = matches!(call, Call::GetBodies(_) | Call::GetParts(_));
-        self.add_bodies(call, &mut reply, line).await?;
-        if names_bodies {
-            // They were looked up later, and may have been posted after the asker's access ended.
-            let judge = move |_: &Self, group: &_| access::check(group, &asker, stale);
-            self.read(Line::Feeds, judge).await?;
-        }
-        Ok(reply)
-    }
-
-    async fn add_bodies(
-        &self,
-        call: Call,
-        reply: &mut Reply,
-        line: Line<'_>,
-    ) -> Result<(), Problem> {
-        let get = |refs| self.all.bodies.get(self.shard, self.group, refs, line);
-        match (call, reply) {
-            (Call::GetBodies(wanted), Reply::GetBodies(found)) => {
-                found.bodies = get(wanted.refs).await?;
-            }
-            (Call::GetParts(wanted), Reply::GetParts(found)) => {
-                found.parts = self.all.bodies.get_parts(self.shard, wanted, line).await?;
-            }
-            (_, Reply::GetPosts(found)) => {
-                let posts = found.posts.iter();
-                let refs = posts.filter(|post| post.status == PostStatus::Unavailable);
-                let refs = refs.map(|post| BodyRef {
-                    uri: post.uri,
-                    cid: post.cid,
-                });
-                let bodies = get(refs.collect()).await?.into_iter();
-                let mut bodies: HashMap<_, _> = bodies.map(|body| (body.uri, body.bytes)).collect();
-                for post in &mut found.posts {
-                    if let Some(body) = bodies.remove(&post.uri) {
-                        post.fill(body);
-                    }
-                }
-            }
-            _ => {}
-        }
-        Ok(())
+        build.await
     }
 
     /// The newest checkpoint, signed.
@@ -353,6 +353,30 @@ impl Replica {
             return Err(unreadable("it is being rebuilt"));
         }
         result
+    }
+}
+
+/// The posts of a page that may be shown and have no body.
+fn lacking(page: &mut Posts) -> impl Iterator<Item = (BodyRef, &mut PostView)> {
+    let posts = page.posts.iter_mut();
+    let posts = posts.filter(|post| post.status == PostStatus::Unavailable);
+    posts.map(|post| {
+        let (uri, cid) = (post.uri, post.cid);
+        (BodyRef { uri, cid }, post)
+    })
+}
+
+/// Gives those posts the bodies that are their current versions'.
+fn fill(page: &mut Posts, bodies: Vec<Body>) {
+    let named = |Body { uri, bytes, .. }| {
+        let cid = Cid::of(&bytes);
+        (BodyRef { uri, cid }, bytes)
+    };
+    let mut bodies: HashMap<_, _> = bodies.into_iter().map(named).collect();
+    for (reference, post) in lacking(page) {
+        if let Some(body) = bodies.remove(&reference) {
+            post.fill(body);
+        }
     }
 }
 

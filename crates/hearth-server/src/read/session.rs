@@ -15,12 +15,12 @@ use hearth_core::wire::{
 };
 use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 
 use super::{Caller, Confirmed};
 use crate::api::{Outgoing, Part};
-use crate::feed::{Feed, Follower, Progress};
+use crate::feed::{Clearance, Feed, Follower, Progress};
 
 /// Groups that one connection may follow, and probes that it may have unanswered. A relay has
 /// [`RELAY_SHARE`] times as much of each limit here.
@@ -50,12 +50,13 @@ pub(crate) struct Session {
     share: usize,
     /// The threads that the connection belongs on, once that is known.
     threads: Option<Handle>,
+    /// Whether the client has been told that its passes are void.
+    is_dismissed: bool,
 }
 
 struct Followed {
     feed: Arc<Feed>,
-    /// Becomes true when the reader is let in, and closes when they no longer follow.
-    admitted: watch::Receiver<bool>,
+    clearance: Clearance,
     stream: AbortHandle,
     progress: Progress,
 }
@@ -71,6 +72,7 @@ impl Session {
             room: Arc::new(Semaphore::new(UNSENT_BYTES)),
             share: 1,
             threads: None,
+            is_dismissed: false,
         }
     }
 
@@ -90,12 +92,12 @@ impl Session {
         if follower.is_in_crowd() {
             self.threads = Some(self.caller.reads.send_threads.clone());
         }
-        let (feed, (admit, admitted)) = (follower.feed().clone(), watch::channel(false));
-        let (messages, stream) = stream::abortable(messages_of(group, follower, admit));
+        let (feed, clearance) = (follower.feed().clone(), follower.clearance());
+        let (messages, stream) = stream::abortable(messages_of(group, follower));
         self.streams.push(messages);
         let followed = Followed {
             feed,
-            admitted,
+            clearance,
             stream,
             progress: Progress::default(),
         };
@@ -114,16 +116,16 @@ impl Session {
         let Some(followed) = self.followed.get_mut(&group).filter(|_| has_room) else {
             return;
         };
-        if let Some(seq) = seq.filter(|_| *followed.admitted.borrow()) {
+        if let Some(seq) = seq.filter(|_| followed.clearance.was_given()) {
             followed.feed.note_progress(seq, &mut followed.progress);
         }
-        let (feed, mut admitted) = (followed.feed.clone(), followed.admitted.clone());
+        let (feed, mut clearance) = (followed.feed.clone(), followed.clearance.clone());
         let asked = Instant::now();
         self.probes.push(Box::pin(async move {
-            admitted.wait_for(|admitted| *admitted).await.ok()?;
+            clearance.holds(&feed).await?;
             while asked.elapsed() < PROBE_WAIT {
                 let confirmed = feed.probe().await;
-                admitted.has_changed().ok()?;
+                clearance.holds(&feed).await?;
                 if let Some(Confirmed { epoch, seq }) = confirmed {
                     return Some(Head {
                         group,
@@ -202,10 +204,11 @@ impl Session {
         self.calls.spawn_on(ready, &self.caller.reads.runtime);
     }
 
-    /// Drops all that was asked for, and says why if there was anything.
+    /// Drops all that was asked for, and says why, the first time and whenever there was anything.
     fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
         let old = std::mem::replace(self, Self::new(self.caller.clone()));
-        if old.streams.is_empty() && old.calls.is_empty() {
+        self.is_dismissed = true;
+        if old.is_dismissed && old.streams.is_empty() && old.calls.is_empty() {
             return Poll::Pending;
         }
         Poll::Ready(ServerMessage::Error(problem).encode().into())
@@ -236,6 +239,10 @@ impl Part for Session {
                 Ok(false) => {}
                 Err(problem) => self.say(ServerMessage::Error(problem)),
             },
+            ClientMessage::Hold(ref hold) if !hold.passes.is_empty() => {
+                self.caller.note_pass();
+                return Some(message);
+            }
             other => return Some(other),
         }
         None
@@ -278,24 +285,15 @@ impl Part for Session {
 }
 
 /// A follower's messages. The stream is stopped at its first error.
-fn messages_of(
-    group: GroupId,
-    follower: Follower,
-    admit: watch::Sender<bool>,
-) -> BoxStream<'static, Result<Outgoing, Ended>> {
-    let next = move |mut state: Box<(Follower, watch::Sender<bool>)>| async move {
-        let (follower, admit) = &mut *state;
-        let message = async {
-            if !*admit.borrow() {
-                follower.admit().await?;
-                admit.send_replace(true);
-            }
-            follower.next().await
-        };
-        let message = message.await.map_err(|problem| Ended { group, problem });
-        Some((message, state))
+fn messages_of(group: GroupId, follower: Follower) -> BoxStream<'static, Result<Outgoing, Ended>> {
+    let next = move |mut follower: Box<Follower>| async move {
+        let message = follower.next().await;
+        Some((
+            message.map_err(|problem| Ended { group, problem }),
+            follower,
+        ))
     };
-    stream::unfold(Box::new((follower, admit)), next).boxed()
+    stream::unfold(Box::new(follower), next).boxed()
 }
 
 fn make_room(room: Arc<Semaphore>, size_bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {

@@ -71,6 +71,9 @@ impl Forwarder {
 
     fn poll_pipe(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Problem>> {
         loop {
+            if !matches!(self.stage, Stage::Idle) {
+                self.caller.check_credentials()?;
+            }
             match &mut self.stage {
                 Stage::Idle => return Poll::Pending,
                 Stage::Failed(problem) => return Poll::Ready(Err(problem.clone())),

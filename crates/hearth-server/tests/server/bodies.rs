@@ -11,7 +11,7 @@ use hearth_core::{Action, Attachment, Blob, Cid, Content, PostUri, Record, Salt}
 use crate::reader::{Reader, after};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
-const TEXT: &[u8] = b"the tide table is wrong for Thursday";
+pub(crate) const TEXT: &[u8] = b"the tide table is wrong for Thursday";
 const REVISED: &[u8] = b"the tide table is wrong for Friday";
 const FILE: &[u8] = b"a chart of the estuary";
 
@@ -33,7 +33,7 @@ fn attach(mut run: Submission, body: &[u8], uncached: bool) -> Submission {
 }
 
 /// A post of [`TEXT`], without its body.
-fn post(member: &Member, group: Group) -> (BodyRef, Submission) {
+pub(crate) fn post(member: &Member, group: Group) -> (BodyRef, Submission) {
     let (post, run) = member.edit(group.id, group.post(TEXT));
     let uri = PostUri {
         owner: member.device.author,
@@ -125,14 +125,18 @@ async fn assert_never_cached(cluster: &Cluster, client: &mut Client, owner: &Mem
 }
 
 /// Saves a post without its body, and offers to supply that. Gives the post and its number.
-async fn post_and_hold(client: &mut Client, owner: &Member, group: Group) -> (BodyRef, u64) {
+pub(crate) async fn post_and_hold(
+    client: &mut Client,
+    owner: &Member,
+    group: Group,
+) -> (BodyRef, u64) {
     let (reference, run) = post(owner, group);
     let (seq, own_pass) = (client.save(&[run]).await[0], pass(client, owner));
     hold(client, own_pass).await;
     (reference, seq)
 }
 
-async fn hold(client: &mut Client, pass: Pass) {
+pub(crate) async fn hold(client: &mut Client, pass: Pass) {
     client
         .send(ClientMessage::Hold(Hold {
             passes: vec![pass],
@@ -150,7 +154,7 @@ fn pass(client: &Client, member: &Member) -> Pass {
     )
 }
 
-async fn no_want(client: &mut Client) {
+pub(crate) async fn no_want(client: &mut Client) {
     client.send(ClientMessage::Ping(Beat { token: 1 })).await;
     assert!(matches!(
         client.receive().await,
@@ -158,14 +162,14 @@ async fn no_want(client: &mut Client) {
     ));
 }
 
-async fn want(client: &mut Client) -> Want {
+pub(crate) async fn want(client: &mut Client) -> Want {
     match client.receive().await {
         Some(ServerMessage::Want(want)) => want,
         other => panic!("not a want: {other:?}"),
     }
 }
 
-async fn supply(client: &mut Client, want: Want, bytes: &[u8], uncached: bool) {
+pub(crate) async fn supply(client: &mut Client, want: Want, bytes: &[u8], uncached: bool) {
     let body = Body {
         uri: want.refs[0].uri,
         bytes: bytes.to_vec().into(),

@@ -9,9 +9,7 @@ use hearth_core::{Action, GroupId, Page, PageKey, Run, Verdict};
 use serde_json::json;
 
 use crate::feeds::founded;
-use crate::support::{
-    Member, {Group, eventually, http},
-};
+use crate::support::{Group, Member, eventually, http};
 
 pub(crate) fn newest(group: Group) -> GetPosts {
     GetPosts {

@@ -17,4 +17,6 @@ mod overload;
 mod own_posts;
 mod reader;
 mod relay;
+mod revoked;
+mod stalls;
 mod support;

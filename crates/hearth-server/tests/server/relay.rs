@@ -41,7 +41,7 @@ impl Cluster {
     }
 
     /// The key in a relay's credentials.
-    fn operator(&self) -> Device {
+    pub(crate) fn operator(&self) -> Device {
         let file = RelayCredentials::issue(&self.folder.path().join("authority")).unwrap();
         let file = serde_json::to_value(file).unwrap();
         Device {

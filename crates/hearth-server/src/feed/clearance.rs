@@ -1,0 +1,38 @@
+//! Whether a reader may still be told a group's head.
+//!
+//! A follower checks its reader's access only when it is asked for a frame, and answers to probes
+//! are sent before frames. So each of those answers is checked here.
+
+use hearth_core::{Did, Seq};
+use tokio::sync::watch;
+
+use super::buffer::Admittance;
+use super::{Feed, State};
+
+/// What a follower has found of its reader's access.
+#[derive(Clone)]
+pub(crate) struct Clearance {
+    /// An entry as of which they could read, once they are let in. It closes when the follow ends.
+    pub(super) checked: watch::Receiver<Option<Seq>>,
+    pub(super) member: Option<Did>,
+}
+
+impl Clearance {
+    pub(crate) fn was_given(&self) -> bool {
+        self.checked.borrow().is_some()
+    }
+
+    /// Waits until nothing in `feed` puts the reader's access in doubt, unless the follow ends first.
+    pub(crate) async fn holds(&mut self, feed: &Feed) -> Option<()> {
+        loop {
+            self.checked.has_changed().ok()?;
+            let checked = *self.checked.borrow_and_update();
+            if let (Some(checked), State::Open(open)) = (checked, &*feed.state.read())
+                && open.buffer.admittance(checked, self.member.as_ref()) == Admittance::Holds
+            {
+                return Some(());
+            }
+            self.checked.changed().await.ok()?;
+        }
+    }
+}
