@@ -31,7 +31,11 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         };
         let draft = device.draft(group, &edit).unwrap();
         runs.push(device.seal(group, [&draft].into_iter()));
-        let Ok(answers) = admit(&mut ledger, &Run::open(runs.last().unwrap()).unwrap(), Terms::at(1));
+        let Ok(answers) = admit(
+            &mut ledger,
+            &Run::open(runs.last().unwrap()).unwrap(),
+            Terms::at(1),
+        );
         assert!(matches!(answers[..], [Answer::Saved(_)]), "{answers:?}");
         draft.id
     };
@@ -64,6 +68,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         key: host.public(),
         uses: 2,
         expires: 9,
+        lasts: None,
     });
     let post = save(Action::Post {
         channel,
@@ -108,7 +113,11 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
             member,
             on: true,
         },
-        Action::Timeout { member, until: 9 },
+        Action::Timeout {
+            member,
+            until: 9,
+            lasts: Some(9),
+        },
         Action::Ban { member, on: true },
         Action::RenameChannel {
             channel,

@@ -1,17 +1,19 @@
 """The verdict on an edit, and the effect of one that is saved (docs/protocol/rules.md).
 
-Of the limits on a group, only that on a post's different reactions is modelled.
+This is version 2 of the rules, for a group that began under it. Of the limits on a group, only
+that on the different reactions that a post shows is modelled.
 """
 
 from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any
 
-from .formats import Map, choice, labelled, verifies
+from .formats import Map, choice, labelled, present, verifies
 from .state import (
     HIDDEN,
     MINUTE_MS,
     REACTIONS,
+    REACTORS,
     RETRACTED,
     REVISION,
     ROLES,
@@ -25,6 +27,7 @@ from .state import (
     State,
     find,
 )
+from .text import key
 
 LISTED_REACTORS = 32
 DIFFERENT_REACTIONS = 32
@@ -38,7 +41,7 @@ PERMISSIONS = {
     "roles": ("createRole", "changeRole", "assignRole"),
     "remove": ("remove", "timeout"),
     "ban": ("ban",),
-    "hide": ("hide", "banAndHide"),
+    "hide": ("hide", "banAndHide", "clearReaction"),
     "announce": (),
     "pin": ("pin", "movePin", "unpin"),
 }
@@ -126,7 +129,23 @@ class Group:
 
     def decide(self, edit: Edit, time: int, rejected: Container[bytes]) -> Map:
         """The edit's effect now. Raises `Rejected` or `Waiting` if it has none."""
-        return Decision(self, edit, time, rejected).effect()
+        name, fields = choice(Decision(self, edit, time, rejected).effect())
+        invites = self.state.core.get("invites", [])
+        ends = [it["id"] for it in invites if not self.invites_after(it["maker"], name, fields)]
+        return {name: fields | {"ends": ends} if ends else fields}
+
+    def invites_after(self, did: str, name: str, effect: Any) -> bool:
+        """Whether someone who may invite still may after this effect."""
+        number, core = self.numbers[did], self.state.core
+        specs = {role: core["roles"][role]["spec"] for role in self.member(did)[ROLES]}
+        if name == "standing":
+            return bool(effect["did"] != did)
+        if name == "role" and effect["role"] in specs:
+            specs[effect["role"]] = effect["spec"]
+        if name == "assignRole" and effect["member"] == number and not effect["on"]:
+            del specs[effect["role"]]
+        owner = effect["member"] if name == "owner" else core["owner"]
+        return owner == number or any("invite" in spec["permissions"] for spec in specs.values())
 
 
 class Decision:
@@ -176,7 +195,7 @@ class Decision:
                 return self.on_members()
             case _ if name in ("setDoor", "join", "requestJoin", "approve"):
                 return self.at_the_door()
-            case _ if name in ("post", "revise", "react", "hide"):
+            case _ if name in ("post", "revise", "react", "hide", "clearReaction"):
                 return self.on_posts()
             case _:
                 return self.on_group()
@@ -238,6 +257,10 @@ class Decision:
     def replacing(self, version: Map) -> None:
         refuse_if(version["id"] != self.fields["replaces"], "conflict", version["seq"])
 
+    def end(self, field: str) -> int:
+        fields = self.fields
+        return int(self.time + fields["lasts"] if "lasts" in fields else fields[field])
+
     def standing(self, did: str, to: str, invite: bytes | None = None) -> Map:
         number = self.group.numbers.get(did, self.core["known"])
         was = self.group.member(did)[STANDING]
@@ -274,7 +297,11 @@ class Decision:
                 refuse_if(not self.group.is_owner(author), "not_permitted")
                 member = self.current_member()
                 refuse_if(fields["member"] == author, "no_change")
-                return {"owner": {"member": member}}
+                until, _ = self.state.member(member)[TIMEOUT] or (0, None)
+                return {"owner": present(member=member, lifts=until > self.time or None)}
+            case "createInvite":
+                terms = {"key": fields["key"], "uses": fields["uses"], "maker": author}
+                return {"createInvite": terms | {"expires": self.end("expires")}}
             case "setName":
                 refuse_if(self.state.name(author) == fields["name"], "no_change")
                 return {"name": fields}
@@ -332,7 +359,7 @@ class Decision:
                 return {"closeChannel": {"channel": number}}
             self.replacing(channel["version"])
         for other in channels:
-            taken = other["name"] == self.fields["name"] and not other["closed"]
+            taken = key(other["name"]) == key(self.fields["name"]) and not other["closed"]
             refuse_if(taken and other is not channel, "name_taken", other["version"]["seq"])
         return {"channel": {"channel": number, "name": self.fields["name"]}}
 
@@ -353,7 +380,7 @@ class Decision:
             self.outrank(role["spec"]["rank"])
             self.replacing(role["version"])
         for other in roles:
-            taken = other["spec"]["name"] == fields["spec"]["name"]
+            taken = key(other["spec"]["name"]) == key(fields["spec"]["name"])
             refuse_if(taken and other is not role, "name_taken", other["version"]["seq"])
         return {"role": {"role": number, "spec": fields["spec"]}}
 
@@ -363,7 +390,8 @@ class Decision:
             self.need("ban")
             self.outrank(self.rank(did))
             refuse_if(self.state.hiding_ban(did), "no_change", self.state.hiding_ban(did))
-            return {"standing": self.standing(did, "banned")["standing"] | {"hides": True}}
+            hiding = {"hides": True, "hidesReactions": True}
+            return {"standing": self.standing(did, "banned")["standing"] | hiding}
         if self.name == "ban":
             self.outrank(self.rank(did))
             row = self.group.member(did)
@@ -374,13 +402,15 @@ class Decision:
         self.outrank(self.rank(did))
         if self.name == "remove":
             return self.standing(did, "removed")
-        return {"timeout": {"member": member, "until": self.fields["until"]}}
+        return {"timeout": {"member": member, "until": self.end("until")}}
 
     def on_lists(self) -> Map:
         fields, at = self.fields, self.at()
         if "below" in fields:
             self.at("below")
-        pins = find(self.core["lists"], "name", fields["list"])
+        alike = (it for it in self.core["lists"] if key(it["name"]) == key(fields["list"]))
+        if pins := next(alike, None):
+            fields = fields | {"list": pins["name"]}
         place = find(pins["places"], "post", fields["post"]) if pins else None
         pinned = place and not place["unpinned"]
         if self.name == "pin":
@@ -389,7 +419,7 @@ class Decision:
         else:
             refuse_if(not pinned, "not_pinned", place["unpinned"] if place else None)
         if self.name == "unpin":
-            return self.edit.action
+            return {"unpin": fields}
         return {"pin": {"below": None, **fields, "at": at}}
 
     def on_posts(self) -> Map:
@@ -414,6 +444,8 @@ class Decision:
             return {"hide": {**fields, "at": at}}
         if self.name == "react":
             return self.reacting(at)
+        if self.name == "clearReaction":
+            return self.clearing(at)
         post = self.group.saved[fields["post"]]
         refuse_if(post.author != self.edit.author, "not_owner")
         current, _, _, history = self.shown_mark(at)[REVISION] or (post.id, None, None, [])
@@ -423,12 +455,26 @@ class Decision:
             raise Rejected("conflict", versions[versions.index(replaced) + 1])
         return {"revise": [at, post.id, content["cid"], content["size"]]}
 
-    def reacting(self, at: At) -> Map:
-        emoji, on = self.fields["emoji"], self.fields["on"]
-        member = self.group.numbers[self.edit.author]
+    def reaction(self, at: At) -> Row | None:
+        """The post's reaction that reads as the action's does."""
         reactions = self.shown_mark(at)[REACTIONS]
-        reaction = find(reactions, 0, emoji)
-        refuse_if(on and not reaction and len(reactions) >= DIFFERENT_REACTIONS, "limit_reached")
+        return next((it for it in reactions if key(it[0]) == key(self.fields["emoji"])), None)
+
+    def clearing(self, at: At) -> Map:
+        reaction = self.reaction(at)
+        if not reaction:
+            raise Rejected("no_change")
+        firsts = range(0, self.core["known"], REACTORS)
+        pages = [n // REACTORS for n in firsts if find(self.state.reactors(at, n), 1, reaction[0])]
+        clears = {"emojis": [reaction[0]], "pages": pages}
+        return {"hide": {"post": self.fields["post"], "at": at, "on": False, "clears": clears}}
+
+    def reacting(self, at: At) -> Map:
+        member, reaction = self.group.numbers[self.edit.author], self.reaction(at)
+        emoji, on = reaction[0] if reaction else self.fields["emoji"], self.fields["on"]
+        shown = [it for it in self.state.mark(at)[REACTIONS] if self.state.shown(it)]
+        full = reaction not in shown and len(shown) >= DIFFERENT_REACTIONS
+        refuse_if(on and full, "limit_reached")
         listed = reaction[2] if reaction else []
         overflowed = [member, emoji] in self.state.reactors(at, member)
         refuse_if((member in listed or overflowed) == on, "no_change")

@@ -103,6 +103,11 @@ class State:
         ban = find(self.core["hidden"], "did", did)
         return int(ban["seq"]) if ban else None
 
+    def shown(self, reaction: Row) -> int:
+        """A reaction's count, without the listed givers whom a ban hides."""
+        _, count, listed = reaction
+        return int(count) - sum(ban.get("member") in listed for ban in self.core["hidden"])
+
     def post(self, at: At) -> Map:
         """The post as `getPosts` shows it, but `available` stands for `unavailable` too."""
         timeline = self._pages[path(Kind.TIMELINE, at[0], at[1] // ROWS)]
@@ -118,7 +123,7 @@ class State:
             time=time,
             parent=parent,
             replies=replies,
-            reactions=[{"emoji": emoji, "count": count} for emoji, count, _ in reactions],
+            reactions=[{"emoji": it[0], "count": n} for it in reactions if (n := self.shown(it))],
             status="retracted" if retracted else "hidden" if hidden else "available",
         )
 
@@ -126,6 +131,9 @@ class State:
         name, effect = choice(entry.effect)
         if name in AUDITED or (name == "standing" and effect["did"] != entry.author):
             self._audit(entry)
+        if "ends" in effect:
+            core = self._touch(path(Kind.CORE))
+            core["invites"] = [it for it in core["invites"] if it["id"] not in effect["ends"]]
         match name:
             case "name":
                 rows = self._touch(names_path(entry.author))
@@ -184,7 +192,10 @@ class State:
                 read_only = entry.seq if effect["readOnly"] else None
                 core["channels"][effect["channel"]].update(readOnly=read_only, slow=effect["slow"])
             case "owner":
-                core["owner"] = effect["member"]
+                core["owner"] = number = effect["member"]
+                if effect.get("lifts"):
+                    self._touch(path(Kind.MEMBERS, row=number // ROWS))
+                    self.member(number)[TIMEOUT] = None
             case "createInvite":
                 core["invites"] = [i for i in core["invites"] if i["expires"] > entry.time]
                 core["invites"].append({"id": entry.id, **effect})
@@ -230,7 +241,9 @@ class State:
                 core["invites"].remove(invite)
         core["hidden"] = [ban for ban in core["hidden"] if ban["did"] != did]
         if effect.get("hides"):
-            insort(core["hidden"], {"did": did, "seq": entry.seq}, key=lambda ban: ban["did"])
+            member = effect["member"] if effect.get("hidesReactions") else None
+            ban = present(did=did, seq=entry.seq, member=member)
+            insort(core["hidden"], ban, key=lambda ban: ban["did"])
         door = core["door"]
         door["requests"] = [request for request in door["requests"] if request["did"] != did]
         if effect["to"] == "requested":
@@ -277,10 +290,19 @@ class State:
                 mark[REVISION] = [entry.id, cid, size, [*history, entry.seq]]
             case "react":
                 self._react(*effect)
+            case "hide" if "clears" in effect:
+                self._clear(effect["at"], **effect["clears"])
             case "hide":
                 self._touch_mark(effect["at"])[HIDDEN] = entry.seq if effect["on"] else None
             case "retract" if effect["at"] is not None:
                 self._touch_mark(effect["at"])[RETRACTED] = entry.seq
+
+    def _clear(self, at: At, emojis: list[str], pages: list[int]) -> None:
+        mark = self._touch_mark(at)
+        mark[REACTIONS] = [it for it in mark[REACTIONS] if it[0] not in emojis]
+        for page in pages:
+            rows = self._touch(path(Kind.REACTORS, at[0], at[1], page))
+            rows[:] = [row for row in rows if row[1] not in emojis]
 
     def _react(self, at: At, member: int, emoji: str, on: bool, overflow: bool) -> None:
         reactions = self._touch_mark(at)[REACTIONS]

@@ -31,13 +31,14 @@ MARKER = "checker-text-"
 MODERATORS = 3
 UNSTEADY = 8
 """How many members leave, are thrown out and lose their devices."""
+EMOJIS = ["👍", "👍\ufe0f", "🔥", "é", "E\u0301"]
 WEIGHTS = {
     "post": 400, "revise": 90, "react": 150, "retract": 100, "hide": 30, "pin": 12, "movePin": 8,
     "unpin": 8, "join": 25, "leave": 3, "remove": 3, "ban": 6, "timeout": 4, "assignRole": 8,
     "createRole": 1, "changeRole": 2, "createChannel": 2, "renameChannel": 2, "closeChannel": 1,
     "createInvite": 2, "revokeInvite": 1, "setProfile": 3, "revokeKey": 2, "abandon": 2,
     "handOver": 1, "setDoor": 2, "requestJoin": 8, "approve": 12, "setName": 8, "limitChannel": 3,
-    "banAndHide": 1,
+    "banAndHide": 1, "clearReaction": 4,
 }  # fmt: skip
 
 
@@ -177,7 +178,8 @@ class Community:
     def invite(self, device: Device, uses: int, lasts_s: float) -> Draft:
         secret = Device.root(self.random.randbytes(32))
         expires = int((time.time() + lasts_s) * 1000)
-        draft = self.write(device, "createInvite", key=secret.key, uses=uses, expires=expires)
+        end: Map = self.random.choice([{"expires": expires}, {"lasts": int(lasts_s * 1000)}])
+        draft = self.write(device, "createInvite", key=secret.key, uses=uses, **end)
         self.invites[draft.edit.id] = secret
         return draft
 
@@ -256,7 +258,7 @@ class Community:
                     anyone, action, post=popular, emoji="🔥", on=random.random() < 0.85
                 )
             case "react":
-                emoji = random.choice("👍🔥é")
+                emoji = random.choice(EMOJIS)
                 return self.write(
                     anyone, action, post=target, emoji=emoji, on=random.random() < 0.8
                 )
@@ -307,7 +309,7 @@ class Community:
         random = self.random
         member = self.unsteady().root.author
         staff = random.choice(self.members[: MODERATORS + 1]).root.author
-        name = f"name {random.randrange(12)}"
+        name = f"{random.choice(['name', 'Name'])} {random.randrange(12)}"
         permissions = [permission for permission in PERMISSIONS if random.random() < 0.6]
         spec = {"name": name, "rank": random.randint(1, 20), "permissions": permissions}
         spare_channels = [edit.id for edit in self.made["createChannel"][2:]]
@@ -317,9 +319,12 @@ class Community:
                 fields = {"post": self.recent("hide").action["hide"]["post"], "on": False}
             case "hide":
                 fields = {"post": post, "on": True}
+            case "clearReaction" if self.made["react"]:
+                reaction = self.recent("react").action["react"]
+                fields = {"post": reaction["post"], "emoji": reaction["emoji"]}
             case "pin" | "movePin" | "unpin":
                 pinned = [edit.action["pin"] for edit in self.made["pin"][-10:]]
-                fields = {"list": random.choice(["pinned", "rules"]), "post": post}
+                fields = {"list": random.choice(["pinned", "rules", "Rules"]), "post": post}
                 if pinned and (action != "pin" or random.random() < 0.3):
                     fields = {**random.choice(pinned), "below": None}
                 if pinned and action != "unpin" and random.random() < 0.7:
@@ -339,6 +344,8 @@ class Community:
                 fields = {"member": member}
             case "ban":
                 fields = {"member": member, "on": random.random() < 0.1}
+            case "timeout" if random.random() < 0.5:
+                fields = {"member": member, "lasts": random.randrange(3000)}
             case "timeout":
                 fields = {
                     "member": member,

@@ -63,8 +63,10 @@ pub const LISTS: usize = 32;
 pub const PINS: usize = 500;
 /// Revisions of a post.
 pub const REVISIONS: usize = 1000;
-/// Different reactions on a post.
+/// Different reactions that a post shows.
 pub const EMOJIS: usize = 32;
+/// Different reactions on a post, with those that bans hide.
+pub const HELD_EMOJIS: usize = 512;
 
 /// How long a view stays fresh after it sent a probe that was answered.
 pub const FRESH_MS: u64 = 10_000;

@@ -111,6 +111,9 @@ pub fn find<T>(
 
 /// The visible text, decomposed and without case. Emoji are left whole, or ‼ would become "!!".
 fn caseless(text: &str) -> String {
+    if text.is_ascii() {
+        return text.to_ascii_lowercase();
+    }
     let nfkd = DecomposingNormalizerBorrowed::new_nfkd();
     let letters = |text: &str| {
         let text = DecomposingNormalizerBorrowed::new_nfd().normalize(text);

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce};
+use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce, text};
 
 /// What a member wants to write.
 #[derive(Clone, Debug)]
@@ -95,10 +95,12 @@ impl Topic {
 
     pub(super) fn switch(action: &Action) -> Option<Self> {
         Some(Self::Switch(match action {
-            Action::React { post, emoji, .. } => subject((0, post, emoji)),
+            Action::React { post, emoji, .. } | Action::ClearReaction { post, emoji } => {
+                subject((0, post, text::key(emoji)))
+            }
             Action::Pin { list, .. }
             | Action::MovePin { list, .. }
-            | Action::Unpin { list, .. } => subject((1, list)),
+            | Action::Unpin { list, .. } => subject((1, text::key(list))),
             Action::AssignRole { role, member, .. } => subject((2, role, member)),
             Action::SetName { .. } => subject(3),
             _ => return None,

@@ -176,3 +176,20 @@ fn an_audit_passes_across_a_change_of_rules_but_not_one_that_is_misstated() {
     (host.rules, host.upgrades.0) = (3, vec![7, 7]);
     assert!(audit(&mut host).contains("version 3 of the rules"));
 }
+
+#[test]
+fn an_audit_holds_each_entry_to_the_rules_of_its_own_time() {
+    let mut host = Host::under(1);
+    let twin = |name: &str| Action::CreateChannel { name: name.into() };
+    host.write("owner", twin("General"));
+    host.rules = 2;
+    host.post("ann", 0, "hello");
+    let audit = |host: &mut Host| finding(&mut serve(host, |_| {}), Depth::Audit);
+    assert_eq!(audit(&mut host), "sound to 7");
+
+    // The host goes back to the rules that let it in, for one entry.
+    host.rules = 1;
+    host.write("owner", twin("Random"));
+    host.rules = 2;
+    assert!(audit(&mut host).contains("entry 8: the rules reject it (name_taken)"));
+}

@@ -142,7 +142,7 @@ proptest! {
             entry.encode_into(&mut bytes);
             prop_assert_eq!(bytes, [cbor::encode(&edit), cbor::encode(&entry)].concat());
             prop_assert_eq!(&Entry::decode(&cbor::encode(&entry))?, &entry);
-            (edit.action, entry.effect) = (Action::Leave {}, Effect::Owner { member: 1 });
+            (edit.action, entry.effect) = (Action::Leave {}, Effect::Timeout { member: 1, until: 2 });
         }
     }
 
@@ -172,7 +172,7 @@ proptest! {
             timeline.apply(PageKey::Timeline(0, 0), &entry);
             if entry.seq % 8 == 0 {
                 let (post, at) = (entry.id, PostAt { channel: 0, index: 1 });
-                entry.effect = if noise < 128 { Effect::Hide { post, at, on: true } } else { Effect::Retract { post, at: Some(at) } };
+                entry.effect = if noise < 128 { Effect::Hide { post, at, on: true, clears: None } } else { Effect::Retract { post, at: Some(at) } };
             }
             for key in entry.touches().into_iter().filter(|key| matches!(key, PageKey::Marks(..))) {
                 marks.apply(key, &entry);

@@ -58,11 +58,15 @@ pub enum Action {
     Leave {},
     /// Sets what the author is called in this group. An empty name clears it.
     SetName { name: String },
-    /// Lets up to `uses` holders of `key`'s secret join, until `expires` (milliseconds since 1970).
+    /// Lets up to `uses` holders of `key`'s secret join, for `lasts` milliseconds from admission, or
+    /// without that until `expires` (milliseconds since 1970).
     CreateInvite {
         key: PublicKey,
         uses: u32,
+        #[serde(default)]
         expires: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lasts: Option<u64>,
     },
     /// Ends an invite.
     RevokeInvite { invite: EditId },
@@ -120,8 +124,15 @@ pub enum Action {
     Ban { member: Did, on: bool },
     /// Bans someone and hides all their posts, until the ban is lifted.
     BanAndHide { member: Did },
-    /// Silences a member until `until` (milliseconds since 1970). A past time lifts it.
-    Timeout { member: Did, until: u64 },
+    /// Silences a member for `lasts` milliseconds from admission, or without that until `until`
+    /// (milliseconds since 1970). A past time lifts it.
+    Timeout {
+        member: Did,
+        #[serde(default)]
+        until: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lasts: Option<u64>,
+    },
     /// Posts a record, as a reply if it has a `parent` (in the same channel).
     Post {
         channel: EditId,
@@ -141,6 +152,8 @@ pub enum Action {
         emoji: String,
         on: bool,
     },
+    /// Takes a reaction from a post, whoever gave it.
+    ClearReaction { post: EditId, emoji: String },
     /// Retracts every version of the author's own post, for good, even before the post arrives.
     Retract { post: EditId },
     /// Gives up on the author's own edit, which waits for one that is lost.
@@ -219,7 +232,7 @@ pub enum Permission {
     Invite,
     /// Change pinned lists.
     Pin,
-    /// Hide posts and show them again.
+    /// Hide posts, show them again, and clear reactions.
     Hide,
     /// Remove members and time them out.
     Remove,
@@ -298,6 +311,7 @@ impl Action {
                 Class::Withdrawal
             }
             Self::Hide { .. }
+            | Self::ClearReaction { .. }
             | Self::Remove { .. }
             | Self::Ban { .. }
             | Self::BanAndHide { .. }
@@ -306,6 +320,16 @@ impl Action {
             | Self::LimitChannel { .. }
             | Self::RevokeInvite { .. } => Class::Moderation,
             _ => Class::Ordinary,
+        }
+    }
+
+    /// The first version of the rules that knows this action.
+    pub(crate) fn least_rules(&self) -> u16 {
+        match self {
+            Self::ClearReaction { .. }
+            | Self::CreateInvite { lasts: Some(_), .. }
+            | Self::Timeout { lasts: Some(_), .. } => 2,
+            _ => 1,
         }
     }
 
@@ -327,6 +351,7 @@ impl Action {
             | Self::AssignRole { role: a, .. }
             | Self::Unpin { post: a, .. }
             | Self::Hide { post: a, .. }
+            | Self::ClearReaction { post: a, .. }
             | Self::React { post: a, .. } => [Some(a), None],
             Self::RenameChannel {
                 channel: a,
@@ -398,7 +423,7 @@ impl Edit {
                 }
                 name(&spec.name)
             }
-            Action::React { emoji, .. } => {
+            Action::React { emoji, .. } | Action::ClearReaction { emoji, .. } => {
                 Invalid::within(
                     "a reaction's length in bytes",
                     emoji.len(),
@@ -425,9 +450,12 @@ impl Edit {
             Action::CreateInvite { uses: 0, .. } => {
                 Err(Invalid::Shape("an invite needs at least one use"))
             }
-            Action::CreateInvite { expires: at, .. } | Action::Timeout { until: at, .. } => {
-                time(*at)
+            Action::CreateInvite {
+                expires: at, lasts, ..
             }
+            | Action::Timeout {
+                until: at, lasts, ..
+            } => time(lasts.unwrap_or(0).max(*at)),
             _ => Ok(()),
         }
     }

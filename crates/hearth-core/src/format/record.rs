@@ -50,10 +50,17 @@ impl Record {
         Some(record)
     }
 
-    /// Whether a body is [`uncacheable`](Self::uncacheable). That key sorts last, so a reader of a
-    /// busy group need not decode every body.
+    /// Whether a body is [`uncacheable`](Self::uncacheable). Only a body that holds that word is
+    /// decoded, so a reader of a busy group need not decode them all.
     pub fn forbids_caching(body: &[u8]) -> bool {
-        body.ends_with(b"\x6buncacheable\xf5")
+        #[derive(Deserialize)]
+        struct AnyRecord {
+            #[serde(default)]
+            uncacheable: bool,
+        }
+        // One that seems to say so and cannot be decoded is taken at its word.
+        memchr::memmem::find(body, b"uncacheable\xf5").is_some()
+            && cbor::decode::<AnyRecord>(body).map_or(true, |record| record.uncacheable)
     }
 
     /// What pins each part of each of a body's attachments, in order.

@@ -53,7 +53,10 @@ pub enum Standing {
     Requested,
 }
 
-/// What an entry changes.
+/// What an entry changes. `ends` lists the invites that end because their makers may no longer invite.
+///
+/// Readers of release 0.1.0 pass over a field that they do not know, but stop at a variant. So what
+/// later rules add is a field, which is left out where those rules do not use it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
@@ -62,8 +65,14 @@ pub enum Effect {
     Found { host: PublicKey, profile: Profile },
     /// The profile is replaced.
     Profile { profile: Profile },
-    /// The group has a new owner.
-    Owner { member: MemberNo },
+    /// The group has a new owner. If `lifts`, their timeout ends.
+    Owner {
+        member: MemberNo,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        lifts: bool,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        ends: Vec<EditId>,
+    },
     /// The door is replaced.
     Door {
         approval: bool,
@@ -71,7 +80,8 @@ pub enum Effect {
         joins_per_minute: u16,
     },
     /// Someone's standing changes. `from` is null for a newcomer, and a join may use up one use of
-    /// `invite`. If `hides`, all their posts are hidden until their standing next changes.
+    /// `invite`. If `hides`, all their posts are hidden until their standing next changes, and if
+    /// `hides_reactions`, their reactions too.
     Standing {
         member: MemberNo,
         did: Did,
@@ -80,14 +90,22 @@ pub enum Effect {
         invite: Option<EditId>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         hides: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[serde(rename = "hidesReactions")]
+        hides_reactions: bool,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        ends: Vec<EditId>,
     },
     /// The author's display name is set, or cleared if it is empty.
     Name { name: String },
     /// An invite begins, named by the entry's id. In a reset, those with this key end by `expires`.
+    /// `maker` is the author, since version 2 of the rules.
     CreateInvite {
         key: PublicKey,
         uses: u32,
         expires: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        maker: Option<Did>,
     },
     /// An invite ends.
     RevokeInvite { invite: EditId },
@@ -103,12 +121,19 @@ pub enum Effect {
         slow: u16,
     },
     /// A role is created, if the number is new, or changed.
-    Role { role: RoleNo, spec: RoleSpec },
+    Role {
+        role: RoleNo,
+        spec: RoleSpec,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        ends: Vec<EditId>,
+    },
     /// A member gains or loses a role.
     AssignRole {
         member: MemberNo,
         role: RoleNo,
         on: bool,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        ends: Vec<EditId>,
     },
     /// A member is silenced until a time.
     Timeout { member: MemberNo, until: u64 },
@@ -121,8 +146,14 @@ pub enum Effect {
     },
     /// A post is unpinned.
     Unpin { list: String, post: EditId },
-    /// A post is hidden, or shown again.
-    Hide { post: EditId, at: PostAt, on: bool },
+    /// A post is hidden, or shown again. With `clears`, it stays shown and loses a reaction.
+    Hide {
+        post: EditId,
+        at: PostAt,
+        on: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        clears: Option<Box<Cleared>>,
+    },
     /// A post is made, named by the entry's id.
     Post(Posted),
     /// A post gets a new version, named by the entry's id.
@@ -177,6 +208,28 @@ pub struct Reacted {
     pub on: bool,
     /// Whether the member is listed in a reactors page, and not beside the count.
     pub overflow: bool,
+}
+
+/// A reaction that a moderator takes from a post, whoever gave it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cleared {
+    /// Each of its spellings that the post has.
+    pub emojis: Vec<String>,
+    /// The post's reactors pages that list any of its givers.
+    pub pages: Vec<u16>,
+}
+
+impl Effect {
+    /// The invites that end with their makers' right to invite.
+    pub fn ends(&self) -> &[EditId] {
+        match self {
+            Self::Standing { ends, .. }
+            | Self::Owner { ends, .. }
+            | Self::AssignRole { ends, .. }
+            | Self::Role { ends, .. } => ends,
+            _ => &[],
+        }
+    }
 }
 
 impl Entry {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Door, PinList, pins, put};
 use crate::{
     ChannelNo, Did, EditId, Effect, Entry, MemberNo, Permission, Profile, PublicKey, RoleNo,
-    RoleSpec, Seq, Standing,
+    RoleSpec, Seq, Standing, text,
 };
 
 /// Everything about a group but its members and its posts.
@@ -28,7 +28,7 @@ pub struct Core {
     pub channels: Vec<Channel>,
     /// The roles, by number.
     pub roles: Vec<Role>,
-    /// The invites that are not revoked or used up, oldest first.
+    /// The invites that are not revoked, ended or used up, oldest first.
     pub invites: Vec<Invite>,
     /// The pinned lists, oldest first.
     pub lists: Vec<PinList>,
@@ -46,6 +46,9 @@ pub struct HiddenAuthor {
     pub did: Did,
     /// The ban.
     pub seq: Seq,
+    /// Their number, if the ban hides their reactions too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<MemberNo>,
 }
 
 /// The entry that last set an object. A change must name its id.
@@ -97,6 +100,10 @@ pub struct Invite {
     pub uses: u32,
     /// When it ends, in milliseconds since 1970.
     pub expires: u64,
+    /// Who made it. Version 1 of the rules did not say, and let it outlast their right to invite:
+    /// see [`Core::backs_invite`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maker: Option<Did>,
 }
 
 impl Core {
@@ -107,12 +114,15 @@ impl Core {
             .find(|(_, channel)| channel.id == *id)
     }
 
-    /// The open channel of this name, or else the newest closed one.
+    /// The open channel whose name reads as this one does, or else the newest closed one.
     pub fn channel_named(&self, name: &str) -> Option<(ChannelNo, &Channel)> {
-        let named = (0..)
-            .zip(&self.channels)
-            .filter(|(_, channel)| channel.name == name);
-        named.max_by_key(|(_, channel)| channel.closed.is_none())
+        [true, false].into_iter().find_map(|open| {
+            let all = (0..self.channels.len() as ChannelNo)
+                .zip(&self.channels)
+                .rev();
+            let alike = all.filter(|(_, channel)| channel.closed.is_none() == open);
+            text::find(alike, name, |(_, channel)| &channel.name)
+        })
     }
 
     /// The role that the edit `id` created.
@@ -120,15 +130,41 @@ impl Core {
         (0..).zip(&self.roles).find(|(_, role)| role.id == *id)
     }
 
-    /// The list of this name.
+    /// The role whose name reads as this one does.
+    pub fn role_named(&self, name: &str) -> Option<&Role> {
+        text::find(&self.roles, name, |role| &role.spec.name)
+    }
+
+    /// The list whose name reads as this one does.
+    pub fn list_named(&self, name: &str) -> Option<&PinList> {
+        text::find(&self.lists, name, |list| &list.name)
+    }
+
+    /// The list of exactly this name.
     pub fn list(&self, name: &str) -> Option<&PinList> {
         self.lists.iter().find(|list| list.name == name)
     }
 
     /// The ban that hides all of `owner`'s posts.
     pub fn hides(&self, owner: &Did) -> Option<Seq> {
-        let place = self.hidden_place(owner).ok()?;
-        Some(self.hidden[place].seq)
+        Some(self.hidden_author(owner)?.seq)
+    }
+
+    pub(crate) fn hidden_author(&self, did: &Did) -> Option<&HiddenAuthor> {
+        Some(&self.hidden[self.hidden_place(did).ok()?])
+    }
+
+    /// The members whose reactions a ban hides, sorted.
+    pub fn hidden_reactors(&self) -> Vec<MemberNo> {
+        let mut members: Vec<_> = self.hidden.iter().filter_map(|it| it.member).collect();
+        members.sort_unstable();
+        members
+    }
+
+    /// Whether the invite that is entry `made` still has its maker behind it, given their number,
+    /// the entry that last set their standing, and their roles.
+    pub fn backs_invite(&self, made: Seq, maker: MemberNo, since: Seq, roles: &[RoleNo]) -> bool {
+        since < made && self.permits(maker, roles, Permission::Invite)
     }
 
     fn hidden_place(&self, did: &Did) -> Result<usize, usize> {
@@ -146,8 +182,13 @@ impl Core {
 
     /// Whether the member with this number and these roles holds `permission`.
     pub fn permits(&self, number: MemberNo, roles: &[RoleNo], permission: Permission) -> bool {
+        number == self.owner || self.grants(roles, permission)
+    }
+
+    /// Whether any of these roles has `permission`.
+    pub(crate) fn grants(&self, roles: &[RoleNo], permission: Permission) -> bool {
         let mut specs = self.specs(roles);
-        number == self.owner || specs.any(|spec| spec.permissions.contains(&permission))
+        specs.any(|spec| spec.permissions.contains(&permission))
     }
 
     fn specs(&self, roles: &[RoleNo]) -> impl Iterator<Item = &RoleSpec> {
@@ -160,6 +201,9 @@ impl Core {
             seq: entry.seq,
         };
         self.door.apply(entry);
+        if let ends @ [_, ..] = entry.effect.ends() {
+            self.invites.retain(|held| !ends.contains(&held.id));
+        }
         match &entry.effect {
             Effect::Found { host, profile } => {
                 (self.host, self.known, self.active) = (Some(*host), 1, 1);
@@ -168,18 +212,24 @@ impl Core {
             Effect::Profile { profile } => {
                 (self.profile, self.profile_version) = (profile.clone(), Some(version))
             }
-            Effect::Owner { member } => self.owner = *member,
+            Effect::Owner { member, .. } => self.owner = *member,
             Effect::Standing {
                 did,
                 from,
                 to,
                 invite,
                 hides,
+                hides_reactions,
+                member,
                 ..
             } => {
                 let (did, seq) = (*did, entry.seq);
+                let member = hides_reactions.then_some(*member);
                 match (self.hidden_place(&did), hides) {
-                    (Err(place), true) => self.hidden.insert(place, HiddenAuthor { did, seq }),
+                    (Err(place), true) => {
+                        self.hidden.insert(place, HiddenAuthor { did, seq, member })
+                    }
+                    (Ok(place), true) => self.hidden[place].member = member,
                     (Ok(place), false) => _ = self.hidden.remove(place),
                     _ => {}
                 }
@@ -201,13 +251,19 @@ impl Core {
                     held.expires = held.expires.min(expires);
                 }
             }
-            &Effect::CreateInvite { key, uses, expires } => {
+            &Effect::CreateInvite {
+                key,
+                uses,
+                expires,
+                maker,
+            } => {
                 self.invites.retain(|held| held.expires > entry.time_ms);
                 self.invites.push(Invite {
                     id: entry.id,
                     key,
                     uses,
                     expires,
+                    maker,
                 });
             }
             Effect::RevokeInvite { invite } => self.invites.retain(|held| held.id != *invite),
@@ -235,11 +291,13 @@ impl Core {
                     channel.closed = Some(entry.seq);
                 }
             }
-            Effect::Role { role, spec } => put(&mut self.roles, usize::from(*role), |old| Role {
-                id: old.map_or(entry.id, |old| old.id),
-                spec: spec.clone(),
-                version,
-            }),
+            Effect::Role { role, spec, .. } => {
+                put(&mut self.roles, usize::from(*role), |old| Role {
+                    id: old.map_or(entry.id, |old| old.id),
+                    spec: spec.clone(),
+                    version,
+                })
+            }
             _ => pins::apply(&mut self.lists, entry),
         }
     }

@@ -60,7 +60,17 @@ impl PageKey {
 
     /// The page that holds a member's reactions to a popular post.
     pub fn reactors(at: PostAt, member: MemberNo) -> Self {
-        Self::Reactors(at, (member / REACTOR_ROWS) as u16)
+        Self::Reactors(at, Self::reactors_number(member))
+    }
+
+    /// Which of a post's reactors pages that is.
+    pub(crate) fn reactors_number(member: MemberNo) -> u16 {
+        (member / REACTOR_ROWS) as u16
+    }
+
+    /// The audit page that covers an entry.
+    pub fn audit(seq: Seq) -> Self {
+        Self::Audit(Self::audit_numbers(seq).0)
     }
 
     /// The page that holds a member's display name.

@@ -48,7 +48,9 @@ pub(super) fn apply(rows: &mut Vec<Member>, entry: &Entry) {
         Effect::Standing {
             member, did, to, ..
         } => stand(member, did, to),
-        Effect::AssignRole { member, role, on } => {
+        Effect::AssignRole {
+            member, role, on, ..
+        } => {
             if let Some(member) = rows.get_mut(row(member)) {
                 toggle(&mut member.roles, role, on);
                 member.roles_changed = Some(entry.seq);
@@ -60,6 +62,11 @@ pub(super) fn apply(rows: &mut Vec<Member>, entry: &Entry) {
                     until_ms: until,
                     seq: entry.seq,
                 });
+            }
+        }
+        Effect::Owner { member, .. } => {
+            if let Some(member) = rows.get_mut(row(member)) {
+                member.timeout = None;
             }
         }
         _ => {}

@@ -14,6 +14,7 @@ mod pins;
 mod posts;
 
 use arrayvec::ArrayVec;
+use smallvec::SmallVec;
 
 pub use self::door::{Door, JoinRequest};
 pub use self::group::{Channel, Core, HiddenAuthor, Invite, Role, Version};
@@ -113,7 +114,7 @@ impl Page {
             (Self::Count(posts), Effect::Post(post)) => *posts = post.at.index.saturating_add(1),
             (Self::Timeline(rows), Effect::Post(post)) => rows.push(Wrapper::new(entry, post)),
             (Self::Marks(rows), _) => posts::apply_to_marks(rows, key, entry),
-            (Self::Reactors(rows), Effect::React(change)) => posts::apply_to_reactors(rows, change),
+            (Self::Reactors(rows), effect) => posts::apply_to_reactors(rows, effect),
             (Self::Names(rows), Effect::Name { name }) => names::apply(rows, entry.author, name),
             (Self::Audit(rows), _) => rows.push(entry.clone()),
             (Self::AuditIndex(rows), _) => toggle(rows, PageKey::audit_numbers(entry.seq).0, true),
@@ -185,6 +186,11 @@ impl Page {
         }
     }
 
+    /// The act of moderation that is entry `seq`, if this is [its page](PageKey::audit).
+    pub fn act(&self, seq: crate::Seq) -> Option<&Entry> {
+        self.audit().iter().find(|entry| entry.seq == seq)
+    }
+
     /// The display names, if this is such a page.
     pub fn names(&self) -> &[DisplayName] {
         match self {
@@ -223,15 +229,25 @@ impl Entry {
 
     /// The pages that this entry changes. A channel's pages are touched only from that channel's
     /// section and the common one, and all other pages only from the common one.
-    pub fn touches(&self) -> ArrayVec<PageKey, 4> {
+    pub fn touches(&self) -> SmallVec<[PageKey; 4]> {
         let keys = match self.effect {
             Effect::Found { .. } => [Some(PageKey::Core), Some(PageKey::member(0)), None],
             Effect::Standing { member, .. } => {
                 [Some(PageKey::Core), Some(PageKey::member(member)), None]
             }
-            Effect::AssignRole { member, .. } | Effect::Timeout { member, .. } => {
-                [Some(PageKey::member(member)), None, None]
-            }
+            Effect::Owner { member, lifts, .. } => [
+                Some(PageKey::Core),
+                lifts.then(|| PageKey::member(member)),
+                None,
+            ],
+            Effect::AssignRole {
+                member, ref ends, ..
+            } => [
+                Some(PageKey::member(member)),
+                (!ends.is_empty()).then_some(PageKey::Core),
+                None,
+            ],
+            Effect::Timeout { member, .. } => [Some(PageKey::member(member)), None, None],
             Effect::Post(Posted { at, parent, .. }) => [
                 Some(PageKey::Count(at.channel)),
                 Some(PageKey::timeline(at)),
@@ -251,7 +267,6 @@ impl Entry {
             Effect::Abandon { .. } | Effect::RevokeKey { .. } => [None; 3],
             Effect::Name { .. } => [Some(PageKey::names(&self.author)), None, None],
             Effect::Profile { .. }
-            | Effect::Owner { .. }
             | Effect::CreateInvite { .. }
             | Effect::RevokeInvite { .. }
             | Effect::Channel { .. }
@@ -262,7 +277,20 @@ impl Entry {
             | Effect::Pin { .. }
             | Effect::Unpin { .. } => [Some(PageKey::Core), None, None],
         };
-        let mut keys: ArrayVec<_, 4> = keys.into_iter().flatten().collect();
+        let mut keys: SmallVec<_> = keys.into_iter().flatten().collect();
+        if let Effect::Hide {
+            at,
+            clears: Some(ref cleared),
+            ..
+        } = self.effect
+        {
+            keys.extend(
+                cleared
+                    .pages
+                    .iter()
+                    .map(|&page| PageKey::Reactors(at, page)),
+            );
+        }
         if self.is_audited() {
             let (page, index) = PageKey::audit_numbers(self.seq);
             keys.extend([PageKey::Audit(page), PageKey::AuditIndex(index)]);

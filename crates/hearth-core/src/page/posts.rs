@@ -71,6 +71,20 @@ pub struct Reaction {
 impl Reaction {
     /// How many members are listed beside the count.
     pub const LISTED: usize = 32;
+
+    /// How many of its givers are in reactors pages.
+    pub fn unlisted(&self) -> usize {
+        (self.count as usize).saturating_sub(self.members.len())
+    }
+
+    /// Its count, less the listed givers who are among the sorted `hidden`.
+    pub fn shown(&self, hidden: &[MemberNo]) -> u32 {
+        let gone = self
+            .members
+            .iter()
+            .filter(|it| hidden.binary_search(it).is_ok());
+        self.count.saturating_sub(gone.count() as u32)
+    }
 }
 
 /// One member's reaction to a popular post.
@@ -188,6 +202,12 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
             }));
         }
         Effect::React(change) => react(&mut mark.reactions, change),
+        Effect::Hide {
+            clears: Some(cleared),
+            ..
+        } => mark
+            .reactions
+            .retain(|held| !cleared.emojis.iter().any(|it| *it == *held.emoji)),
         Effect::Hide { on, .. } => mark.hidden = on.then_some(entry.seq),
         _ => mark.retracted = Some(entry.seq),
     }
@@ -224,13 +244,16 @@ fn react(reactions: &mut SmallVec<[Reaction; 1]>, change: &Reacted) {
     }
 }
 
-pub(super) fn apply_to_reactors(reactors: &mut Vec<Reactor>, change: &Reacted) {
-    toggle(
-        reactors,
-        Reactor {
-            member: change.member,
-            emoji: change.emoji.clone(),
-        },
-        change.on,
-    );
+pub(super) fn apply_to_reactors(reactors: &mut Vec<Reactor>, effect: &Effect) {
+    match effect {
+        Effect::React(change) => {
+            let (member, emoji) = (change.member, change.emoji.clone());
+            toggle(reactors, Reactor { member, emoji }, change.on);
+        }
+        Effect::Hide {
+            clears: Some(cleared),
+            ..
+        } => reactors.retain(|held| !cleared.emojis.contains(&held.emoji)),
+        _ => {}
+    }
 }

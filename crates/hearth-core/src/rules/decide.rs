@@ -12,7 +12,7 @@ use super::{Barred, Decided, Ledger, Made, Signer, Tombstone};
 use crate::page::{Core, Member};
 use crate::{
     Action, ChannelNo, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq,
-    Standing, Wait,
+    Standing, Wait, limits, text,
 };
 
 /// Why an edit gets no entry.
@@ -59,13 +59,15 @@ pub(super) struct Named {
 /// The verdicts on the edits of [`Action::names`].
 pub(super) type Names = [Option<Named>; 2];
 
+/// Whether two names count as one.
+pub(super) type Sameness = fn(&str, &str) -> bool;
+
 /// One edit being decided.
 pub(super) struct Case<'a, L> {
     pub(super) ledger: &'a mut L,
     pub(super) signer: &'a Signer,
     pub(super) id: EditId,
     /// The version of the rules that decides it.
-    #[expect(dead_code, reason = "versions 1 and 2 do not differ yet")]
     pub(super) rules: u16,
     pub(super) now_ms: u64,
     /// The tombstone that this edit sets, whether it is saved or rejected.
@@ -76,6 +78,12 @@ pub(super) struct Case<'a, L> {
 
 impl<L: Ledger> Case<'_, L> {
     pub(super) fn decide(&mut self, edit: &Edit) -> Ruling<Effect, L> {
+        let mut effect = self.effect(edit)?;
+        self.end_invites(&mut effect)?;
+        Ok(effect)
+    }
+
+    fn effect(&mut self, edit: &Edit) -> Ruling<Effect, L> {
         match (&edit.action, self.ledger.head()) {
             (Action::Found { host, profile }, 0) => {
                 return Ok(Effect::Found {
@@ -111,6 +119,10 @@ impl<L: Ledger> Case<'_, L> {
         }
         let actor = self.actor(&edit.action)?;
         let names = names?;
+        ensure(
+            self.rules >= edit.action.least_rules(),
+            Reason::NotPermitted,
+        )?;
 
         match &edit.action {
             Action::Post {
@@ -122,6 +134,9 @@ impl<L: Ledger> Case<'_, L> {
                 content,
             } => self.revise(actor, *post, replaces, content, names),
             Action::React { emoji, on, .. } => self.react(actor, emoji, *on, names),
+            Action::ClearReaction { post, emoji } => {
+                self.clear_reaction(actor, *post, emoji, names)
+            }
             Action::Hide { post, on } => self.hide(actor, *post, *on, names),
             Action::Pin { list, post, below } => self.pin(actor, list, *post, *below, false, names),
             Action::MovePin { list, post, below } => {
@@ -143,13 +158,20 @@ impl<L: Ledger> Case<'_, L> {
                 read_only,
                 slow,
             } => self.limit_channel(actor, channel, *read_only, *slow),
-            Action::Timeout { member, until } => self.timeout(actor, member, *until),
+            Action::Timeout {
+                member,
+                until,
+                lasts,
+            } => self.timeout(actor, member, self.end(*until, *lasts)),
             Action::HandOver { member } => self.hand_over(actor, member),
             Action::AssignRole { role, member, on } => self.assign_role(actor, role, member, *on),
             Action::SetProfile { replaces, profile } => self.set_profile(actor, replaces, profile),
-            Action::CreateInvite { key, uses, expires } => {
-                self.create_invite(actor, *key, *uses, *expires)
-            }
+            &Action::CreateInvite {
+                key,
+                uses,
+                expires,
+                lasts,
+            } => self.create_invite(actor, key, uses, self.end(expires, lasts)),
             Action::RevokeInvite { invite } => self.revoke_invite(actor, *invite),
             Action::CreateChannel { name } => self.name_channel(actor, None, name),
             Action::RenameChannel {
@@ -172,6 +194,20 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. } => {
                 unreachable!("decided above")
             }
+        }
+    }
+
+    /// When something ends that `lasts` for a length of time from now, or else `until` a time.
+    fn end(&self, until: u64, lasts: Option<u64>) -> u64 {
+        lasts.map_or(until, |lasts| {
+            self.now_ms.saturating_add(lasts).min(limits::TIME_MAX)
+        })
+    }
+
+    pub(super) fn sameness(&self) -> Sameness {
+        match self.rules {
+            ..2 => |a, b| a == b,
+            _ => text::same,
         }
     }
 
@@ -215,7 +251,11 @@ impl<L: Ledger> Case<'_, L> {
             _ if matches!(action, Action::Leave {}) => Ok(number),
             (Standing::Requested, _) => Err(Reason::AwaitingApproval.by(member.since).into()),
             (_, Some(timeout)) if timeout.until_ms > now_ms => {
-                Err(Reason::TimedOut.by(timeout.seq).into())
+                // Version 1 could hand a group to someone in a timeout, which nobody could lift.
+                match self.rules >= 2 && self.core()?.owner == number {
+                    true => Ok(number),
+                    false => Err(Reason::TimedOut.by(timeout.seq).into()),
+                }
             }
             _ => Ok(number),
         }

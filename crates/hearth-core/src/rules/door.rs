@@ -16,7 +16,6 @@ impl<L: Ledger> Case<'_, L> {
     ) -> Ruling<Effect, L> {
         self.may_become(Standing::Active)?;
         names?;
-        let now_ms = self.now_ms;
         let core = self.core()?;
         let mut invite = None;
         if core.door.approval || !core.profile.open {
@@ -24,11 +23,7 @@ impl<L: Ledger> Case<'_, L> {
                 true => Reason::ApprovalRequired,
                 false => Reason::InviteRequired,
             })?;
-            let held = core.invites.iter().find(|held| held.id == given.invite);
-            ensure(
-                held.is_some_and(|held| held.key == given.key && held.expires > now_ms),
-                Reason::InviteInvalid,
-            )?;
+            self.honour(given)?;
             invite = Some(given.invite);
         }
         self.wait_until(Door::opens_ms)?;

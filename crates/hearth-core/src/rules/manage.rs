@@ -1,11 +1,11 @@
-//! Changes to the core: the profile, invites, channels and roles.
+//! Changes to the core: the profile, channels and roles.
 
 use super::Ledger;
-use super::decide::{Case, Ruling, ensure, unless};
+use super::decide::{Case, Ruling, Sameness, ensure, unless};
 use crate::page::Version;
 use crate::{
-    ChannelNo, EditId, Effect, MemberNo, Permission, Profile, PublicKey, Reason, Rejection, RoleNo,
-    RoleSpec, limits,
+    ChannelNo, EditId, Effect, MemberNo, Permission, Profile, Reason, Rejection, RoleNo, RoleSpec,
+    limits,
 };
 
 /// The object that a change is for, and the version that it replaces. `None` creates one.
@@ -28,34 +28,6 @@ impl<L: Ledger> Case<'_, L> {
         })
     }
 
-    pub(super) fn create_invite(
-        &mut self,
-        actor: MemberNo,
-        key: PublicKey,
-        uses: u32,
-        expires: u64,
-    ) -> Ruling<Effect, L> {
-        self.permitted(actor, Permission::Invite)?;
-        let now_ms = self.now_ms;
-        let in_force = self
-            .core()?
-            .invites
-            .iter()
-            .filter(|held| held.expires > now_ms)
-            .count();
-        ensure(in_force < limits::INVITES, Reason::LimitReached)?;
-        Ok(Effect::CreateInvite { key, uses, expires })
-    }
-
-    pub(super) fn revoke_invite(&mut self, actor: MemberNo, invite: EditId) -> Ruling<Effect, L> {
-        self.permitted(actor, Permission::Invite)?;
-        ensure(
-            self.core()?.invites.iter().any(|held| held.id == invite),
-            Reason::InviteInvalid,
-        )?;
-        Ok(Effect::RevokeInvite { invite })
-    }
-
     pub(super) fn name_channel(
         &mut self,
         actor: MemberNo,
@@ -63,6 +35,7 @@ impl<L: Ledger> Case<'_, L> {
         name: &str,
     ) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Channels)?;
+        let mut same = self.sameness();
         let core = self.core()?;
         let mut channel = core.channels.len() as ChannelNo;
         if let Some((id, replaces)) = change {
@@ -70,10 +43,11 @@ impl<L: Ledger> Case<'_, L> {
             unless(found.closed, Reason::ChannelClosed)?;
             is_current(found.version, replaces)?;
             channel = number;
+            same = sameness_after(same, &found.name, name);
         }
-        let rival = core
-            .channel_named(name)
-            .filter(|(number, other)| *number != channel && other.closed.is_none());
+        let rival = (0..).zip(&core.channels).find(|(number, other)| {
+            channel != *number && other.closed.is_none() && same(&other.name, name)
+        });
         unless(rival.map(|(_, other)| other.version.seq), Reason::NameTaken)?;
         ensure(
             usize::from(channel) < limits::CHANNELS,
@@ -120,6 +94,7 @@ impl<L: Ledger> Case<'_, L> {
     ) -> Ruling<Effect, L> {
         let rank = self.permitted(actor, Permission::Roles)?;
         self.may_wield(actor, rank, spec)?;
+        let mut same = self.sameness();
         let core = self.core()?;
         let mut role = core.roles.len() as RoleNo;
         if let Some((id, replaces)) = change {
@@ -127,15 +102,17 @@ impl<L: Ledger> Case<'_, L> {
             ensure(u32::from(found.spec.rank) < rank, Reason::NotPermitted)?;
             is_current(found.version, replaces)?;
             role = number;
+            same = sameness_after(same, &found.spec.name, &spec.name);
         }
         let rival = (0..)
             .zip(&core.roles)
-            .find(|(number, other)| role != *number && other.spec.name == spec.name);
+            .find(|(number, other)| role != *number && same(&other.spec.name, &spec.name));
         unless(rival.map(|(_, other)| other.version.seq), Reason::NameTaken)?;
         ensure(usize::from(role) < limits::ROLES, Reason::LimitReached)?;
         Ok(Effect::Role {
             role,
             spec: spec.clone(),
+            ends: Vec::new(),
         })
     }
 
@@ -153,6 +130,12 @@ impl<L: Ledger> Case<'_, L> {
         }
         Ok(())
     }
+}
+
+/// Version 1 let two objects have names that read the same. Each may keep its own, so a change that
+/// brings no new name is held only against exact rivals.
+fn sameness_after(same: Sameness, old: &str, new: &str) -> Sameness {
+    if same(old, new) { |a, b| a == b } else { same }
 }
 
 fn is_current(version: Version, replaces: &EditId) -> Result<(), Rejection> {

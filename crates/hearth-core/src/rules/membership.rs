@@ -38,15 +38,24 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn ban_and_hide(&mut self, actor: MemberNo, did: &Did) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Hide)?;
         self.ban_on(actor, did)?;
+        let with_reactions = self.rules >= 2;
         let core = self.core()?;
-        unless(core.hides(did), Reason::NoChange)?;
+        // A ban of version 1 left reactions alone, and can be given again to take them away.
+        let ban = core.hidden_author(did);
+        let whole = ban.filter(|ban| ban.member.is_some() == with_reactions);
+        unless(whole.map(|ban| ban.seq), Reason::NoChange)?;
         ensure(
-            core.hidden.len() < limits::HIDING_BANS,
+            ban.is_some() || core.hidden.len() < limits::HIDING_BANS,
             Reason::LimitReached,
         )?;
         let mut effect = self.stand(did, Standing::Banned, None)?;
-        if let Effect::Standing { hides, .. } = &mut effect {
-            *hides = true;
+        if let Effect::Standing {
+            hides,
+            hides_reactions,
+            ..
+        } = &mut effect
+        {
+            (*hides, *hides_reactions) = (true, with_reactions);
         }
         Ok(effect)
     }
@@ -79,7 +88,13 @@ impl<L: Ledger> Case<'_, L> {
         ensure(self.core()?.owner == actor, Reason::NotPermitted)?;
         let member = self.active(did)?;
         ensure(member != actor, Reason::NoChange)?;
-        Ok(Effect::Owner { member })
+        let timeout = self.member(member)?.timeout;
+        let lifts = self.rules >= 2 && timeout.is_some_and(|it| it.until_ms > self.now_ms);
+        Ok(Effect::Owner {
+            member,
+            lifts,
+            ends: Vec::new(),
+        })
     }
 
     pub(super) fn assign_role(
@@ -102,7 +117,12 @@ impl<L: Ledger> Case<'_, L> {
             self.member(member)?.roles.contains(&role) != on,
             Reason::NoChange,
         )?;
-        Ok(Effect::AssignRole { member, role, on })
+        Ok(Effect::AssignRole {
+            member,
+            role,
+            on,
+            ends: Vec::new(),
+        })
     }
 
     /// The active member `did`, if the actor holds `permission` and outranks them.
@@ -135,7 +155,7 @@ impl<L: Ledger> Case<'_, L> {
         Ok(number)
     }
 
-    fn number_of(&mut self, did: &Did) -> Ruling<Option<MemberNo>, L> {
+    pub(super) fn number_of(&mut self, did: &Did) -> Ruling<Option<MemberNo>, L> {
         if *did == self.signer.did {
             return Ok(self.signer.known.member);
         }
@@ -161,6 +181,8 @@ impl<L: Ledger> Case<'_, L> {
             to,
             invite,
             hides: false,
+            hides_reactions: false,
+            ends: Vec::new(),
         })
     }
 }

@@ -6,6 +6,7 @@
 
 mod decide;
 mod door;
+mod invites;
 mod ledger;
 mod manage;
 mod membership;
@@ -13,6 +14,7 @@ mod memo;
 mod memory;
 mod pins;
 mod posts;
+mod reactions;
 pub mod reset;
 mod spans;
 mod terms;

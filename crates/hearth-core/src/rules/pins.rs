@@ -17,6 +17,7 @@ impl<L: Ledger> Case<'_, L> {
         [named, anchor]: Names,
     ) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Pin)?;
+        let name = &self.list_name(name)?;
         let (at, owner) = as_post(named)?;
         ensure(
             anchor.is_none() || as_post(anchor).is_ok(),
@@ -50,12 +51,20 @@ impl<L: Ledger> Case<'_, L> {
         [named, _]: Names,
     ) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Pin)?;
+        let name = &self.list_name(name)?;
         as_post(named)?;
         is_pinned(self.core()?.list(name), &post)?;
         Ok(Effect::Unpin {
             list: name.into(),
             post,
         })
+    }
+
+    /// The name of the list that counts as `name`, as its first pin spelled it.
+    fn list_name(&mut self, name: &str) -> Ruling<String, L> {
+        let is_exact = self.rules < 2;
+        let list = self.core()?.list_named(name).filter(|_| !is_exact);
+        Ok(list.map_or(name, |list| &list.name).into())
     }
 }
 

@@ -1,9 +1,9 @@
-//! Posts, revisions, reactions and hiding.
+//! Posts, revisions and hiding.
 
 use super::decide::{Case, Halt, Named, Names, Ruling, ensure, unless};
 use super::{Ledger, Made};
-use crate::log::entry::{Posted, Reacted, Revised};
-use crate::page::{Mark, Reaction};
+use crate::log::entry::{Posted, Revised};
+use crate::page::Mark;
 use crate::{Content, EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, Wait, limits};
 
 /// The place and owner of a named edit that must be a post.
@@ -92,45 +92,6 @@ impl<L: Ledger> Case<'_, L> {
         }))
     }
 
-    pub(super) fn react(
-        &mut self,
-        member: MemberNo,
-        emoji: &str,
-        on: bool,
-        [named, _]: Names,
-    ) -> Ruling<Effect, L> {
-        let (at, owner) = as_post(named)?;
-        let reactions = self
-            .shown_mark(at, owner)?
-            .map_or(&[][..], |mark| &mark.reactions);
-        let reaction = reactions.iter().find(|reaction| reaction.emoji == *emoji);
-        ensure(
-            !on || reaction.is_some() || reactions.len() < limits::EMOJIS,
-            Reason::LimitReached,
-        )?;
-        let (count, listed) =
-            reaction.map_or((0, &[][..]), |found| (found.count as usize, &found.members));
-        let (is_listed, list_full) = (
-            listed.binary_search(&member).is_ok(),
-            listed.len() >= Reaction::LISTED,
-        );
-        let overflowed = !is_listed && count > listed.len() && {
-            let reactors = self.page(PageKey::reactors(at, member))?.reactors();
-            reactors
-                .binary_search_by(|held| (held.member, &*held.emoji).cmp(&(member, emoji)))
-                .is_ok()
-        };
-        ensure(on != (is_listed || overflowed), Reason::NoChange)?;
-        let overflow = if on { list_full } else { overflowed };
-        Ok(Effect::React(Reacted {
-            at,
-            member,
-            emoji: emoji.into(),
-            on,
-            overflow,
-        }))
-    }
-
     pub(super) fn hide(
         &mut self,
         actor: MemberNo,
@@ -147,7 +108,12 @@ impl<L: Ledger> Case<'_, L> {
         if hidden.is_some() == on {
             return Err(Reason::NoChange.by(hidden).into());
         }
-        Ok(Effect::Hide { post, at, on })
+        Ok(Effect::Hide {
+            post,
+            at,
+            on,
+            clears: None,
+        })
     }
 
     /// The mark of a post that must be neither retracted nor hidden.

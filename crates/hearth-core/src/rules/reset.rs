@@ -40,6 +40,7 @@ pub fn plan<L: Ledger>(ledger: &mut L, was_ms: u64, now_ms: u64) -> Result<Vec<E
                     key: held.key,
                     uses: held.uses,
                     expires: moved(held.expires),
+                    maker: None,
                 }));
             }
             _ => {}

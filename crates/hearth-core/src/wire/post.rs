@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::page::{Core, Mark, Wrapper};
-use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq};
+use crate::page::{Core, Mark, Reaction, Wrapper};
+use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq, text};
 
 /// Whether a post's body can be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct PostView {
     pub parent: Option<u32>,
     /// How many posts answer it.
     pub replies: u32,
-    /// Its reactions, oldest first.
+    /// Its reactions, oldest first, without those that a ban hides.
     pub reactions: Vec<ReactionCount>,
     /// Whether the body can be shown.
     pub status: PostStatus,
@@ -71,7 +71,6 @@ impl PostView {
             _ if core.hides(&wrapper.owner).is_some() => PostStatus::Hidden,
             _ => PostStatus::Unavailable,
         };
-        let reactions = mark.iter().flat_map(|mark| &mark.reactions);
         Self {
             uri: wrapper.uri(),
             cid: content.cid,
@@ -81,12 +80,7 @@ impl PostView {
             time: wrapper.time_ms,
             parent: wrapper.parent,
             replies: mark.map_or(0, |mark| mark.replies),
-            reactions: reactions
-                .map(|given| ReactionCount {
-                    emoji: given.emoji.to_string(),
-                    count: given.count,
-                })
-                .collect(),
+            reactions: mark.map_or_else(Vec::new, |mark| shown(&mark.reactions, core)),
             status,
             body: None,
         }
@@ -98,4 +92,33 @@ impl PostView {
             (self.status, self.body) = (PostStatus::Available, Some(body));
         }
     }
+}
+
+/// Spellings that read the same, which version 1 of the rules kept apart, are counted as one.
+fn shown(reactions: &[Reaction], core: &Core) -> Vec<ReactionCount> {
+    if reactions.is_empty() {
+        return Vec::new();
+    }
+    let hidden = core.hidden_reactors();
+    let (mut counts, mut firsts) = (Vec::<ReactionCount>::new(), Vec::new());
+    for reaction in reactions {
+        let count = reaction.shown(&hidden);
+        if count == 0 {
+            continue;
+        }
+        let key = text::key(&reaction.emoji);
+        if let Some(place) = firsts.iter().position(|(first, _)| *first == key) {
+            // Someone who gave two spellings counts once.
+            let mut uncounted = [&hidden[..], firsts[place].1].concat();
+            uncounted.sort_unstable();
+            counts[place].count = counts[place]
+                .count
+                .saturating_add(reaction.shown(&uncounted));
+        } else {
+            let emoji = reaction.emoji.to_string();
+            counts.push(ReactionCount { emoji, count });
+            firsts.push((key, &reaction.members[..]));
+        }
+    }
+    counts
 }

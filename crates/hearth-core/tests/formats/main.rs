@@ -5,6 +5,7 @@ mod atproto;
 use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::{Beat, ClientMessage, Pass};
 use hearth_core::*;
+use ipld_core::ipld;
 
 fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed(&[seed; 32])
@@ -199,4 +200,23 @@ fn a_message_of_an_unknown_kind_is_ignored() {
     let name = bytes.iter().position(|&byte| byte == b'#').unwrap();
     bytes[name + 1] = b'z';
     assert_eq!(ClientMessage::decode(&bytes), Ok(None));
+}
+
+#[test]
+fn a_record_forbids_caching_wherever_it_says_so() {
+    let forbids = |record| Record::forbids_caching(&cbor::encode(&record));
+    assert!(forbids(ipld!({"text": "a", "uncacheable": true})));
+    assert!(forbids(
+        ipld!({"uncacheable": true, "a key that sorts later": 1})
+    ));
+    assert!(!forbids(
+        ipld!({"uncacheable": false, "text": "uncacheable"})
+    ));
+    assert!(!forbids(
+        ipld!({"text": "a", "quoted": {"uncacheable": true}})
+    ));
+    // Keys out of order.
+    assert!(Record::forbids_caching(
+        b"\xa2\x6buncacheable\xf5\x64text\x61a"
+    ));
 }

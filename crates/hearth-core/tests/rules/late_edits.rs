@@ -20,6 +20,7 @@ fn a_post_by_someone_since_banned_timed_out_or_gone_names_that_entry() {
             Action::Timeout {
                 member: did("ann"),
                 until: 5000,
+                lasts: None,
             },
             Reason::TimedOut,
         ),
@@ -188,6 +189,7 @@ fn an_owner_can_retract_when_banned_gone_silenced_or_in_a_closed_channel() {
                 Action::Timeout {
                     member: did("ann"),
                     until: 5000,
+                    lasts: None,
                 },
             ),
             _ => s.save("mod", Action::CloseChannel { channel: s.general }),

@@ -1,7 +1,10 @@
 //! The rules, told as short stories about one group.
 
+mod invites;
 mod late_edits;
 mod managing;
 mod moderating;
+mod names;
+mod reactions;
 mod stage;
 mod waiting;

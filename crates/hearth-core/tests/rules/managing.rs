@@ -30,6 +30,7 @@ fn an_invite_admits_until_it_is_used_up_expired_or_revoked() {
         key: key("secret").public(),
         uses,
         expires: 2000,
+        lasts: None,
     };
     let [once, revoked, expiring] = [1, 5, 5].map(|uses| s.save("mod", create(uses)));
     s.save("mod", Action::RevokeInvite { invite: revoked });
@@ -149,6 +150,7 @@ fn a_timeout_outlasts_rejoining_and_ends_by_the_leaders_clock() {
         Action::Timeout {
             member: did("ann"),
             until: 2000,
+            lasts: None,
         },
     );
     let cause = s.head();
@@ -269,4 +271,25 @@ fn an_edit_cannot_name_the_wrong_kind_of_thing() {
         },
     );
     s.reject("ann", s.reply(Some(post)), Reason::WrongTarget, None);
+}
+
+#[test]
+fn a_new_owner_is_not_silenced_by_their_timeout() {
+    for rules in [1, 2] {
+        let mut s = Stage::under(rules);
+        s.save(
+            "mod",
+            Action::Timeout {
+                member: did("ann"),
+                until: 9000,
+                lasts: None,
+            },
+        );
+        s.save("owner", Action::HandOver { member: did("ann") });
+        s.rules = 2;
+        s.save("ann", Action::HandOver { member: did("bob") });
+        // Version 1 left the timeout in place.
+        let answer = s.ask("ann", s.post());
+        assert_eq!(matches!(answer, hearth_core::Answer::Saved(_)), rules == 2);
+    }
 }

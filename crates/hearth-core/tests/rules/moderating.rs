@@ -174,6 +174,7 @@ fn with_approval_a_newcomer_waits_outside_until_a_moderator_answers() {
             key: key("invite").public(),
             uses: 1,
             expires: 9000,
+            lasts: None,
         },
     );
     let invitation = Invitation::new(invite, &key("invite"), stage.group.unwrap(), &did("fay"));

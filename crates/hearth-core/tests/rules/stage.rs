@@ -1,7 +1,7 @@
 //! A group with an owner, a moderator, two members and a channel.
 
 use hearth_core::page::{Core, Mark};
-use hearth_core::rules::{Decided, Ledger, Made, MemoryLedger, admit};
+use hearth_core::rules::{Decided, Ledger, Made, MemoryLedger, RULES_VERSION, Terms, admit};
 use hearth_core::*;
 
 /// An edit that is written, and may not have been sent.
@@ -14,6 +14,7 @@ pub(crate) struct Written {
 pub(crate) struct Stage {
     pub(crate) ledger: MemoryLedger,
     pub(crate) now_ms: u64,
+    pub(crate) rules: u16,
     pub(crate) group: Option<GroupId>,
     pub(crate) general: EditId,
     pub(crate) moderators: EditId,
@@ -97,10 +98,16 @@ pub(crate) const JOIN: Action = Action::Join { invitation: None };
 impl Stage {
     /// "owner" founds the group; "mod", "ann" and "bob" join, and "mod" holds every permission.
     pub(crate) fn new() -> Self {
+        Self::under(RULES_VERSION)
+    }
+
+    /// The same, under some version of the rules.
+    pub(crate) fn under(rules: u16) -> Self {
         let unset = EditId([0; 28]);
         let mut stage = Self {
             ledger: MemoryLedger::default(),
             now_ms: 1000,
+            rules,
             group: None,
             general: unset,
             moderators: unset,
@@ -169,7 +176,14 @@ impl Stage {
     pub(crate) fn send(&mut self, written: &Written) -> Answer {
         let run = Run::open(&written.run).unwrap();
         run.verify().unwrap();
-        let Ok(answers) = admit(&mut self.ledger, &run, rules::Terms::at(self.now_ms));
+        let Ok(answers) = admit(
+            &mut self.ledger,
+            &run,
+            Terms {
+                rules: self.rules,
+                now_ms: self.now_ms,
+            },
+        );
         answers[0]
     }
 

@@ -8,7 +8,7 @@ use hearth_core::{ChannelNo, Did, Effect, Entry, MemberNo, PageKey, PostAt, Stan
 /// The number of the member that an entry is about, if it does not give their DID.
 pub(super) fn subject_number(entry: &Entry) -> Option<MemberNo> {
     match entry.effect {
-        Effect::Owner { member }
+        Effect::Owner { member, .. }
         | Effect::AssignRole { member, .. }
         | Effect::Timeout { member, .. } => Some(member),
         _ => None,
@@ -117,6 +117,14 @@ pub(crate) fn deed(view: &View, entry: &Entry) -> String {
         }
         Effect::Pin { list, at, .. } => format!("pinned {} to {list}", post(*at)),
         Effect::Unpin { list, .. } => format!("unpinned a post from {list}"),
+        Effect::Hide {
+            at,
+            clears: Some(cleared),
+            ..
+        } => {
+            let emoji = cleared.emojis.first().map_or("", String::as_str);
+            format!("cleared the reaction {emoji} from {}", post(*at))
+        }
         Effect::Hide { at, on: true, .. } => format!("hid {}", post(*at)),
         Effect::Hide { at, .. } => format!("unhid {}", post(*at)),
         Effect::Post(posted) => format!("posted {}", post(posted.at)),

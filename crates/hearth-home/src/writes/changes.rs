@@ -5,7 +5,7 @@
 use hearth_client::peer::Card;
 use hearth_client::{View, Writing};
 use hearth_core::page::Core;
-use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt};
+use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt, text};
 
 use super::invite::InviteCode;
 use super::outlook::{channel_in, role_in};
@@ -109,7 +109,8 @@ impl Home {
                 plain(Action::CreateInvite {
                     key,
                     uses,
-                    expires: self.in_ms(lasts_ms),
+                    expires: 0,
+                    lasts: Some(lasts_ms),
                 })
             }
             change => plain(self.action(member, group, change).await?),
@@ -136,6 +137,7 @@ impl Home {
         group: GroupId,
         (writing, parts): Composed,
     ) -> Result<Vec<EditState>, Error> {
+        is_visible(&writing.action)?;
         let joins = matches!(writing.action, Action::Join { .. } | Action::RequestJoin {});
         let edit = self.prepare(&member.device, Some(group), writing)?;
         let mut prepared = vec![Prepared { parts, ..edit }];
@@ -277,14 +279,11 @@ impl Home {
                     invite: coded.map_or_else(|| invite.parse(), Ok)?,
                 }
             }
-            Change::Timeout { member, lasts_ms } => {
-                let until = if lasts_ms == 0 {
-                    0
-                } else {
-                    self.in_ms(lasts_ms)
-                };
-                Action::Timeout { member, until }
-            }
+            Change::Timeout { member, lasts_ms } => Action::Timeout {
+                member,
+                until: 0,
+                lasts: (lasts_ms > 0).then_some(lasts_ms),
+            },
             Change::HandOver { member } => Action::HandOver { member },
             Change::RequestJoin {} => Action::RequestJoin {},
             Change::Approve { member, on } => Action::Approve { member, on },
@@ -341,11 +340,6 @@ impl Home {
             | Change::Revise { .. } => unreachable!("these are written by the caller"),
         })
     }
-
-    /// The host's time, this long from now.
-    fn in_ms(&self, lasts_ms: u64) -> u64 {
-        self.link.lock().host_time_ms().saturating_add(lasts_ms)
-    }
 }
 
 /// The newest version of something, unless the member decided on seeing another.
@@ -372,4 +366,29 @@ fn posts_named(change: &Change) -> Vec<PostUri> {
         Change::Post { parent, .. } => Vec::from_iter(parent),
         _ => Vec::new(),
     }
+}
+
+/// Refuses a new name or reaction that would show nothing. The format allows one, and must, since
+/// logs may hold it already.
+fn is_visible(action: &Action) -> Result<(), Error> {
+    let name = match action {
+        Action::Found { profile, .. } | Action::SetProfile { profile, .. } => &profile.name,
+        Action::CreateRole { spec } | Action::ChangeRole { spec, .. } => &spec.name,
+        Action::CreateChannel { name }
+        | Action::RenameChannel { name, .. }
+        | Action::SetName { name }
+        | Action::Pin { list: name, .. }
+        | Action::React {
+            emoji: name,
+            on: true,
+            ..
+        } => name,
+        _ => return Ok(()),
+    };
+    if !name.is_empty() && text::is_blank(name) {
+        return Err(Error::Invalid(
+            "a name or reaction needs a visible character".into(),
+        ));
+    }
+    Ok(())
 }

@@ -114,10 +114,15 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
             approval: approval.unwrap_or(core.door.approval),
             joins_per_minute: joins_per_minute.unwrap_or(core.door.joins_per_minute),
         },
-        Action::CreateRole { spec } if core.role(&id).is_none() => Effect::Role {
-            role: core.roles.len().try_into().ok()?,
-            spec,
-        },
+        Action::CreateRole { spec }
+            if core.role(&id).is_none() && core.role_named(&spec.name).is_none() =>
+        {
+            Effect::Role {
+                role: core.roles.len().try_into().ok()?,
+                spec,
+                ends: Vec::new(),
+            }
+        }
         Action::ChangeRole {
             role,
             replaces,
@@ -126,7 +131,11 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
             let (role, _) = core
                 .role(&role)
                 .filter(|(_, it)| it.version.id == replaces)?;
-            Effect::Role { role, spec }
+            Effect::Role {
+                role,
+                spec,
+                ends: Vec::new(),
+            }
         }
         _ => return None,
     })
@@ -146,7 +155,7 @@ pub(crate) fn channel_in<'a>(core: &'a Core, text: &str) -> Result<&'a Channel, 
 /// The role that a member means by an id or a name.
 pub(super) fn role_in<'a>(core: &'a Core, text: &str) -> Result<&'a Role, Error> {
     let by_id = text.parse().ok().and_then(|id| Some(core.role(&id)?.1));
-    let found = by_id.or_else(|| core.roles.iter().find(|role| role.spec.name == text));
+    let found = by_id.or_else(|| core.role_named(text));
     found.ok_or_else(|| {
         Error::NotFound(format!(
             "the group has no role called \"{text}\"; see `hearth role list GROUP`"

@@ -4,7 +4,7 @@ use hearth_client::Writing;
 use hearth_core::page::Core;
 use hearth_core::{
     Action, Attachment, Blob, Content, EditId, GroupId, Invalid, PostUri, Reason, Record, Salt,
-    Verdict, limits,
+    Verdict, limits, text,
 };
 use rusqlite::Connection;
 
@@ -243,6 +243,12 @@ impl Matter {
 
     /// An edit that pins a new record of this.
     pub(super) fn pinned(self, action: impl FnOnce(Content) -> Action) -> Result<Composed, Error> {
+        if text::is_blank(&self.text) && self.attachments.is_empty() {
+            return Err(Error::Invalid(
+                "the post is empty; give it some text or a file, or retract one that you regret"
+                    .into(),
+            ));
+        }
         let record = Record {
             attachments: self.attachments,
             uncacheable: self.uncached,

@@ -154,7 +154,9 @@ impl Context {
                 }
                 REVISE | flag(FIRST, replaces != post)
             }
-            (Action::React { post, .. }, Effect::React(change)) => {
+            (Action::React { post, emoji, .. }, Effect::React(change))
+                if *emoji == change.emoji =>
+            {
                 put_at(out, change.at);
                 put_id(out, now_us, post);
                 out.put_number(change.member);

@@ -129,6 +129,7 @@ fn named_post(action: &Action) -> Option<EditId> {
         Action::React { post, .. }
         | Action::Revise { post, .. }
         | Action::Retract { post }
+        | Action::ClearReaction { post, .. }
         | Action::Hide { post, .. } => Some(post),
         Action::Post { parent, .. } => parent,
         _ => None,

@@ -69,7 +69,10 @@ impl Request {
             ChangeRole { role, replaces, .. } => (Some(role), Some(replaces)),
             AssignRole { role, .. } => (Some(role), None),
             Pin { post, below, .. } | MovePin { post, below, .. } => (Some(post), below),
-            Unpin { post, .. } | Hide { post, .. } | React { post, .. } => (Some(post), None),
+            Unpin { post, .. }
+            | Hide { post, .. }
+            | ClearReaction { post, .. }
+            | React { post, .. } => (Some(post), None),
             Post {
                 channel, parent, ..
             } => (Some(channel), parent),
@@ -78,6 +81,13 @@ impl Request {
         };
         first.into_iter().chain(second)
     }
+}
+
+/// When something ends that was asked for `until` a time, or for a length that `lasts`.
+fn end_ms(entry: &Entry, until: u64, lasts: Option<u64>) -> u64 {
+    lasts.map_or(until, |lasts| {
+        (entry.time_ms + lasts).min(hearth_core::limits::TIME_MAX)
+    })
 }
 
 /// What a member can take back of their own.
@@ -254,7 +264,8 @@ impl Model {
             _ => (self.apply_to_guards(request, entry))
                 .or_else(|| self.apply_to_posts(request, entry))
                 .or_else(|| self.apply_to_people(request, entry))
-                .or_else(|| self.apply_to_settings(request, entry)),
+                .or_else(|| self.apply_to_settings(request, entry))
+                .map(|effect| self.end_invites(effect, entry)),
         }
     }
 }

@@ -8,7 +8,7 @@ use hearth_core::{
     limits,
 };
 
-use super::{Judgment, Model, Print, Request};
+use super::{Judgment, Model, Print, Request, end_ms};
 
 #[derive(Default)]
 pub(super) struct People {
@@ -106,6 +106,8 @@ impl People {
             to,
             invite,
             hides: false,
+            hides_reactions: false,
+            ends: Vec::new(),
         }
     }
 }
@@ -220,8 +222,15 @@ impl Model {
             }
             Action::HandOver { member } => {
                 people.owner = Some(Print::of(&member));
-                let member = people.number(Print::of(&member))?;
-                Effect::Owner { member }
+                let person = people.all.get_mut(&Print::of(&member))?;
+                let timeout = person
+                    .timeout
+                    .take_if(|(until_ms, _)| *until_ms > entry.time_ms);
+                Effect::Owner {
+                    member: person.number,
+                    lifts: timeout.is_some(),
+                    ends: Vec::new(),
+                }
             }
             Action::Join { ref invitation } => {
                 let invite = self
@@ -242,12 +251,22 @@ impl Model {
             }
             Action::BanAndHide { member } => {
                 let mut effect = people.stand(member, Standing::Banned, None, seq);
-                if let Effect::Standing { hides, .. } = &mut effect {
-                    *hides = true;
+                if let Effect::Standing {
+                    hides,
+                    hides_reactions,
+                    ..
+                } = &mut effect
+                {
+                    (*hides, *hides_reactions) = (true, true);
                 }
                 effect
             }
-            Action::Timeout { member, until } => {
+            Action::Timeout {
+                member,
+                until,
+                lasts,
+            } => {
+                let until = end_ms(entry, until, lasts);
                 let person = people.all.get_mut(&Print::of(&member))?;
                 person.timeout = Some((until, seq));
                 let member = person.number;
@@ -262,6 +281,7 @@ impl Model {
                     member: person.number,
                     role: number,
                     on,
+                    ends: Vec::new(),
                 }
             }
             _ => return None,

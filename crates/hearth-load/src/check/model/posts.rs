@@ -1,8 +1,8 @@
 //! Posts, and what is done to them: revisions, reactions, hiding, retraction and pins.
 
 use foldhash::{HashMap, HashSet};
-use hearth_core::log::entry::{Posted, Reacted, Revised};
-use hearth_core::{Action, EditId, Effect, Entry, Permission, PostAt, Reason, Seq, limits};
+use hearth_core::log::entry::{Cleared, Posted, Reacted, Revised};
+use hearth_core::{Action, EditId, Effect, Entry, Permission, PostAt, Reason, Seq, limits, text};
 
 use super::{Judgment, Model, Print, Request};
 
@@ -13,10 +13,14 @@ pub(super) struct Posts {
     revisions: HashMap<Print, Print>,
     /// The entry that replaced each version that is no longer current.
     replaced_by: HashMap<Print, Seq>,
-    /// Each (post, emoji, member) that is in force.
+    /// Each (kind of reaction, member) that is in force.
     reactions: HashSet<Print>,
-    /// How many members give each (post, emoji).
+    /// How many members give each [kind](Posts::kind) of reaction.
     givers: HashMap<Print, u32>,
+    /// How the first of them spelled it, unless that is its key.
+    spellings: HashMap<Print, String>,
+    /// How often each (post, key of an emoji) has been cleared.
+    clearings: HashMap<Print, u32>,
     /// The posts that are pinned in each list.
     lists: HashMap<String, HashSet<EditId>>,
 }
@@ -30,7 +34,7 @@ pub(in crate::check) struct Post {
     retracted: u32,
     hidden: u32,
     revisions: u16,
-    emojis: u8,
+    emojis: u16,
 }
 
 impl Post {
@@ -81,8 +85,27 @@ impl Posts {
         }
     }
 
+    /// What stands for the reactions to a post that read as `emoji`, since they were last cleared.
+    fn kind(&self, post: &EditId, emoji: &str) -> Print {
+        let name = Print::of(&(post, text::key(emoji)));
+        Print::of(&(name, self.clearings.get(&name)))
+    }
+
+    fn spelling(&self, kind: Print, emoji: &str) -> String {
+        let unusual = self.spellings.get(&kind).cloned();
+        unusual.unwrap_or_else(|| text::key(emoji).into())
+    }
+
+    /// A list's name as its first pin spelled it.
+    fn list(&self, name: &str) -> String {
+        let known = self.lists.keys().find(|it| text::same(it, name));
+        known.map_or(name, String::as_str).into()
+    }
+
     fn is_pinned(&self, list: &str, post: &EditId) -> bool {
-        self.lists.get(list).is_some_and(|pins| pins.contains(post))
+        self.lists
+            .get(&self.list(list))
+            .is_some_and(|pins| pins.contains(post))
     }
 }
 
@@ -115,11 +138,23 @@ impl Model {
             } => {
                 let post = posts.target(id, judgment)?;
                 post.judge_visible(self, judgment);
-                let given = posts.reactions.contains(&Print::of(&(id, emoji, author)));
+                let kind = posts.kind(id, emoji);
+                let given = posts.reactions.contains(&Print::of(&(kind, author)));
                 judgment.object_if(given == *on, Reason::NoChange);
-                let is_new = *on && !posts.givers.contains_key(&Print::of(&(id, emoji)));
+                let is_new = *on && !posts.givers.contains_key(&kind);
                 let full = usize::from(post.emojis) >= limits::EMOJIS;
-                judgment.object_if(is_new && full, Reason::LimitReached);
+                // Which reactions a ban makes room for depends on which page lists their givers.
+                if self.guards.hidden.is_empty() {
+                    judgment.object_if(is_new && full, Reason::LimitReached);
+                } else if *on && full {
+                    judgment.tolerate(Reason::LimitReached);
+                }
+            }
+            Action::ClearReaction { post: id, emoji } => {
+                self.require(author, Permission::Hide, judgment);
+                posts.target(id, judgment)?.judge_visible(self, judgment);
+                let is_given = posts.givers.contains_key(&posts.kind(id, emoji));
+                judgment.object_if(!is_given, Reason::NoChange);
             }
             Action::Hide { post, on } => {
                 self.require(author, Permission::Hide, judgment);
@@ -135,7 +170,7 @@ impl Model {
                     post.judge_visible(self, judgment);
                 }
                 judgment.object_if(posts.is_pinned(list, post), Reason::NoChange);
-                let full = match posts.lists.get(list) {
+                let full = match posts.lists.get(&posts.list(list)) {
                     Some(pins) => pins.len() >= limits::PINS,
                     None => posts.lists.len() >= limits::LISTS,
                 };
@@ -228,7 +263,7 @@ impl Model {
             } => Effect::React(Reacted {
                 at: posts.react(&post, emoji, request.author, on)?,
                 member: self.people.number(request.author)?,
-                emoji: emoji.clone(),
+                emoji: posts.spelling(posts.kind(&post, emoji), emoji),
                 on,
                 // Which page lists the member is no part of the rules.
                 overflow: matches!(entry.effect, Effect::React(Reacted { overflow: true, .. })),
@@ -237,7 +272,35 @@ impl Model {
                 let hidden = posts.get_mut(&post)?;
                 hidden.hidden = if on { seq } else { 0 };
                 let at = hidden.at;
-                Effect::Hide { post, at, on }
+                Effect::Hide {
+                    post,
+                    at,
+                    on,
+                    clears: None,
+                }
+            }
+            Action::ClearReaction { post, ref emoji } => {
+                let kind = posts.kind(&post, emoji);
+                posts.givers.remove(&kind)?;
+                let name = Print::of(&(post, text::key(emoji)));
+                *posts.clearings.entry(name).or_default() += 1;
+                let emojis = vec![posts.spelling(kind, emoji)];
+                let pages = match &entry.effect {
+                    Effect::Hide {
+                        clears: Some(cleared),
+                        ..
+                    } => cleared.pages.clone(),
+                    _ => Vec::new(),
+                };
+                let cleared = posts.get_mut(&post)?;
+                cleared.emojis -= 1;
+                let clears = Some(Box::new(Cleared { emojis, pages }));
+                Effect::Hide {
+                    post,
+                    at: cleared.at,
+                    on: false,
+                    clears,
+                }
             }
             Action::Retract { post } => {
                 let at = posts.get_mut(&post).map(|retracted| {
@@ -256,17 +319,18 @@ impl Model {
                 post,
                 below,
             } => {
+                let list = posts.list(list);
                 posts.lists.entry(list.clone()).or_default().insert(post);
                 Effect::Pin {
-                    list: list.clone(),
+                    list,
                     post,
                     at: posts.get(&post)?.at,
                     below,
                 }
             }
             Action::Unpin { ref list, post } => {
-                posts.lists.get_mut(list)?.remove(&post);
-                let list = list.clone();
+                let list = posts.list(list);
+                posts.lists.get_mut(&list)?.remove(&post);
                 Effect::Unpin { list, post }
             }
             _ => return None,
@@ -276,12 +340,18 @@ impl Model {
 
 impl Posts {
     /// Adds a reaction or takes it away, and returns where the post is.
-    fn react(&mut self, id: &EditId, emoji: &String, member: Print, on: bool) -> Option<PostAt> {
+    fn react(&mut self, id: &EditId, emoji: &str, member: Print, on: bool) -> Option<PostAt> {
+        let kind = self.kind(id, emoji);
+        let reaction = Print::of(&(kind, member));
         let post = self.all.get_mut(&Print::of(id))?;
-        let (reaction, kind) = (Print::of(&(id, emoji, member)), Print::of(&(id, emoji)));
         if on && self.reactions.insert(reaction) {
             let givers = self.givers.entry(kind).or_default();
-            post.emojis = post.emojis.saturating_add((*givers == 0).into());
+            if *givers == 0 {
+                post.emojis += 1;
+                self.spellings.remove(&kind);
+                self.spellings
+                    .extend((text::key(emoji) != emoji).then(|| (kind, emoji.into())));
+            }
             *givers += 1;
         } else if !on && self.reactions.remove(&reaction) {
             let givers = self.givers.get_mut(&kind)?;

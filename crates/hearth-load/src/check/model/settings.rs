@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use hearth_core::{
     Action, ChannelNo, EditId, Effect, Entry, Invitation, Permission, Profile, PublicKey, Reason,
-    RoleNo, RoleSpec, Seq, limits,
+    RoleNo, RoleSpec, Seq, limits, text,
 };
 
-use super::{Judgment, Model, Request};
+use super::{Judgment, Model, Print, Request, end_ms};
 
 #[derive(Default)]
 pub(super) struct Settings {
@@ -27,6 +27,8 @@ struct Invite {
     /// None are left once it is revoked.
     uses: u32,
     expires_ms: u64,
+    maker: Print,
+    seq: Seq,
 }
 
 pub(super) struct Channel {
@@ -98,7 +100,8 @@ impl Settings {
     /// Objects if an open channel other than `own` has this name.
     fn judge_channel_name(&self, name: &str, own: &EditId, judgment: &mut Judgment) {
         let mut others = self.channels.iter().filter(|(id, _)| *id != own);
-        let taken = others.any(|(_, other)| other.closed.is_none() && other.name == name);
+        let taken =
+            others.any(|(_, other)| other.closed.is_none() && text::same(&other.name, name));
         judgment.object_if(taken, Reason::NameTaken);
     }
 }
@@ -191,8 +194,32 @@ impl Model {
     ) {
         self.require_above(request.author, spec, judgment);
         let mut others = self.settings.roles.iter().filter(|(id, _)| *id != own);
-        let taken = others.any(|(_, other)| other.spec.name == spec.name);
+        let taken = others.any(|(_, other)| text::same(&other.spec.name, &spec.name));
         judgment.object_if(taken, Reason::NameTaken);
+    }
+
+    /// Ends the invites of those who may not invite now, and lists them in an effect on people.
+    pub(super) fn end_invites(&mut self, mut effect: Effect, entry: &Entry) -> Effect {
+        let (Effect::Standing { ends, .. }
+        | Effect::Owner { ends, .. }
+        | Effect::AssignRole { ends, .. }
+        | Effect::Role { ends, .. }) = &mut effect
+        else {
+            return effect;
+        };
+        let invites = self.settings.invites.iter();
+        let lost =
+            invites.filter(|(_, it)| it.uses > 0 && !self.holds(it.maker, Permission::Invite));
+        let mut lost: Vec<_> = lost.map(|(id, it)| (it.seq, *id, it.expires_ms)).collect();
+        lost.sort_unstable();
+        for (_, id, expires_ms) in lost {
+            self.settings.invites.remove(&id);
+            // When an expired invite leaves the core is no part of the rules.
+            if expires_ms > entry.time_ms || entry.effect.ends().contains(&id) {
+                ends.push(id);
+            }
+        }
+        effect
     }
 
     pub(super) fn apply_to_settings(&mut self, request: &Request, entry: &Entry) -> Option<Effect> {
@@ -203,14 +230,27 @@ impl Model {
                 settings.open = profile.open;
                 Effect::Profile { profile }
             }
-            Action::CreateInvite { key, uses, expires } => {
+            Action::CreateInvite {
+                key,
+                uses,
+                expires,
+                lasts,
+            } => {
+                let expires = end_ms(entry, expires, lasts);
                 let invite = Invite {
                     key,
                     uses,
                     expires_ms: expires,
+                    maker: request.author,
+                    seq: entry.seq,
                 };
                 settings.invites.insert(entry.id, invite);
-                Effect::CreateInvite { key, uses, expires }
+                Effect::CreateInvite {
+                    key,
+                    uses,
+                    expires,
+                    maker: Some(entry.author),
+                }
             }
             Action::RevokeInvite { invite } => {
                 settings.invites.get_mut(&invite)?.uses = 0;
@@ -247,14 +287,22 @@ impl Model {
                     spec: spec.clone(),
                 };
                 settings.roles.insert(entry.id, made);
-                Effect::Role { role, spec }
+                Effect::Role {
+                    role,
+                    spec,
+                    ends: Vec::new(),
+                }
             }
             Action::ChangeRole { role, spec, .. } => {
                 settings.versions.insert(role, version);
                 let changed = settings.roles.get_mut(&role)?;
                 changed.spec.clone_from(&spec);
                 let role = changed.number;
-                Effect::Role { role, spec }
+                Effect::Role {
+                    role,
+                    spec,
+                    ends: Vec::new(),
+                }
             }
             _ => return None,
         })

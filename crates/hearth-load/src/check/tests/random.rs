@@ -85,7 +85,8 @@ impl Crowd {
     }
 
     fn word(&mut self, choices: u32) -> String {
-        format!("w{}", self.rng.random_range(0..choices))
+        let letter = ["w", "w", "W", "ｗ"].choose(&mut self.rng).unwrap();
+        format!("{letter}{}", self.rng.random_range(0..choices))
     }
 
     fn spec(&mut self) -> RoleSpec {
@@ -116,7 +117,7 @@ impl Crowd {
         let (name, list) = (self.word(8), self.word(2));
         let founding = self.world.founding;
         let other = |action| (action, Kind::Other, None);
-        match self.rng.random_range(0..114) {
+        match self.rng.random_range(0..117) {
             0..2 => {
                 let (replaces, profile) = (self.version(founding), profile(on));
                 (
@@ -136,7 +137,12 @@ impl Crowd {
             16..19 => {
                 let (key, uses, expires) = (key(200).public(), 1 + u32::from(on), soon_ms + 30);
                 (
-                    Action::CreateInvite { key, uses, expires },
+                    Action::CreateInvite {
+                        key,
+                        uses,
+                        expires,
+                        lasts: maybe.then_some(200),
+                    },
                     Kind::Invite,
                     None,
                 )
@@ -176,6 +182,7 @@ impl Crowd {
             60..62 => other(Action::Timeout {
                 member,
                 until: soon_ms.saturating_sub(10),
+                lasts: maybe.then_some(30),
             }),
             62..76 => (
                 Action::Post {
@@ -220,6 +227,7 @@ impl Crowd {
                 slow: on.then(|| self.rng.random_range(0..2)),
             }),
             112 => other(Action::BanAndHide { member }),
+            114..117 => other(Action::ClearReaction { post, emoji: list }),
             113 => other(Action::SetName { name: list }),
             _ => other(Action::Abandon { edit: own }),
         }

@@ -39,6 +39,8 @@ pub(crate) fn retraction(of: Seq) -> Effect {
 
 fn ban(number: u8) -> Effect {
     Effect::Standing {
+        hides_reactions: false,
+        ends: Vec::new(),
         member: number.into(),
         did: did(number),
         from: Some(Standing::Active),

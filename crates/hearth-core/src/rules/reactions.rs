@@ -1,0 +1,134 @@
+//! Giving reactions, taking them back, and clearing them.
+//!
+//! Since version 2, reactions that read the same are one, spelled as its first giver did. A post
+//! from before may hold several such spellings, so every rule here looks at all of them.
+
+use std::collections::BTreeSet;
+
+use smallvec::SmallVec;
+
+use super::Ledger;
+use super::decide::{Case, Names, Ruling, ensure};
+use super::posts::as_post;
+use crate::log::entry::{Cleared, Reacted};
+use crate::page::Reaction;
+use crate::{EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, limits, text};
+
+type Spellings = SmallVec<[Reaction; 1]>;
+
+impl<L: Ledger> Case<'_, L> {
+    pub(super) fn react(
+        &mut self,
+        member: MemberNo,
+        emoji: &str,
+        on: bool,
+        [named, _]: Names,
+    ) -> Ruling<Effect, L> {
+        let (at, owner) = as_post(named)?;
+        let spellings = self.spellings(at, owner, emoji)?;
+        if on {
+            self.has_room(at, &spellings)?;
+        }
+        let mut given = None;
+        for reaction in &spellings {
+            if reaction.members.binary_search(&member).is_ok() {
+                given = Some((reaction, false));
+            } else if reaction.unlisted() > 0 {
+                let reactors = self.page(PageKey::reactors(at, member))?.reactors();
+                let row = (member, &*reaction.emoji);
+                let found = reactors.binary_search_by(|held| (held.member, &*held.emoji).cmp(&row));
+                given = found.is_ok().then_some((reaction, true));
+            }
+            if given.is_some() {
+                break;
+            }
+        }
+        ensure(on != given.is_some(), Reason::NoChange)?;
+        let (emoji, overflow) = match (given, spellings.first()) {
+            (Some((reaction, overflowed)), _) => (&*reaction.emoji, overflowed),
+            (None, Some(first)) => (&*first.emoji, first.members.len() >= Reaction::LISTED),
+            (None, None) => (emoji, false),
+        };
+        Ok(Effect::React(Reacted {
+            at,
+            member,
+            emoji: emoji.into(),
+            on,
+            overflow,
+        }))
+    }
+
+    pub(super) fn clear_reaction(
+        &mut self,
+        actor: MemberNo,
+        post: EditId,
+        emoji: &str,
+        [named, _]: Names,
+    ) -> Ruling<Effect, L> {
+        self.permitted(actor, Permission::Hide)?;
+        let (at, owner) = as_post(named)?;
+        let spellings = self.spellings(at, owner, emoji)?;
+        ensure(!spellings.is_empty(), Reason::NoChange)?;
+        let emojis: Vec<_> = spellings.iter().map(|it| it.emoji.to_string()).collect();
+        let mut unlisted: usize = spellings.iter().map(Reaction::unlisted).sum();
+        let (mut pages, known) = (Vec::new(), self.core()?.known);
+        for page in 0..=PageKey::reactors_number(known - 1) {
+            if unlisted == 0 {
+                break;
+            }
+            let reactors = self.page(PageKey::Reactors(at, page))?.reactors();
+            let found = reactors
+                .iter()
+                .filter(|it| emojis.contains(&it.emoji))
+                .count();
+            pages.extend((found > 0).then_some(page));
+            unlisted -= found;
+        }
+        Ok(Effect::Hide {
+            post,
+            at,
+            on: false,
+            clears: Some(Box::new(Cleared { emojis, pages })),
+        })
+    }
+
+    /// The reactions to a shown post that count as `emoji`, oldest first.
+    fn spellings(&mut self, at: PostAt, owner: MemberNo, emoji: &str) -> Ruling<Spellings, L> {
+        let (is_exact, mut key) = (self.rules < 2, None);
+        let counts = |held: &&Reaction| {
+            held.emoji == *emoji
+                || !is_exact
+                    && text::key(&held.emoji) == *key.get_or_insert_with(|| text::key(emoji))
+        };
+        let mark = self.shown_mark(at, owner)?;
+        let reactions = mark.into_iter().flat_map(|mark| &mark.reactions);
+        Ok(reactions.filter(counts).cloned().collect())
+    }
+
+    /// Rejects if one more giver of these spellings would show one reaction too many. Those that
+    /// a ban hides take no room, up to a higher limit that bounds the page.
+    fn has_room(&mut self, at: PostAt, spellings: &Spellings) -> Ruling<(), L> {
+        let held = self.mark(at)?.map_or(0, |mark| mark.reactions.len());
+        if held < limits::EMOJIS {
+            return Ok(());
+        }
+        if self.rules < 2 {
+            return Ok(ensure(!spellings.is_empty(), Reason::LimitReached)?);
+        }
+        let hidden = self.core()?.hidden_reactors();
+        let shows = |reaction: &Reaction| reaction.shown(&hidden) > 0;
+        if spellings.iter().any(shows) {
+            return Ok(());
+        }
+        let reactions = self.mark(at)?.into_iter().flat_map(|mark| &mark.reactions);
+        let shown: BTreeSet<_> = reactions
+            .filter(|it| shows(it))
+            .map(|it| text::key(&it.emoji))
+            .collect();
+        let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
+        Ok(ensure(
+            fits && shown.len() < limits::EMOJIS,
+            Reason::LimitReached,
+        )?)
+    }
+}

@@ -1,0 +1,68 @@
+//! Names that read the same.
+
+use hearth_core::{Action, Reason};
+
+use crate::stage::*;
+
+fn channel(name: &str) -> Action {
+    Action::CreateChannel { name: name.into() }
+}
+
+#[test]
+fn no_new_channel_role_or_list_has_a_name_that_reads_as_anothers() {
+    let mut s = Stage::new();
+    let cafe = s.save("mod", channel("café"));
+    for name in ["cafe\u{301}", "CAFÉ", "ca\u{200b}fé", "ｃａｆé"] {
+        s.reject("mod", channel(name), Reason::NameTaken, s.head());
+        assert_eq!(s.core().channel_named(name).unwrap().1.id, cafe);
+    }
+    s.save("mod", channel("cafe"));
+    let rename = |name: &str| Action::RenameChannel {
+        channel: cafe,
+        replaces: cafe,
+        name: name.into(),
+    };
+    s.reject("mod", rename("General"), Reason::NameTaken, 2);
+    s.save("mod", rename("Café"));
+
+    let spec = role("Moderators\u{2060}", 1, &[]);
+    s.reject("owner", Action::CreateRole { spec }, Reason::NameTaken, 3);
+
+    let [first, second] = [(); 2].map(|()| s.save("ann", s.post()));
+    s.save("mod", pin(first, None));
+    s.save(
+        "mod",
+        Action::Pin {
+            list: "BEST".into(),
+            post: second,
+            below: None,
+        },
+    );
+    s.save(
+        "mod",
+        Action::Unpin {
+            list: "Best".into(),
+            post: first,
+        },
+    );
+    assert_eq!((s.core().lists.len(), s.pinned()), (1, vec![second]));
+}
+
+#[test]
+fn twins_from_version_1_keep_their_names_and_are_each_found_by_their_own() {
+    let mut s = Stage::under(1);
+    let twin = s.save("mod", channel("General"));
+    let spec = |rank| role("Moderators", rank, &[]);
+    let role = s.save("owner", Action::CreateRole { spec: spec(1) });
+    s.rules = 2;
+    s.save(
+        "owner",
+        Action::ChangeRole {
+            role,
+            replaces: role,
+            spec: spec(2),
+        },
+    );
+    let found = |name| s.core().channel_named(name).unwrap().1.id;
+    assert_eq!((found("general"), found("General")), (s.general, twin));
+}
