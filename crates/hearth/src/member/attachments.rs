@@ -1,7 +1,7 @@
 //! Reading files to attach, and saving attachments.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use super::posts::Target;
 use super::{Session, show_currency};
+use crate::new_file::new_file;
 use crate::output;
 
 #[derive(Args)]
@@ -40,7 +41,7 @@ impl Save {
         let Fetched { file, as_of } = session.home.call(&GetAttachment { group, post, file })?;
         let File { name, kind, bytes } = file;
         let path = self.file.display();
-        let written = fs::File::create_new(&self.file).and_then(|mut file| file.write_all(&bytes));
+        let written = new_file(&self.file, |out| out.write_all(&bytes));
         written.with_context(|| format!("cannot write {path}; name a new file"))?;
         let size = bytes.len() as u32;
         let file = FileInfo { name, kind, size };
