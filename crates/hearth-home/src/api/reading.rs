@@ -151,6 +151,8 @@ pub struct InviteInfo {
     pub uses: u32,
     /// When it ends, in milliseconds since 1970.
     pub expires: u64,
+    /// Who made it. For an invite from release 0.1.0, this is known only while the host answers.
+    pub maker: Option<Did>,
 }
 
 /// Asks for those who ever joined or were banned from a group.

@@ -111,11 +111,13 @@ pub enum Change {
     Unpin { list: String, post: PostUri },
     /// Hides a post, or shows it again.
     Hide { post: PostUri, on: bool },
+    /// Takes a reaction from a post, whoever gave it.
+    ClearReaction { post: PostUri, emoji: String },
     /// Ends a membership.
     Remove { member: Did },
     /// Bans someone, or lifts the ban.
     Ban { member: Did, on: bool },
-    /// Bans someone, and hides all their posts until the ban is lifted.
+    /// Bans someone, and hides all their posts and reactions until the ban is lifted.
     BanAndHide { member: Did },
     /// Silences a member. Zero lifts a timeout.
     Timeout { member: Did, lasts_ms: u64 },

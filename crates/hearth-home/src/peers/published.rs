@@ -26,7 +26,7 @@ pub(crate) fn card_channel(core: &Core) -> Option<(ChannelNo, &Channel)> {
             .filter(|(_, it)| it.closed.is_none())
     };
     open()
-        .find(|(_, it)| it.name == CHANNEL)
+        .find(|(_, it)| hearth_core::text::same(&it.name, CHANNEL))
         .or_else(|| open().next())
 }
 

@@ -1,6 +1,7 @@
 //! A member's groups, and what each is made of.
 
 use hearth_core::page::{Core, PAGE_ROWS};
+use hearth_core::text::same;
 use hearth_core::wire::ProblemCode;
 use hearth_core::{GroupId, PageKey};
 
@@ -22,7 +23,13 @@ impl Home {
             return Ok(id);
         }
         let mut groups = self.groups(member).await?.groups;
-        groups.retain(|group| group.name.as_deref() == Some(text));
+        groups.retain(|group| group.name.as_ref().is_some_and(|name| same(name, text)));
+        if groups
+            .iter()
+            .any(|group| group.name.as_deref() == Some(text))
+        {
+            groups.retain(|group| group.name.as_deref() == Some(text));
+        }
         match &groups[..] {
             [only] => Ok(only.group),
             [] => Err(Error::NotFound(format!(
@@ -103,7 +110,7 @@ impl Home {
     ) -> Result<GroupInfo, Error> {
         let group = self.group_named(member, group).await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
-        let info = {
+        let mut info = {
             let mut link = self.link.lock();
             let now_ms = link.host_time_ms();
             let (view, as_of) = visit.view(&mut link)?;
@@ -114,6 +121,7 @@ impl Home {
                 now_ms,
             )
         };
+        info.as_of.stale |= !self.trace_invites(visit, &mut info.invites).await;
         self.save_view(group).await;
         Ok(info)
     }
@@ -156,7 +164,7 @@ impl Home {
                     owner: number == core.owner,
                     roles: roles.map(|role| role.spec.name.clone()).collect(),
                     timeout_until: (found.timeout.map(|timeout| timeout.until_ms))
-                        .filter(|&until_ms| until_ms > now_ms),
+                        .filter(|&until_ms| until_ms > now_ms && number != core.owner),
                 })
             });
             let members: Vec<_> = held.collect();
@@ -240,6 +248,7 @@ fn describe(group: GroupId, as_of: AsOf, core: &Core, now_ms: u64) -> GroupInfo 
         id: invite.id,
         uses: invite.uses,
         expires: invite.expires,
+        maker: invite.maker,
     });
     GroupInfo {
         group,

@@ -9,6 +9,7 @@ pub(crate) mod deeds;
 mod finding;
 mod follow;
 mod groups;
+mod invites;
 mod locate;
 mod moderation;
 pub(crate) mod names;

@@ -114,9 +114,13 @@ impl Home {
         let group = self.group_named(member, &request.group).await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
         let places = |view: &View| -> Vec<(String, Vec<PostAt>)> {
-            let lists = view.core().into_iter().flat_map(|core| &core.lists);
-            let lists =
-                lists.filter(|list| request.list.as_ref().is_none_or(|name| *name == list.name));
+            let lists = view
+                .core()
+                .into_iter()
+                .flat_map(|core| match &request.list {
+                    Some(name) => Vec::from_iter(core.list_named(name)),
+                    None => Vec::from_iter(&core.lists),
+                });
             lists
                 .map(|list| (list.name.clone(), list.pinned().map(|pin| pin.at).collect()))
                 .collect()

@@ -323,6 +323,10 @@ impl Home {
                 post: id(post),
             },
             Change::Hide { post, on } => Action::Hide { post: id(post), on },
+            Change::ClearReaction { post, emoji } => Action::ClearReaction {
+                post: id(post),
+                emoji,
+            },
             Change::Remove { member } => Action::Remove { member },
             Change::Ban { member, on } => Action::Ban { member, on },
             Change::React { post, emoji, on } => Action::React {
@@ -362,6 +366,7 @@ fn posts_named(change: &Change) -> Vec<PostUri> {
         | Change::Hide { post, .. }
         | Change::Revise { post, .. }
         | Change::React { post, .. }
+        | Change::ClearReaction { post, .. }
         | Change::Retract { post } => vec![post],
         Change::Post { parent, .. } => Vec::from_iter(parent),
         _ => Vec::new(),

@@ -22,7 +22,7 @@ pub(crate) enum Command {
         #[arg(long, default_value = "7d", value_parser = duration)]
         lasts: Duration,
     },
-    /// List the invites that are in force
+    /// List the invites that are in force, and who made each
     List { group: String },
     /// End an invite
     Revoke {
@@ -43,7 +43,14 @@ impl Command {
                 let info = session.home.call(&ShowGroup { group })?;
                 session.show_rows(info.as_of, "invites", &info.invites, |invite| {
                     let until = output::time(invite.expires);
-                    format!("{}  uses left: {}, until {until}", invite.id, invite.uses)
+                    let maker = invite
+                        .maker
+                        .map(|did| format!(", made by {did}"))
+                        .unwrap_or_default();
+                    format!(
+                        "{}  uses left: {}, until {until}{maker}",
+                        invite.id, invite.uses
+                    )
                 })
             }
             Self::Revoke { group, invite } => session.write(group, Change::RevokeInvite { invite }),

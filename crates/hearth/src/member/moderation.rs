@@ -27,13 +27,19 @@ pub(crate) enum Command {
     Hide(Target),
     /// Show a hidden post again
     Unhide(Target),
+    /// Take a reaction from a post, whoever gave it
+    ClearReaction {
+        #[command(flatten)]
+        post: Target,
+        emoji: String,
+    },
     /// End someone's membership. They may join again
     Remove(Subject),
     /// Bar someone from a group
     Ban {
         #[command(flatten)]
         subject: Subject,
-        /// Hide all their posts too, until the ban is lifted
+        /// Hide all their posts and reactions too, until the ban is lifted
         #[arg(long)]
         hide_posts: bool,
     },
@@ -79,6 +85,10 @@ impl Command {
         match self {
             Self::Hide(post) => hide(post, true),
             Self::Unhide(post) => hide(post, false),
+            Self::ClearReaction {
+                post: Target { uri: post, group },
+                emoji,
+            } => session.write(group, Change::ClearReaction { post, emoji }),
             Self::Remove(Subject { group, member }) => {
                 session.write(group, Change::Remove { member })
             }

@@ -1,5 +1,7 @@
 //! Moderation, from the command line to other members' views.
 
+mod rules;
+
 use serde_json::{Value, json};
 
 use crate::harness::{Dev, Fields, eventually};

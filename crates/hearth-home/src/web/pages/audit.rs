@@ -55,7 +55,13 @@ fn line(group: &Group, entry: &AuditEntry) -> Markup {
 
 /// That a post was hidden or shown again, with a link to it.
 fn hiding(group: &Group, effect: &Effect) -> Option<Markup> {
-    let &Effect::Hide { at, on, .. } = effect else {
+    let &Effect::Hide {
+        at,
+        on,
+        clears: None,
+        ..
+    } = effect
+    else {
         return None;
     };
     let channel = group.core.channels.get(usize::from(at.channel))?;
