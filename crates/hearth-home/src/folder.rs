@@ -45,6 +45,8 @@ impl Folder {
 
     /// Makes the folder if need be, and holds it for as long as the returned file is open.
     pub(crate) fn claim(&self) -> io::Result<File> {
+        let path = std::path::absolute(&self.0)?;
+        let missing = path.ancestors().take_while(|it| !it.exists()).count();
         let mut folders = DirBuilder::new();
         folders.recursive(true).mode(0o700).create(self.keys())?;
         fs::set_permissions(self.keys(), Permissions::from_mode(0o700))?;
@@ -72,7 +74,7 @@ impl Folder {
                 closed => closed?,
             }
         }
-        sync_folder(&self.0)?;
+        (path.ancestors().take(1 + missing)).try_for_each(sync_folder)?;
         Ok(lock)
     }
 

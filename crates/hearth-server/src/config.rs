@@ -110,6 +110,8 @@ impl Config {
             *path = path.strip_prefix(&folder).unwrap_or(path).into();
         }
         fs::write(path, toml::to_string_pretty(&config)?)
+            .and_then(|()| fs::File::open(path)?.sync_all())
+            .and_then(|()| crate::files::sync_name(path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

@@ -64,7 +64,17 @@ pub(crate) fn draft_of(path: &Path) -> io::Result<tempfile::NamedTempFile> {
 pub(crate) fn keep(draft: tempfile::NamedTempFile, path: &Path) -> io::Result<()> {
     draft.as_file().sync_all()?;
     draft.persist(path)?;
+    sync_name(path)
+}
+
+/// Makes the name of a new file durable.
+pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
     fs::File::open(folder_of(path)?)?.sync_all()
+}
+
+/// Makes a folder, and those above it, durably.
+pub(crate) fn make_folder(path: &Path) -> io::Result<()> {
+    hearth_store::disk::RealDisk::new(path).map(drop)
 }
 
 pub(crate) fn folder_of(file: &Path) -> io::Result<std::path::PathBuf> {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use data_encoding::BASE32_DNSSEC;
@@ -106,7 +106,7 @@ pub async fn join(
     let (info, mut config) = (addresses.info()?, addresses.config(settings)?);
     ensure_empty(folder)?;
     let writing = || format!("cannot write the node into {}", folder.display());
-    fs::create_dir_all(folder).with_context(writing)?;
+    files::make_folder(folder).with_context(writing)?;
     files::draft_of(&folder.join(CONFIG)).with_context(writing)?;
 
     let (inviter, address) = &token.inviter;

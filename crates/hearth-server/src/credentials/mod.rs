@@ -16,7 +16,6 @@
 mod authority;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -174,7 +173,7 @@ pub(crate) fn read_shared(folder: &Path) -> Result<Files> {
 }
 
 pub(crate) fn write_all(folder: &Path, files: Files) -> Result<()> {
-    fs::create_dir_all(folder)?;
+    files::make_folder(folder)?;
     for (name, text) in files {
         let name = Path::new(&name).file_name().context("a file has no name")?;
         files::write_private(&folder.join(name), text.as_bytes())?;

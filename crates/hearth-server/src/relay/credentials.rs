@@ -67,7 +67,8 @@ impl RelayCredentials {
                 .mode(0o600)
                 .open(path)?;
             file.write_all(toml::to_string(self)?.as_bytes())?;
-            anyhow::Ok(file.sync_all()?)
+            file.sync_all()?;
+            anyhow::Ok(crate::files::sync_name(path)?)
         };
         write().with_context(|| format!("cannot write a new file {}", path.display()))
     }

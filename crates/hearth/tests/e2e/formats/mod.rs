@@ -229,6 +229,32 @@ fn a_personal_servers_folder_is_whole_and_its_outbox_drains() {
     }
 }
 
+/// To clocks that are set back a year, a release's log is one that a wrong clock left ahead.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_log_that_a_release_left_ahead_of_the_clocks_is_reset_and_passes_its_audit() {
+    for (mut dev, expected) in releases() {
+        const YEAR_S: u64 = 365 * 86_400;
+        let dated = expected
+            .reads
+            .iter()
+            .map(|read| &read.output["posts"][0]["time"]);
+        let then_s = dated.filter_map(Value::as_u64).next().unwrap() / 1000 - YEAR_S;
+        let shift_s = then_s as i64 - std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+        dev.add_lone_node(NODE);
+        dev.fit_clock(NODE, shift_s);
+        dev.start_node();
+        let member = dev.add_reader(&expected.phrase);
+        dev.restart_with_clock("reader", shift_s);
+
+        member.post(&expected.public, "back in time");
+        let dates = (member.fresh(&["read", &expected.public])).column("posts", "time");
+        assert!(dates.last().unwrap().as_u64().unwrap() / 1000 < then_s + 3600);
+        assert_eq!(member.ok(&["audit", &expected.public])["sound"], true);
+        dev.check_no_errors(NODE);
+    }
+}
+
 #[test]
 fn a_backup_and_a_groups_export_give_the_same_roots() {
     for (mut dev, expected) in releases() {

@@ -194,7 +194,7 @@ impl Dev {
         });
     }
 
-    fn reserve_port(&mut self) -> SocketAddr {
+    pub(crate) fn reserve_port(&mut self) -> SocketAddr {
         loop {
             let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(10_000..30_000)));
             if let (Ok(mark), Ok(_)) = (UdpSocket::bind(address), TcpListener::bind(address)) {
@@ -342,7 +342,7 @@ impl Dev {
             .for_each(|name| self.signal(name, signal));
     }
 
-    fn log(&self, name: &str) -> fs::File {
+    pub(crate) fn log(&self, name: &str) -> fs::File {
         fs::create_dir_all(self.dir().join("logs")).unwrap();
         let path = self.dir().join(format!("logs/{name}.log"));
         OpenOptions::new()

@@ -42,7 +42,11 @@ impl Dev {
 
     /// Starts a relay with the credentials in the file `name`.
     pub(crate) fn start_relay(&self, name: &str, upstream: &str) -> Relay {
-        let mut start = self.relay_command(name, upstream, "127.0.0.1:0");
+        self.start_relay_with(name, self.relay_command(name, upstream, "127.0.0.1:0"))
+    }
+
+    /// Starts a relay with this command.
+    pub(crate) fn start_relay_with(&self, name: &str, mut start: Command) -> Relay {
         let start = start.stdout(Stdio::piped()).stderr(self.log(name));
         let (mut process, mut ready) = (start.spawn().unwrap(), String::new());
         let mut output = BufReader::new(process.stdout.take().unwrap());
