@@ -57,6 +57,9 @@ one, and any other member's edit lets it through.
 | An epoch's number | A later restore of an older backup gets a lower one, which readers refuse. | A majority's time, also at the founding after a restore. |
 | A signing key's serial | The same, from the operator's machine | Unchanged. There is no second clock, and a restore also counts on from the key in the authority's folder. |
 
+The first test of a restore failed here. Before a cluster is founded it has no catalog, so a fast node greeted with its own time, and a personal
+server kept that. Such a node now goes by every peer that it has heard.
+
 ## Tried with the real release
 
 Three nodes of 0.1.0 ran a year ahead, took a post, an invite and a timeout of an hour, and were then upgraded with right clocks. Both personal

@@ -14,6 +14,8 @@ use crate::NodeId;
 
 /// A peer's clock that seems this near to the node's own is taken to agree, as packets take time.
 const AGREEING_MS: u64 = 1_000;
+/// After a start, peers get this long to say what time it is.
+const ASKING_MS: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Clocks {
@@ -66,19 +68,22 @@ impl Consensus {
         self.stamp_by(self.nodes_of(shard))
     }
 
-    /// This node's clock, put right as far as a majority of the catalog's nodes can.
+    /// This node's clock, put right as far as a majority of the catalog's nodes can. Until it has
+    /// a catalog, it goes by all that it has heard from.
     pub fn time_ms(&self) -> u64 {
-        self.time_by(self.nodes_of(ShardId::CATALOG))
+        let heard = self.clocks.peers.keys().chain([&self.host.node]);
+        let stamp = match self.nodes_of(ShardId::CATALOG) {
+            [] => self.stamp_by(&Vec::from_iter(heard.copied())),
+            nodes => self.stamp_by(nodes),
+        };
+        (self.clocks.own_ms()).clamp(stamp.floor_ms, stamp.ceiling_ms)
     }
 
     /// Whether the peers have had their chance, since the start, to say what time it is.
     pub fn has_asked_the_time(&self) -> bool {
-        self.host.vouched
-    }
-
-    pub(super) fn time_by(&self, nodes: &[NodeId]) -> u64 {
-        let stamp = self.stamp_by(nodes);
-        (self.clocks.own_ms()).clamp(stamp.floor_ms, stamp.ceiling_ms)
+        let nodes = self.nodes_of(ShardId::CATALOG);
+        let has_heard_all = !nodes.is_empty() && nodes.iter().all(|it| self.host.is_present(*it));
+        has_heard_all || self.host.now_ms >= ASKING_MS
     }
 
     fn nodes_of(&self, shard: ShardId) -> &[NodeId] {

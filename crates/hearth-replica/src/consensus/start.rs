@@ -149,7 +149,7 @@ impl Consensus {
         let Some(plan) = self.plan.take_if(is_due) else {
             return;
         };
-        let now_ms = self.time_by(&Vec::from_iter(plan.nodes.keys().copied()));
+        let now_ms = self.time_ms();
         let host = &mut self.host;
         let (mut heritage, flushed) = self.heritage.take().unzip();
         if let Some(heritage) = &mut heritage {

@@ -132,6 +132,7 @@ fn a_shard_that_is_a_year_ahead_recovers_by_itself_even_from_a_backup() {
         made.text("code")
     };
     a.ok(&["channel", "limit", group, "general", "--slow", "1s"]);
+    a.ok(&["group", "set", group, "--open", "false"]);
     a.ok(&["group", "door", group, "--joins-per-minute", "2"]);
     for name in NODES.into_iter().chain(["home-a", "home-b"]) {
         dev.restart_with_clock(name, YEAR_S);

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -94,7 +94,10 @@ fn no_server_dumps_core_whatever_its_limit() {
     use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 
     let mut dev = Dev::start();
-    let servers = (dev.chain()).map(|mut it| Started(it.current_dir(dev.dir()).spawn().unwrap()));
+    let servers = dev.chain().map(|mut start| {
+        start.stdout(dev.log("chain")).stderr(dev.log("chain"));
+        Started(start.current_dir(dev.dir()).spawn().unwrap())
+    });
     dev.post_through_chain();
     let maximum = getrlimit(Resource::Core).maximum;
     for mut server in servers {
@@ -144,6 +147,7 @@ fn a_hang_up_takes_up_a_renewed_certificate_but_not_a_bad_one() {
     let servers = [(&mut node, "node"), (&mut relay, "relay")].map(|(start, name)| {
         start.args(["--tls-certificate=tls.pem", "--tls-key=tls.key"]);
         let log = File::create(dev.dir().join(format!("logs/tls-{name}.log"))).unwrap();
+        start.stdout(dev.log(name));
         Started(start.current_dir(dev.dir()).stderr(log).spawn().unwrap())
     });
     let all_show = |certificate| addresses.iter().all(|it| shows(it, certificate));
@@ -153,7 +157,8 @@ fn a_hang_up_takes_up_a_renewed_certificate_but_not_a_bad_one() {
     let second = certify(dev.dir(), 3000);
     hang_up();
     eventually("they show the new one", || all_show(&second));
-    let check = node.arg("--check").stderr(std::process::Stdio::piped());
+    let check = node.arg("--check");
+    check.stdout(Stdio::piped()).stderr(Stdio::piped());
     assert!(check.output().unwrap().status.success());
 
     certify(dev.dir(), 2020);
