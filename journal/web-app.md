@@ -28,7 +28,7 @@ The API's `read` was no use here. It waits for a majority and then writes the vi
 
 Cookies ignore ports. On loopback, every other program that listens would be sent the session, and `SameSite` counts those as the same site. So the
 token is in the origin's storage and goes in a header. Images then cannot be plain addresses; the script fetches them, which also means that no
-member's file is ever served from the app's origin.
+member's file is ever served from the app's origin. [Browser sessions](browser-sessions.md) tells why that token was later made to end with the server.
 
 ## Search
 

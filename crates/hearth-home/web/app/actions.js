@@ -8,6 +8,7 @@ import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
 import { adjust, go } from "./place.js";
 import { saveAs } from "./saving.js";
+import { confirmLeavingIf } from "./tray.js";
 
 /**
  * @typedef {{ id: string, group: string, status: "saved" | "pending" | "rejected", message: string | null }} Edit
@@ -20,6 +21,7 @@ const VERDICT_MS = 2500;
 const busy = new WeakSet();
 
 export function handleActions() {
+  confirmLeavingIf(() => all("form[data-changes]").flatMap(fieldsOf).some(isUnsaved));
   on("submit", "form[data-call]", (form, event) => {
     event.preventDefault();
     act(form);

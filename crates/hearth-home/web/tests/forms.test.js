@@ -65,6 +65,7 @@ test("any Save saves all that was changed beside it", async () => {
   await ash.press("Settings");
   await ash.fill("About", "By approval");
   await ash.page.getByLabel("Needs approval").check();
+  await ash.staysWhenAsked();
   await ash.press("Save");
   await ash.press("Audit log");
   await Promise.all([ash.sees("changed the profile"), ash.sees("set joining to need approval")]);
@@ -135,11 +136,12 @@ test("a member who was banned while their server was off is told so, and can try
   await dev.kill("home-b");
   await dev.a.run("ban", group, did);
   await dev.restart("home-b");
-  await birch.page.locator(".empty", { hasText: "banned" }).waitFor();
+  await birch.page.locator(".empty", { hasText: "You are banned" }).waitFor();
   assert.doesNotMatch(await birch.page.content(), /This device is revoked/);
   await birch.press("Try to join again");
   await birch.sees(/^Rejected\. You are banned/);
   await dev.a.run("unban", group, did);
+  await birch.page.locator(".empty", { hasText: "You are banned" }).waitFor({ state: "detached" });
   await birch.press("Try to join again");
   await birch.box.waitFor();
 });

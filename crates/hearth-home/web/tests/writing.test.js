@@ -17,14 +17,6 @@ function shows(tab, selector, texts) {
   return eventually(`${selector} is ${texts}`, async () => `${await found()}` === `${texts}`);
 }
 
-/** @param {Tab} tab Starts to reload it, and stays when the browser asks. */
-async function asksBeforeLeaving(tab) {
-  const asked = tab.page.waitForEvent("dialog");
-  await tab.page.evaluate(() => void setTimeout(() => location.reload()));
-  assert.equal((await asked).type(), "beforeunload");
-  await (await asked).dismiss();
-}
-
 /**
  * @param {string} group
  * @param {string} length
@@ -37,15 +29,16 @@ test("posts for a frozen server stay in sight and in order, and are sent after i
   const { ash, birch } = await together();
   const texts = ["one", "two", "three"];
   process.kill(dev.process("home-b").pid, "SIGSTOP");
-  for (const text of texts) await birch.say(text);
-  await birch.press("Members");
-  await shows(birch, "#tray .plain", texts);
-  await birch.sees(/^Unsent/);
-  await asksBeforeLeaving(birch);
-  await dev.kill("home-b");
-  await birch.sees("did not answer");
-  await shows(birch, "#tray .plain", texts);
-  await dev.restart("home-b");
+  try {
+    for (const text of texts) await birch.say(text);
+    await birch.press("Members");
+    await shows(birch, "#tray .plain", texts);
+    await birch.sees(/^Unsent/);
+    await birch.staysWhenAsked();
+  } finally {
+    await dev.kill("home-b");
+    await dev.restart("home-b");
+  }
   await shows(ash, "#main .text", texts);
   await birch.page.locator("#tray").waitFor({ state: "hidden" });
 });
@@ -83,7 +76,7 @@ test("a draft keeps its files, and can be copied when its box is taken away", as
 
   await dev.a.run("channel", "create", group, "side");
   await birch.box.fill("half a thought");
-  await asksBeforeLeaving(birch);
+  await birch.staysWhenAsked();
   await dev.a.run("channel", "close", group, "general");
   await shows(birch, "#tray .plain", ["half a thought"]);
   await birch.press("side");

@@ -16,21 +16,18 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
         Some(Standing::Removed) => "A moderator removed you from this group, or turned you away.",
         Some(Standing::Left) => "You are no longer in this group.",
         Some(Standing::Requested) => "You have asked to join. A moderator has yet to answer.",
-        Some(Standing::Active) => {
-            "The group no longer lets you read it. You were banned or removed, or you left or revoked this device elsewhere."
-        }
+        Some(Standing::Active) => "This device is revoked, or the host no longer lists you.",
         None => "You are not a member of this group.",
     }
 }
 
 /// `why` is `None` while the host is being asked.
 pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Result<Pane, Error> {
-    let stands = look
-        .home
-        .link
-        .lock()
-        .seat(id, &look.me.did)
-        .and_then(|seat| seat.standing);
+    let (stands, awaits_admission) = {
+        let mut link = look.home.link.lock();
+        let stands = link.seat(id, &look.me.did).and_then(|seat| seat.standing);
+        (stands, link.awaits_admission(id, &look.me.did))
+    };
     let (symbol, title, about) = match &why {
         None => ("clock", "Loading…", ""),
         Some(Error::Forbidden(_)) => ("lock", "A private group", standing(stands)),
@@ -38,6 +35,11 @@ pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Re
             "alert",
             "No such group",
             "Your server's host does not know it.",
+        ),
+        Some(_) if awaits_admission => (
+            "cloud",
+            "Out of reach",
+            "Your server needs the host to confirm that you are still in this group, and cannot ask now.",
         ),
         Some(_) => (
             "cloud",
@@ -47,13 +49,11 @@ pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Re
     };
     let is_shut = matches!(why, Some(Error::Forbidden(_)));
     let may_ask = is_shut && !matches!(stands, Some(Standing::Banned | Standing::Requested));
-    // A private group tells someone who is outside of nothing, not even that their ban is lifted.
     let was_in = is_shut && !matches!(stands, None | Some(Standing::Requested));
     let unsaved = look.unsaved(Some(id)).await?;
     let content = html! {
         div.empty data-shut=[why.is_some().then_some(id)] {
             (icon(symbol)) h2 { (title) } p { (about) }
-            @if was_in { p.muted { "That is the last that your server heard. To find out whether it still holds, try to join again, or use a new invite." } }
             div.row {
                 @if was_in { (Call::write(id, Change::Join {}).button("button", "Try to join again")) }
                 @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }

@@ -103,6 +103,13 @@ export class Tab {
     await eventually(`"${text}" is gone`, async () => !(await this.page.content()).includes(text));
   }
 
+  /** Starts to reload the page, and stays when the browser asks. */
+  async staysWhenAsked() {
+    const asked = this.page.waitForEvent("dialog", (it) => it.type() === "beforeunload");
+    await this.page.evaluate(() => void setTimeout(() => location.reload()));
+    await (await asked).dismiss();
+  }
+
   /** Takes the code or link that is shown once. */
   async secret() {
     const value = await this.page.locator("#secret[open] code").innerText();

@@ -1,0 +1,39 @@
+# Browser sessions and a stopped server's port
+
+## The problem
+
+A browser tells sites apart by host and port, and on loopback a port belongs to whoever listens. In 0.1.0 a session's token was good for 30
+days. An open page sent it, once a second, to whatever took the port, and drew whatever came back. A page that was reloaded ran the
+stranger's script, which could read the token from storage. The manual admitted the second and missed the first. The stories in
+`web/tests/sessions.test.js` take the port of a server that they stop, and fail against 0.1.0.
+
+## Options
+
+Only the last was built. The others lost on the argument, and nothing about them was measured.
+
+| Option | Why not |
+|---|---|
+| An `HttpOnly` cookie | The browser sends it to the stranger, and to every other port. |
+| A key that cannot be exported, in IndexedDB | Sessions would outlast restarts. But the stranger's page can use the key without reading it, and need only stay open until the server is back. |
+| A new origin for each run, such as `RANDOM.localhost` | It alone defeats a service worker that a stranger leaves behind. Not every resolver knows those names, and it does nothing behind a proxy. |
+| Every session ends with the run | An open page would lose its drafts and unsent posts in the very crash that they are kept for. |
+| Stored tokens end with the run, and an open page resumes from its memory | Chosen. A closed browser needs a new link after a restart, which is a real cost on a phone. |
+
+A page that the stranger serves has all that a fresh page of ours has. So nothing that is stored can outlast a restart and be safe.
+
+## The first design was wrong twice
+
+It had one socket: a challenge, the server's proof, and then the page's secret.
+
+- When its port is taken, the real server starts on another. The stranger could pass the challenge there. So the proof covers the address
+  that the server listens on, and a story relays it to show that.
+- The stranger could keep the page's socket, give up the port, and pass the challenge to the server once that was back. So the secret goes
+  over a second socket, which is opened only after the proof, when the port is known to be the server's. The challenge is a socket too, since a
+  browser keeps the connections of requests and would use the stranger's again.
+
+## The command line
+
+Its token was already new at each start, so a stolen one is useless. But its requests were not safe. `key remove` found its server, waited for
+the phrase, and then sent it to the port whoever had it. And the lock that meant "running" was taken before the database was opened, while
+`api.json` still named the old port. Now `api.json` itself is locked while the port is held, and that lock is checked after connecting and before
+the first byte of each body. A Unix socket would need neither, but programs that follow the manual use the address.
