@@ -1,16 +1,11 @@
-//! What the web app keeps and looks up: sessions, read marks, and a member's edits by the page.
+//! What the web app keeps and looks up: sessions, and a member's edits by the page.
 
-use std::collections::HashMap;
-
-use hearth_core::{ChannelNo, Did, EditId, GroupId, Hash};
+use hearth_core::{Did, EditId, GroupId, Hash};
 use rusqlite::Connection;
 
 use super::edits::{self, Stored};
 use super::{did, execute, rows};
 use crate::Error;
-
-/// How many posts of each channel a member has seen.
-pub(crate) type ReadMarks = HashMap<(GroupId, ChannelNo), u32>;
 
 /// A browser's session.
 pub(crate) struct Session {
@@ -52,25 +47,6 @@ pub(crate) fn end_sessions(db: &Connection, member: &Did) -> Result<(), Error> {
         [member.as_str()],
     )
     .map(drop)
-}
-
-pub(crate) fn read_marks(db: &Connection, member: &Did) -> Result<ReadMarks, Error> {
-    let sql = "SELECT grp, channel, posts FROM read_marks WHERE member = ?";
-    let marks = rows(db, sql, [member.as_str()], |row| {
-        Ok(((GroupId(row.get(0)?), row.get(1)?), row.get(2)?))
-    });
-    Ok(marks?.into_iter().collect())
-}
-
-pub(crate) fn put_read_marks(
-    db: &Connection,
-    member: &Did,
-    marks: &ReadMarks,
-) -> Result<(), Error> {
-    marks.iter().try_for_each(|((group, channel), posts)| {
-        let row = (member.as_str(), group.0, channel, posts);
-        execute(db, "REPLACE INTO read_marks VALUES (?, ?, ?, ?)", row).map(drop)
-    })
 }
 
 /// A member's newest edits that are pending, or rejected and not dismissed, oldest first.
@@ -132,23 +108,4 @@ pub(crate) fn dismiss(db: &Connection, author: &Did, id: EditId) -> Result<(), E
     let sql = "UPDATE edits SET dismissed = 1
                WHERE id = ? AND author = ? AND seq IS NULL AND NOT pending AND NOT withdraws";
     execute(db, sql, (id.0, author.as_str())).map(drop)
-}
-
-/// A member's newest edits that have a record, newest first, after skipping some. Only those whose
-/// record has `word` count, whatever the case of its ASCII letters.
-pub(crate) fn with_records(
-    db: &Connection,
-    author: &Did,
-    group: Option<GroupId>,
-    word: &str,
-    (skip, limit): (u32, usize),
-) -> Result<Vec<Stored>, Error> {
-    let sql =
-        "INDEXED BY edits_by_author WHERE author = ?1 AND (?2 IS NULL OR grp = ?2) AND EXISTS (
-                   SELECT 1 FROM records AS r JOIN slots USING (slot)
-                   WHERE r.post = edits.post AND r.owner = ?1 AND r.grp = edits.grp
-                   AND instr(CAST(lower(substr(bytes, 1, size)) AS BLOB), CAST(lower(?3) AS BLOB)))
-               ORDER BY place DESC LIMIT ?4 OFFSET ?5";
-    let params = (author.as_str(), group.map(|it| it.0), word, limit, skip);
-    edits::select(db, sql, params)
 }

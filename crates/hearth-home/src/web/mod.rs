@@ -11,6 +11,7 @@ mod assets;
 mod gather;
 mod html;
 mod live;
+mod mentions;
 mod pages;
 mod place;
 mod resuming;

@@ -3,13 +3,16 @@
 import { all, on, one } from "./dom.js";
 
 const OFFERED = 5;
+/** An at sign that is not in an address. Some scripts put no space before it. */
+const BEGUN = /(?<![\p{sc=Latin}\p{N}])[@＠]([^\s@＠]*)$/u;
+const LETTERS = new Intl.Collator("und", { sensitivity: "base", usage: "search" });
 
 export function handleMentions() {
   on("input", ".composer textarea", offer);
   on("click", ".offers button", take);
   on("keydown", ".composer textarea", (box, event) => {
     const first = one(".offers button", box.closest("form") ?? box);
-    if (!first || !["Tab", "Enter", "Escape"].includes(event.key)) return;
+    if (!first || event.isComposing || !["Tab", "Enter", "Escape"].includes(event.key)) return;
     event.preventDefault();
     if (event.key === "Escape") first.parentElement?.replaceChildren();
     else take(first);
@@ -18,17 +21,27 @@ export function handleMentions() {
 
 /** @param {HTMLTextAreaElement} box */
 function typed(box) {
-  return /(?:^|\s)@([^\s@]*)$/.exec(box.value.slice(0, box.selectionStart))?.[1];
+  return BEGUN.exec(box.value.slice(0, box.selectionStart))?.[1];
+}
+
+/**
+ * Whether a name begins so, in any case and with any accents. Letters are taken apart, so that half
+ * a Korean syllable fits too.
+ * @param {string} name
+ * @param {string} start
+ */
+function begins(name, start) {
+  const [letters, wanted] = [name, start].map((text) => text.normalize("NFKD"));
+  const starts = Array.from({ length: letters.length + 1 }, (_, end) => letters.slice(0, end));
+  return starts.some((it) => LETTERS.compare(it, wanted) === 0);
 }
 
 /** @param {HTMLElement} box */
 function offer(box) {
   if (!(box instanceof HTMLTextAreaElement && box.form)) return;
-  const start = typed(box)?.toLowerCase();
+  const start = typed(box);
   const names = new Set(all(".post .author").map((author) => author.textContent ?? ""));
-  const fits = [...names].filter(
-    (name) => start !== undefined && name.toLowerCase().startsWith(start),
-  );
+  const fits = [...names].filter((name) => start !== undefined && begins(name, start));
   const buttons = fits
     .slice(-OFFERED)
     .map((textContent) =>

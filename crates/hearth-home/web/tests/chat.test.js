@@ -135,7 +135,7 @@ test("unread posts and mentions are marked until they are read", async () => {
   await badge.getByText("@1").waitFor();
   assert.match(await birch.page.title(), /^\(1\) /);
   await dev.a.run("retract", uri);
-  await badge.getByText("2", { exact: true }).waitFor();
+  await badge.getByText("1", { exact: true }).waitFor();
 
   await birch.page.locator("#side .channel").click();
   await birch.page.locator("#new + .post", { hasText: "for everyone" }).waitFor();

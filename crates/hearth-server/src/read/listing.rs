@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use hearth_core::GroupId;
 use hearth_core::wire::call::{GetGroup, Group, Groups, ListGroups, ListedGroup, Method};
 use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{GroupId, text};
 
 use super::limits::DEFAULT_ROWS;
 use super::{Asker, Line, Replicas};
@@ -29,7 +29,7 @@ pub(super) async fn public_groups(
     line: Line<'_>,
 ) -> Groups {
     let (from, limit) = (list.cursor.unwrap_or(0), list.limit.unwrap_or(DEFAULT_ROWS));
-    let query = list.query.as_deref().unwrap_or_default().to_lowercase();
+    let query = text::fold(list.query.as_deref().unwrap_or_default());
     let (ids, confirmed) = replicas.groups(from as usize, EXAMINED + 1).await;
     let (count, mut examined) = (ids.len(), 0);
     let mut found = Groups {
@@ -50,7 +50,7 @@ pub(super) async fn public_groups(
                 let texts = [&core.profile.name, &core.profile.about];
                 if texts
                     .iter()
-                    .any(|text| text.to_lowercase().contains(&query))
+                    .any(|it| query.is_empty() || text::fold(it).contains(&query))
                 {
                     found.groups.push(ListedGroup {
                         group,

@@ -27,6 +27,10 @@ fn only_groups_that_are_public_now_are_found() {
     a.ok(&["group", "create", "Secret clay", "--open"]);
     assert_eq!(found("CLAY"), ["Clay pigeons", "Potters"]);
 
+    a.ok(&["group", "create", "İzmir Cafe\u{301}", "--public"]);
+    assert_eq!(found("izmir CAFÉ"), ["İzmir Cafe\u{301}"]);
+    assert_eq!(found("cafe"), ["İzmir Cafe\u{301}"]);
+
     let first = b.fresh(&["group", "find", "clay", "--limit", "1"]);
     let rest = b.fresh(&[
         "group",

@@ -22,6 +22,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("7-resends.sql"),
             // Sessions that a stranger on the server's port cannot take.
             include_str!("7-sessions.sql"),
+            // Read marks that can follow a new epoch.
+            include_str!("7-read-marks.sql"),
         ],
     ),
 ];

@@ -8,6 +8,7 @@ use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
 use crate::home::now_us;
 use crate::store::edits::{self, Stored};
+use crate::store::searching;
 use crate::store::web;
 use crate::views::text_of;
 
@@ -88,11 +89,11 @@ impl Look<'_> {
         query: &Query,
         skip: u32,
     ) -> Result<(Vec<OwnEdit>, Option<u32>), Error> {
-        let (did, hint) = (self.me.did, query.hint());
-        let page = move |db: &_| web::with_records(db, &did, group, &hint, (skip, FOUND));
-        let mut found = self.own(page).await?;
+        let (did, query) = (self.me.did, query.clone());
+        let fit = move |body: &[u8]| query.matches(body);
+        let page = move |db: &_| searching::with_records(db, &did, group, fit, (skip, FOUND));
+        let found = self.own(page).await?;
         let next = (found.len() == FOUND).then_some(skip.saturating_add(FOUND as u32));
-        found.retain(|edit| edit.text.as_ref().is_some_and(|text| query.matches(text)));
         Ok((found, next))
     }
 

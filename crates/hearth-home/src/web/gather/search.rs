@@ -4,26 +4,29 @@
 use std::cmp::Reverse;
 
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::{Page, PageKey, PostAt};
+use hearth_core::{Page, PageKey, PostAt, Record, text};
 
 use super::{Group, Shown};
 use crate::Error;
-use crate::views::text_of;
 
 /// Results shown.
 pub(in crate::web) const FOUND: usize = 50;
 /// Words that count in a query.
 const WORDS: usize = 16;
 
-/// Words that a text must all have, in any case.
+/// Words that a post must all have, in its text or its files' names. Case, accents and the way that
+/// letters are composed do not count.
+#[derive(Clone)]
 pub(in crate::web) struct Query(Vec<String>);
 
 impl Query {
-    pub(in crate::web) fn new(text: &str) -> Self {
+    pub(in crate::web) fn new(words: &str) -> Self {
+        let words = text::fold(words);
         Self(
-            text.split_whitespace()
+            words
+                .split_whitespace()
                 .take(WORDS)
-                .map(str::to_lowercase)
+                .map(Into::into)
                 .collect(),
         )
     }
@@ -32,18 +35,14 @@ impl Query {
         self.0.is_empty()
     }
 
-    pub(super) fn matches(&self, text: &str) -> bool {
-        let text = text.to_lowercase();
-        self.0.iter().all(|word| text.contains(word))
-    }
-
-    /// The longest run of ASCII in it, which the database can look for.
-    pub(super) fn hint(&self) -> String {
-        let runs = self
-            .0
-            .iter()
-            .flat_map(|word| word.split(|it: char| !it.is_ascii()));
-        runs.max_by_key(|run| run.len()).unwrap_or_default().into()
+    pub(super) fn matches(&self, body: &[u8]) -> bool {
+        let Some(record) = Record::read(body) else {
+            return false;
+        };
+        let names = record.attachments.iter().map(|file| &file.name);
+        let texts = names.chain([&record.text]).filter(|_| !self.is_empty());
+        let texts: Vec<_> = texts.map(|it| text::fold(it)).collect();
+        (self.0.iter()).all(|word| texts.iter().any(|text| text.contains(word)))
     }
 }
 
@@ -68,8 +67,7 @@ impl Group<'_> {
             let posts: Option<Vec<_>> =
                 self.view(|view| Some(places.filter_map(|at| view.post(at)).collect()));
             for post in posts.unwrap_or_default() {
-                let text = post.body.as_deref().and_then(text_of);
-                if text.is_some_and(|text| query.matches(&text)) {
+                if post.body.as_ref().is_some_and(|body| query.matches(body)) {
                     found.push((channel, post, false));
                 }
             }

@@ -121,34 +121,3 @@ pub(super) fn fetched<T>(
         None => html! { p.muted { "Loading…" } },
     }
 }
-
-/// Whether a text has `@` and then the member's name, their tag or their DID.
-pub(super) fn mentions(text: &str, did: &Did, name: &str) -> bool {
-    if !text.contains('@') {
-        return false;
-    }
-    let text = text.to_lowercase();
-    let apart = |letter: Option<char>| letter.is_none_or(|it| !it.is_alphanumeric());
-    [name, Group::tag(did), did.as_str()].iter().any(|word| {
-        let word = format!("@{}", word.to_lowercase());
-        text.match_indices(&word).any(|(at, _)| {
-            apart(text[..at].chars().next_back()) && apart(text[at + word.len()..].chars().next())
-        })
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use hearth_core::{Device, SecretKey};
-
-    use super::*;
-
-    #[test]
-    fn a_mention_is_a_whole_name_after_an_at_sign() {
-        let did = Device::root(SecretKey::from_seed(&[1; 32])).author;
-        let is_for_me = |text: &str| mentions(text, &did, "Émile B");
-        assert!(is_for_me("hi @émile b!") && is_for_me(&format!("@{did}")));
-        assert!(is_for_me(&format!("(@{})", Group::tag(&did))));
-        assert!(!is_for_me("@Émile Bx") && !is_for_me("x@Émile B") && !is_for_me("Émile B"));
-    }
-}

@@ -3,9 +3,10 @@
 use hearth_core::{Action, Did};
 use maud::{Markup, html};
 
-use super::{Call, avatar, counted, files, icon, markdown, mentions, person, plain, time, unsent};
+use super::{Call, avatar, counted, files, icon, markdown, person, plain, time, unsent};
 use crate::api::{Change, Status};
 use crate::web::gather::{Body, Group, OwnEdit, Shown};
+use crate::web::mentions::mentions;
 use crate::web::place::Place;
 
 /// Bytes of a post that a list shows. Its dialog shows the rest.

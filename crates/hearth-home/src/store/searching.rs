@@ -1,0 +1,43 @@
+//! Searching a member's own records. SQLite folds only ASCII, so it just hands them over in order.
+
+use hearth_core::{Did, GroupId};
+use rusqlite::Connection;
+
+use super::edits::{self, Stored};
+use crate::Error;
+
+/// A member's newest edits whose records `fit`, newest first, after skipping some.
+pub(crate) fn with_records(
+    db: &Connection,
+    author: &Did,
+    group: Option<GroupId>,
+    fit: impl Fn(&[u8]) -> bool,
+    (skip, limit): (u32, usize),
+) -> Result<Vec<Stored>, Error> {
+    let sql = "SELECT place, substr(bytes, 1, size) FROM edits INDEXED BY edits_by_author
+               CROSS JOIN records AS r CROSS JOIN slots USING (slot)
+               WHERE author = ?1 AND (?2 IS NULL OR edits.grp = ?2)
+               AND r.post = edits.post AND r.owner = ?1 AND r.grp = edits.grp ORDER BY place DESC";
+    let mut statement = db.prepare_cached(sql)?;
+    let mut rows = statement.query((author.as_str(), group.map(|it| it.0)))?;
+    let (mut found, mut skipped, mut last) = (Vec::new(), 0, None);
+    while found.len() < limit
+        && let Some(row) = rows.next()?
+    {
+        // An edit comes once with each version of its post, and only its own counts.
+        let (place, version): (i64, Vec<u8>) = (row.get(0)?, row.get(1)?);
+        if last == Some(place) || !fit(&version) {
+            continue;
+        }
+        last = Some(place);
+        for stored in edits::select(db, "WHERE place = ?", [place])? {
+            let own = stored.record(db)?;
+            match own.is_some_and(|own| *own.bytes == version || fit(&own.bytes)) {
+                true if skipped < skip => skipped += 1,
+                true => found.push(stored),
+                false => {}
+            }
+        }
+    }
+    Ok(found)
+}
