@@ -41,8 +41,9 @@ A timeout lives in one of up to thousands of member pages, and has no record of 
 a reset reads it backwards and stops at the first act from before the leap. Its cost follows what was done while the time was ahead.
 
 Moving every end back by the size of the fall was the first plan, and is wrong. It ends a week's invite that was made the day before the leap.
-It also ends what was made during the leap by a personal server with a right clock. Such an end is earlier than its own entry's time, which is
-how a reset knows to leave it.
+It also ends what was made during the leap by a personal server with a right clock. We first left alone every end that was earlier than its own entry's
+time. But an end that a fast clock reckoned can be that too, if its edit arrived late, and it would then have come back for a year. Now an
+end stays if it is nearer to the right time than to its entry's.
 
 An unaided reset opens a new fault: a lone replica that starts with its clock in 1970 would go back there, and leap forward when it is put
 right, which ends every timeout and invite. So the author of the edit at hand is a second witness. They can only hold a reset back, never cause

@@ -23,10 +23,11 @@ pub fn plan<L: Ledger>(ledger: &mut L, was_ms: u64, now_ms: u64) -> Result<Vec<E
         approval: core.door.approval,
         joins_per_minute: core.door.joins_per_minute,
     }];
-    // What had ended by its own entry's time was reckoned by a right clock, and stays as it is.
     for entry in acts_after(ledger, now_ms)? {
+        // An end that is nearer to the right time was reckoned by a right clock, and stays.
+        let halfway_ms = now_ms.midpoint(entry.time_ms);
         match entry.effect {
-            Effect::Timeout { member, until } if until > entry.time_ms => {
+            Effect::Timeout { member, until } if until > halfway_ms => {
                 let row = ledger.page(PageKey::member(member))?.member(member);
                 let timeout = row.and_then(|row| row.timeout);
                 if timeout.is_some_and(|timeout| timeout.seq == entry.seq) {
@@ -34,7 +35,7 @@ pub fn plan<L: Ledger>(ledger: &mut L, was_ms: u64, now_ms: u64) -> Result<Vec<E
                     effects.push(Effect::Timeout { member, until });
                 }
             }
-            Effect::CreateInvite { expires, .. } if expires > entry.time_ms => {
+            Effect::CreateInvite { expires, .. } if expires > halfway_ms => {
                 let held = core.invites.iter().find(|held| held.id == entry.id);
                 effects.extend(held.map(|held| Effect::CreateInvite {
                     key: held.key,

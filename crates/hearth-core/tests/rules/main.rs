@@ -6,5 +6,6 @@ mod managing;
 mod moderating;
 mod names;
 mod reactions;
+mod resetting;
 mod stage;
 mod waiting;

@@ -34,6 +34,13 @@ pub(crate) fn deed(view: &View, entry: &Entry) -> String {
     let post = |at: PostAt| format!("[{}] in {}", at.index, channel(at.channel));
     let whom = subject(view, entry).map_or("a member".into(), |did| did.to_string());
     match &entry.effect {
+        Effect::Door { .. } if entry.is_reset() => {
+            "set back the group's time, which a wrong clock had taken ahead".into()
+        }
+        Effect::CreateInvite { .. } if entry.is_reset() => "set back the end of an invite".into(),
+        Effect::Timeout { .. } if entry.is_reset() => {
+            format!("set back the end of the timeout of {whom}")
+        }
         Effect::Found { profile, .. } => format!("founded {}", profile.name),
         Effect::Profile { profile } => format!(
             "changed the profile of {}, which is now {}",
