@@ -164,3 +164,43 @@ test("a member is timed out, removed, and at last handed the group", async () =>
   await birch.confirm("Ban");
   await ash.page.locator(".empty", { hasText: "You are banned" }).waitFor();
 });
+
+test("a moderator clears a reaction, whoever gave it", async () => {
+  const { group, ash, birch } = await together();
+  const { uri } = await dev.a.run("post", group, "general", "vote here");
+  for (const emoji of ["👍", "👎"]) await dev.b.run("react", uri, emoji);
+  await birch.sees("👎 1");
+  await birch.use("vote here", "More");
+  await birch.sees("Copy its address");
+  assert.equal(await birch.dialog.getByText("Clear the reaction").count(), 0);
+  await ash.use("vote here", "More");
+  await ash.confirm("Clear the reaction 👎");
+  await birch.loses("👎");
+  await birch.sees("👍 1");
+});
+
+test("an invite shows its maker, and goes when they are banned", async () => {
+  const { group, ash } = await together();
+  const { did } = await dev.b.run("whoami");
+  await dev.a.run("role", "create", group, "Host", "--permissions", "invite");
+  await dev.a.run("role", "give", group, "Host", did);
+  for (const member of [dev.a, dev.b]) await member.run("invite", "create", group);
+  await ash.press("Settings");
+  await ash.sees("Made by Birch");
+  await dev.a.run("ban", group, did);
+  await ash.page.getByText("Made by Birch").waitFor({ state: "detached" });
+  await ash.sees("Made by Ash");
+});
+
+test("handing the group to a member who is timed out ends the timeout, and says so", async () => {
+  const { group, ash, birch } = await together();
+  await dev.a.run("timeout", group, (await dev.b.run("whoami")).did, "1h");
+  await birch.sees("You are timed out until");
+  await choose(ash, "timed out until");
+  await ash.press("Hand over the group");
+  await ash.sees("which ends their timeout");
+  await ash.page.locator("#confirm-yes").click();
+  await birch.loses("timed out until");
+  await birch.say("mine now");
+  await birch.until("mine now", "saved");
+});

@@ -191,6 +191,12 @@ impl Group<'_> {
         mine > Some(self.core.rank(*number, &row.roles))
     }
 
+    /// When someone's timeout ends, if one binds them. None binds the owner.
+    pub(in crate::web) fn timed_out_until(&self, (number, row): &Seated) -> Option<u64> {
+        let until_ms = row.timeout?.until_ms;
+        (until_ms > self.now_ms && *number != self.core.owner).then_some(until_ms)
+    }
+
     /// The end of a DID, which is shown beside a name because anyone can take any name.
     pub(in crate::web) fn tag(did: &Did) -> &str {
         let did = did.as_str();

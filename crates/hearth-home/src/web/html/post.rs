@@ -193,7 +193,10 @@ fn reactions(group: &Group, shown: &Shown) -> Markup {
 
 /// Gives a reaction, or takes it back.
 pub(in crate::web) fn react(group: &Group, shown: &Shown, emoji: &str) -> Call {
-    let given = shown.given.iter().any(|given| given == emoji);
+    let given = shown
+        .given
+        .iter()
+        .any(|given| hearth_core::text::same(given, emoji));
     let (post, emoji, on) = (shown.post.uri, emoji.into(), !given);
     Call::write(group.id, Change::React { post, emoji, on })
         .quiet()

@@ -19,10 +19,10 @@ pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>
     } else if channel.read_only.is_some() && !exempt {
         html! { "This channel is read-only." }
     } else {
-        let timeout = group.me.as_ref().and_then(|(_, row)| row.timeout);
+        let timeout = group.me.as_ref().and_then(|me| group.timed_out_until(me));
         return html! {
-            @if let Some(timeout) = timeout.filter(|timeout| timeout.until_ms > group.now_ms) {
-                small.rejected { "You are timed out until " (time(timeout.until_ms)) "." }
+            @if let Some(until_ms) = timeout {
+                small.rejected { "You are timed out until " (time(until_ms)) "." }
             } @else if channel.slow > 0 && !exempt {
                 small { "Slow mode: one post every " (channel.slow) " s. Others wait their turn." }
             }

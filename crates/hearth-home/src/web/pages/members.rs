@@ -66,7 +66,7 @@ fn who(group: &Group, did: &Did) -> Markup {
 }
 
 /// Someone's standing and roles.
-pub(super) fn tags(group: &Group, (number, row): &Seated) -> Markup {
+pub(super) fn tags(group: &Group, seated @ (number, row): &Seated) -> Markup {
     let roles = row
         .roles
         .iter()
@@ -74,8 +74,8 @@ pub(super) fn tags(group: &Group, (number, row): &Seated) -> Markup {
     html! {
         @if *number == group.core.owner { span.tag { "owner" } }
         @for role in roles { span.tag { bdi { (role.spec.name) } } }
-        @if let Some(timeout) = row.timeout.filter(|timeout| timeout.until_ms > group.now_ms) {
-            span.tag.pending { "timed out until " (time(timeout.until_ms)) }
+        @if let Some(until_ms) = group.timed_out_until(seated) {
+            span.tag.pending { "timed out until " (time(until_ms)) }
         }
         @match row.standing {
             Standing::Active => {}

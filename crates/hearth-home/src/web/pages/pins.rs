@@ -21,7 +21,7 @@ pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
         .iter()
         .filter(|list| list.pinned().next().is_some())
         .collect();
-    let chosen = lists.iter().find(|list| list.name == place.q);
+    let chosen = hearth_core::text::find(&lists, &place.q, |list| &list.name);
     let Some(list) = chosen.or(lists.first()) else {
         let about = "Moderators pin a post from its menu.";
         return Ok(Pane::sheet(

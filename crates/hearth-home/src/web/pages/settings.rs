@@ -7,7 +7,7 @@ use super::Pane;
 use super::dialogs::permission;
 use crate::api::{Change, ForgetGroup};
 use crate::web::gather::Group;
-use crate::web::html::{Call, card, check, counted, field, time};
+use crate::web::html::{Call, card, check, counted, field, person, time};
 
 pub(super) fn pane(group: &Group) -> Pane {
     let content = html! {
@@ -77,11 +77,32 @@ fn door(group: &Group) -> Markup {
 }
 
 fn invites(group: &Group) -> Markup {
+    let mut invites = group.core.invites.clone();
+    invites.retain(|invite| invite.expires > group.now_ms);
+    // Only the host can say who made an invite of the first rules, and whether it has ended since.
+    if invites.iter().any(|invite| invite.maker.is_none()) {
+        let id = group.id.to_string();
+        let traced = group.look.fetch(
+            format!("invites {id}"),
+            group.as_of.seq,
+            async move |home, me| home.show_group(&me, &id).await.map(|info| info.invites),
+        );
+        if let Some(Ok(traced)) = traced {
+            invites.retain_mut(|invite| {
+                let found = traced.iter().find(|it| it.id == invite.id);
+                invite.maker = invite.maker.or(found.and_then(|it| it.maker));
+                invite.maker.is_some() || found.is_some()
+            });
+        }
+    }
     html! {
         div {
-            @for invite in group.core.invites.iter().filter(|invite| invite.expires > group.now_ms) {
+            @for invite in &invites {
                 div.line id={ "invite-" (invite.id) } {
-                    span.grow { (counted(invite.uses, "use", "uses")) " left, until " (time(invite.expires)) }
+                    div.grow {
+                        (counted(invite.uses, "use", "uses")) " left, until " (time(invite.expires))
+                        @if let Some(maker) = &invite.maker { p { "Made by " (person(group, maker)) } }
+                    }
                     (Call::write(group.id, Change::RevokeInvite { invite: invite.id.to_string() }).button("button small danger", "Revoke"))
                 }
             }

@@ -33,7 +33,7 @@ pub(in crate::web::pages) fn permission(permission: Permission) -> (&'static str
         Permission::Roles => ("Roles", "Define and give lower roles."),
         Permission::Invite => ("Invite", "Make invites, and answer requests to join."),
         Permission::Pin => ("Pin", "Change pinned lists."),
-        Permission::Hide => ("Hide", "Hide posts, and show them again."),
+        Permission::Hide => ("Hide", "Hide posts, show them again, and clear reactions."),
         Permission::Remove => ("Remove", "Remove members, and time them out."),
         Permission::Ban => ("Ban", "Ban, and lift bans."),
         Permission::Announce => (

@@ -65,7 +65,7 @@ fn roles(group: &Group, (_, row): &Seated) -> Markup {
     }
 }
 
-fn timeout(group: &Group, (_, row): &Seated) -> Markup {
+fn timeout(group: &Group, seated @ (_, row): &Seated) -> Markup {
     let call = || {
         Call::write(
             group.id,
@@ -78,12 +78,12 @@ fn timeout(group: &Group, (_, row): &Seated) -> Markup {
     let fields = html! {
         (field("Time out for", choice("change/timeout/lasts_ms", &TIMEOUTS_MS, TIMEOUTS_MS[1].0)))
         button.button { "Time out" }
-        @if row.timeout.is_some_and(|timeout| timeout.until_ms > group.now_ms) { (call().button("button", "Lift the timeout")) }
+        @if group.timed_out_until(seated).is_some() { (call().button("button", "Lift the timeout")) }
     };
     html! { @if group.may(Permission::Remove) { (call().form("row fields", fields)) } }
 }
 
-fn measures(group: &Group, (_, row): &Seated) -> Markup {
+fn measures(group: &Group, seated @ (_, row): &Seated) -> Markup {
     let (member, name) = (row.did, group.name(&row.did));
     let (active, banned) = (
         row.standing == Standing::Active,
@@ -106,11 +106,13 @@ fn measures(group: &Group, (_, row): &Seated) -> Markup {
             }
             @if group.core.hides(&member).is_none() {
                 (measure(Change::BanAndHide { member }, "shield", "Ban and hide all their posts",
-                    "will be banned, and all their posts hidden until the ban is lifted."))
+                    "will be banned, and all their posts and reactions hidden until the ban is lifted."))
             }
         }
         @if active && group.is_owner() {
-            (measure(Change::HandOver { member }, "tray", "Hand over the group", "will own the group. Only they can hand it back."))
+            @let ends = if group.timed_out_until(seated).is_some() { ", which ends their timeout" } else { "" };
+            (measure(Change::HandOver { member }, "tray", "Hand over the group",
+                &format!("will own the group{ends}. Only they can hand it back.")))
         }
     }
 }

@@ -106,6 +106,7 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
                 (Call::write(group.id, Change::Hide { post, on: !hidden })
                     .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
             }
+            @if group.may(Permission::Hide) && shown.stands() { (clearings(group, shown)) }
             @if own && (shown.stands() || hidden) {
                 (Call::write(group.id, Change::Retract { post })
                     .confirm("Retract this post? Every version of it is erased for good.").quiet()
@@ -119,6 +120,20 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
         }
     };
     Ok((format!("Post by {}", group.name(&post.owner)), content))
+}
+
+/// A button for each of a post's reactions, which takes it away whoever gave it.
+fn clearings(group: &Group, shown: &Shown) -> Markup {
+    html! {
+        @for reaction in &shown.post.reactions {
+            @let (post, emoji) = (shown.post.uri, reaction.emoji.to_string());
+            @let question = format!("Clear the reaction {emoji} from this post, whoever gave it?");
+            div id={ "clear-" (emoji) } {
+                (Call::write(group.id, Change::ClearReaction { post, emoji: emoji.clone() }).confirm(question)
+                    .button("item", html! { (icon("close")) span { "Clear the reaction " bdi { (emoji) } } }))
+            }
+        }
+    }
 }
 
 fn pin(group: &Group, shown: &Shown) -> Markup {
