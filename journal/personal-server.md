@@ -20,7 +20,8 @@ and `secure_delete` clears freed cells but not the copies left in a page's unuse
 
 So texts live in `slots`, a table whose rows never move: it grows only at its end, and a slot is
 overwritten in place and reused by size. The store's tests repeat the search on the bundled SQLite.
-The price is that the file never shrinks.
+The price is that the file never shrinks. The truncated journal later proved to leave copies in
+[freed blocks](home-erasure.md).
 
 ## Rollback journal, not a write-ahead log
 
@@ -52,7 +53,8 @@ Sharing a view makes the personal server an access path of its own. Reading the 
 two ways for a banned member to see more through a housemate's subscription: a request between a frame
 being applied and its events being handled, and a jump to a checkpoint past the ban. Events are now
 handled before the lock is let go, and after a jump a member is not shown a private group until the
-host has confirmed their standing.
+host has confirmed their standing. That doubt was lost in a restart, and
+[a stored admission](home-door.md) replaced it.
 
 An end-to-end test found the opposite fault. With the view erased, a banned member's `post` could not
 find its channel and failed with an error, so it got no verdict and its text was not kept. The server

@@ -176,3 +176,32 @@ async fn on_a_full_disk_exactly_the_writes_that_were_reported_done_are_kept() {
     limit(10_000).await.unwrap();
     assert_eq!(put(1000).await, Ok(()));
 }
+
+#[tokio::test]
+async fn the_journal_of_a_crash_is_wiped_in_place_and_not_deleted() {
+    let (folder, db) = open();
+    let stored = db.write(|db| records::put(db, GROUP, &record(1, 0)));
+    stored.await.unwrap();
+    let crashed = tempfile::tempdir().unwrap();
+    let (from, to) = (folder.path().to_owned(), crashed.path().to_owned());
+    let cut_short = db.write(move |db| {
+        records::retract(db, GROUP, &record(1, 0).uri)?;
+        db.cache_flush()?;
+        for name in ["home.db", "home.db-journal"] {
+            std::fs::copy(from.join(name), to.join(name))?;
+        }
+        Ok(())
+    });
+    cut_short.await.unwrap();
+
+    // A second name keeps the blocks in sight, whatever becomes of the first.
+    let watched = tempfile::tempdir().unwrap();
+    let journal = crashed.path().join("home.db-journal");
+    std::fs::hard_link(journal, watched.path().join("blocks")).unwrap();
+    assert_eq!(marks_in(watched.path()), [1].into());
+    let db = Database::open(&crashed.path().join("home.db")).unwrap();
+    let wanted = reference(&record(1, 0));
+    let found = db.read(move |db| records::get(db, GROUP, &wanted)).await;
+    assert_eq!(found, Ok(Some(record(1, 0))));
+    assert_eq!(marks_in(watched.path()), [].into());
+}

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{GetLog, GetVerdicts};
+use hearth_core::wire::call::{GetLog, GetVerdicts, Verdicts};
+use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{EditId, Effect, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
 use tokio::time::timeout;
 
@@ -35,31 +36,39 @@ impl Home {
     }
 
     /// Refuses a post that is in another group than the one named. An edit that went to the named one
-    /// would wait there for ever, or be saved and change nothing.
+    /// would wait there for ever, or be saved and change nothing. Unless it `may_wait` for a post
+    /// that has yet to arrive, it also refuses one that only the host could know of, and does not.
     pub(crate) async fn check_group(
         &self,
         member: &Member,
         named: GroupId,
         uri: PostUri,
+        may_wait: bool,
     ) -> Result<(), Error> {
         let mut others = self.groups_of(member);
         others.retain(|group| *group != named);
         let all = [&[named], &others[..]].concat();
-        let asked = async {
-            match self.seq_of(member, named, uri.post).await {
-                Some(_) => Some(named),
-                None => self.asked_group(member, &others, uri).await,
-            }
-        };
-        let found = match self.known_group(member, &all, uri).await? {
-            None => timeout(CHECK_PATIENCE, asked).await.unwrap_or_default(),
-            known => known,
-        };
-        match found.filter(|group| *group != named) {
-            Some(group) => Err(Error::Invalid(format!(
+        let mut found = self.known_group(member, &all, uri).await?;
+        let mut is_absent = false;
+        if found.is_none() {
+            let asked = async {
+                match self.verdict_on(member, named, uri.post).await {
+                    Ok(reply) if !reply.verdicts.is_empty() => return Some(named),
+                    Ok(reply) => is_absent = !reply.stale,
+                    Err(problem) => is_absent = problem.error == ProblemCode::NotFound,
+                }
+                self.asked_group(member, &others, uri).await
+            };
+            found = timeout(CHECK_PATIENCE, asked).await.unwrap_or_default();
+        }
+        match found {
+            Some(group) if group != named => Err(Error::Invalid(format!(
                 "the post {uri} is in the group {group}, and not in {named}; name that one"
             ))),
-            None => Ok(()),
+            None if is_absent && !may_wait => Err(Error::NotFound(format!(
+                "the group {named} has no post {uri}; check the address and the group"
+            ))),
+            _ => Ok(()),
         }
     }
 
@@ -146,23 +155,26 @@ impl Home {
     }
 
     async fn seq_of(&self, member: &Member, group: GroupId, edit: EditId) -> Option<Seq> {
+        let reply = self.verdict_on(member, group, edit).await.ok()?;
+        match reply.verdicts.first()?.verdict {
+            Verdict::Saved(seq) => Some(seq),
+            Verdict::Rejected(_) => None,
+        }
+    }
+
+    async fn verdict_on(
+        &self,
+        member: &Member,
+        group: GroupId,
+        edit: EditId,
+    ) -> Result<Verdicts, Problem> {
         let request = GetVerdicts {
             group,
             ids: vec![edit],
             runs: Vec::new(),
             signed: false,
         };
-        match self
-            .call(&member.device, request)
-            .await
-            .ok()?
-            .verdicts
-            .first()?
-            .verdict
-        {
-            Verdict::Saved(seq) => Some(seq),
-            Verdict::Rejected(_) => None,
-        }
+        self.call(&member.device, request).await
     }
 }
 

@@ -55,8 +55,9 @@ impl Home {
             }
             (_, Some(text)) => {
                 let group = self.group_named(member, &text).await?;
+                let may_wait = !matches!(change, Change::Retract { .. });
                 for post in posts_named(&change) {
-                    self.check_group(member, group, post).await?;
+                    self.check_group(member, group, post, may_wait).await?;
                 }
                 group
             }

@@ -1,6 +1,7 @@
 //! A retracted text leaves every disk.
 
 use crate::harness::{Dev, NODES, eventually};
+use crate::keys::add_device;
 
 const VERSIONS: [&str; 2] = [
     "the first wording of a regret",
@@ -66,4 +67,64 @@ fn a_post_retracted_offline_is_erased_at_once_and_never_sent() {
     dev.go_online("home-a");
     a.verdict(&post);
     assert!(dev.files_holding("", VERSIONS[0]).is_empty());
+}
+
+#[test]
+fn an_export_from_before_a_retraction_brings_nothing_back_even_after_a_ban() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let groups = [a.found_with(&[&b]), a.found_private_with(&[&b])];
+    let uris = groups.each_ref().map(|group| b.post(group, VERSIONS[0]));
+    b.post(&groups[0], "this one stays");
+    let export = dev.dir().join("old.jsonl").to_str().unwrap().to_owned();
+    b.ok(&["export-records", &export]);
+    uris.iter().for_each(|uri| drop(b.ok(&["retract", uri])));
+    a.ok(&["ban", &groups[1], &b.did()]);
+
+    let new = dev.add_home("new");
+    add_device(&b, &new);
+    new.ok(&["import-records", &export]);
+    dev.until_erased("new", VERSIONS[0]);
+    assert_eq!(new.records(&groups[0]), ["this one stays"]);
+}
+
+#[test]
+fn a_server_whose_view_begins_past_its_members_retraction_erases_the_records() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let uri = &a.post(group, VERSIONS[0]);
+    let laptop = dev.add_home("laptop");
+    add_device(&a, &laptop);
+    a.texts(group);
+    dev.kill("home-a");
+    laptop.ok(&["retract", uri, "--group", group]);
+
+    // With no view to go on from, it starts at the head, as one that is far behind does.
+    let db = rusqlite::Connection::open(a.home.join("home.db")).unwrap();
+    let lose =
+        "UPDATE slots SET bytes = zeroblob(length(bytes)) WHERE slot IN (SELECT slot FROM views)";
+    db.execute_batch(&format!("PRAGMA secure_delete = ON; {lose}"))
+        .unwrap();
+    assert!(!dev.files_holding("home-a", VERSIONS[0]).is_empty());
+    dev.restart("home-a");
+    dev.until_erased("home-a", VERSIONS[0]);
+}
+
+#[test]
+fn a_retraction_from_a_paired_device_leaves_the_view_too_with_no_host_in_reach() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let uri = &a.post(group, VERSIONS[0]);
+    let laptop = dev.add_paired(&a, "laptop");
+    for member in [&a, &laptop] {
+        assert_eq!(member.texts(group), [VERSIONS[0]]);
+    }
+    NODES.iter().for_each(|node| dev.kill(node));
+
+    laptop.queue(&["retract", uri]);
+    for name in ["laptop", "home-a"] {
+        dev.until_erased(name, VERSIONS[0]);
+    }
 }

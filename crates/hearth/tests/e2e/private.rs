@@ -194,3 +194,22 @@ fn a_view_that_began_anew_past_a_ban_is_not_shown_on_the_strength_of_an_old_admi
     assert_eq!(c.texts(group), [text]);
     check_shut_out(&b, group, text);
 }
+
+#[test]
+fn a_member_who_was_banned_while_away_is_told_so_and_can_return_once_that_is_lifted() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, did) = (&a.found_private_with(&[&b]), &b.did());
+    dev.kill("home-b");
+    a.ok(&["ban", group, did]);
+    dev.restart("home-b");
+    assert!(b.fails(&["read", group]).contains("you are banned"));
+    let standings = b.ok(&["group", "list"]).column("groups", "standing");
+    assert!(standings.contains(&"banned".into()));
+
+    a.ok(&["unban", group, did]);
+    assert!(b.fails(&["read", group]).contains("you are not in it"));
+    b.ok(&["join", group]);
+    b.post(group, "back again");
+    assert_eq!(b.texts(group), ["back again"]);
+}

@@ -1,0 +1,98 @@
+//! A personal server on a real file system, which only root can mount: what its freed blocks keep,
+//! and what it still does when there are none left.
+
+use std::fs::File;
+use std::io::{Write as _, stderr};
+
+use hearth_load::cluster::Volume;
+
+use crate::harness::{Cli, Dev, Fields, eventually, post};
+
+const HOME: &str = "small";
+
+fn start() -> Option<(Volume, Dev, Cli)> {
+    if !rustix::process::geteuid().is_root() {
+        // Written past the test harness, which would hide it.
+        writeln!(stderr(), "SKIPPED a personal server's own disk: not root").unwrap();
+        return None;
+    }
+    let mut dev = Dev::start();
+    let volume = Volume::open(&dev.dir().join(HOME), 32 << 20).unwrap();
+    let member = dev.add_home(HOME);
+    Some((volume, dev, member))
+}
+
+fn fill(member: &Cli) {
+    let mut options = File::options();
+    let path = member.home.join("filler");
+    let mut file = options.create(true).append(true).open(path).unwrap();
+    // A sync gives back blocks that were only set aside.
+    for _ in 0..3 {
+        while file.write_all(&[1; 1024]).is_ok() {}
+        file.sync_all().unwrap();
+    }
+}
+
+#[test]
+fn no_block_of_the_disk_keeps_a_retracted_text() {
+    let Some((volume, mut dev, a)) = start() else {
+        return;
+    };
+    let (_, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let (own, theirs) = ("a regret of one's own", "a regret of someone else's");
+    let uris = [a.post(group, own), b.post(group, theirs)];
+    for number in 0..10 {
+        a.post(group, &format!("a neighbour, number {number}"));
+        a.texts(group);
+    }
+    dev.go_online(HOME);
+    assert!([own, theirs].map(|it| volume.copies_of(it).unwrap() > 0) == [true; 2]);
+
+    a.ok(&["retract", &uris[0]]);
+    b.ok(&["retract", &uris[1]]);
+    assert_eq!(a.texts(group)[..2], ["(retracted)"; 2]);
+    assert_eq!(volume.copies_of("a regret of").unwrap(), 0);
+}
+
+#[test]
+fn on_a_full_disk_it_starts_retracts_and_erases() {
+    let Some((volume, mut dev, a)) = start() else {
+        return;
+    };
+    let (_, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let own: Vec<_> = (0..40)
+        .map(|it| a.post(group, &format!("regret {it}")))
+        .collect();
+    let theirs = b.post(group, "regret of another");
+    a.texts(group);
+    dev.kill(HOME);
+    fill(&a);
+
+    // A new address of its host is one more thing to write.
+    dev.restart_offline(HOME);
+    let (api, large) = (a.api(), post(group, &"x".repeat(60_000)));
+    let refusal = (0..100).find_map(|_| api.call(&large).err());
+    assert!(refusal.unwrap().to_string().contains("free some space"));
+    fill(&a);
+    let queued = a.queue(&["retract", &own[0]]);
+    dev.go_online(HOME);
+    assert_eq!(a.verdict(&queued).text("status"), "saved");
+
+    // The view outgrows its place, and posts may not take the room that retractions need.
+    b.post(group, &"y".repeat(60_000));
+    for uri in &own[1..] {
+        fill(&a);
+        drop(a.api().call(&large));
+        a.ok(&["retract", uri]);
+    }
+    b.ok(&["retract", &theirs]);
+    eventually("they are in no block", || {
+        volume.copies_of("regret ").unwrap() == 0
+    });
+    assert_eq!(a.texts(group)[..41], ["(retracted)"; 41]);
+
+    std::fs::remove_file(a.home.join("filler")).unwrap();
+    a.post(group, "room again");
+}

@@ -1,0 +1,104 @@
+//! A member's mistake is refused, and leaves nothing behind.
+
+use serde_json::json;
+
+use crate::harness::{Cli, Dev, Fields, NODES, eventually};
+use crate::keys::add_device;
+
+#[test]
+fn a_post_that_is_named_with_the_wrong_group_is_refused_on_any_device() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (right, wrong) = (&a.found_with(&[&b]), &a.found_with(&[&b]));
+    let (uri, other) = (&a.post(right, "still here"), &a.post(wrong, "elsewhere"));
+    for (member, args) in [
+        (&a, &["retract", uri, "--group", wrong][..]),
+        (&a, &["revise", uri, "changed", "--group", wrong]),
+        (&a, &["hide", uri, "--group", wrong]),
+        (&a, &["pin", other, "--below", uri, "--group", wrong]),
+        (&b, &["react", uri, "🔥", "--group", wrong]),
+        (&b, &["post", wrong, "general", "yes", "--reply-to", uri]),
+    ] {
+        assert!(member.fails(args).contains(right), "{args:?}");
+    }
+
+    // This device knows neither the post nor its group.
+    let laptop = dev.add_home("laptop");
+    add_device(&a, &laptop);
+    laptop.texts(wrong);
+    let refusal = laptop.fails(&["retract", uri, "--group", wrong]);
+    assert!(refusal.contains("has no post"), "{refusal}");
+    assert_eq!(b.texts(right), ["still here"]);
+    laptop.ok(&["retract", uri, "--group", right]);
+    assert_eq!(b.texts(right), ["(retracted)"]);
+}
+
+#[track_caller]
+fn check_has_no_group(member: &Cli) {
+    eventually("nothing is left of the group", || {
+        let status = member.ok(&["status"]);
+        status["pending"] == 0 && status["groups"] == json!([])
+    });
+    member.ok(&["flush"]);
+}
+
+#[test]
+fn a_group_that_the_host_would_not_found_is_left_on_no_device() {
+    let mut dev = Dev::start();
+    for node in NODES {
+        let path = dev.process(node).dir.join("config.toml");
+        let config = std::fs::read_to_string(&path).unwrap();
+        let closed = config.replace("anyone_may_found = true", "anyone_may_found = false");
+        std::fs::write(path, closed).unwrap();
+        dev.go_online(node);
+    }
+    let first = dev.add_home("first");
+    eventually("it has met its host", || {
+        first.ok(&["status"])["connected"] == true
+    });
+    assert_eq!(first.rejected(&["group", "create", "Ghost"]), "refused");
+    check_has_no_group(&first);
+
+    dev.go_offline("first");
+    let group = first.queue(&["group", "create", "Ghost"]).text("group");
+    let post = first.queue(&["post", &group, "general", "to nobody"]);
+    dev.go_online("first");
+    check_has_no_group(&first);
+    let second = dev.add_paired(&first, "second");
+    check_has_no_group(&second);
+
+    assert_eq!(second.records(&group), ["to nobody"]);
+    second.run(&["retract", &post.text("uri")]);
+    dev.until_erased("first", "to nobody");
+    dev.go_online("second");
+    [first, second].iter().for_each(check_has_no_group);
+}
+
+#[test]
+fn the_key_of_another_host_is_taken_only_by_a_server_without_groups() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let host = a.ok(&["status"]).text("host");
+    let stranger = format!("--host-key={}", a.ok(&["whoami"]).text("device"));
+    dev.kill("home-a");
+    let mut start = a.command(&["home", &stranger]).spawn().unwrap();
+    // If it does start, this ends it.
+    let ended = (0..200).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        start.try_wait().unwrap().is_some()
+    });
+    start.kill().unwrap();
+    let refusal = String::from_utf8(start.wait_with_output().unwrap().stderr).unwrap();
+    assert!(ended && refusal.contains(&host), "{refusal}");
+    dev.restart("home-a");
+    a.post("Fireside", "still at home");
+
+    let server = format!("--server={}", dev.process("node-1").address);
+    let new = dev.add_home_with("new", &[server, stranger.clone()]);
+    dev.kill("new");
+    let mut command = dev.process("new").command.clone();
+    command.retain(|word| *word != stranger);
+    command.push(format!("--host-key={host}"));
+    dev.run("new", command);
+    new.found_with(&[]);
+}
