@@ -8,7 +8,7 @@ two edits.
 
 ## What a backup is
 
-We built only the last row. The others were ruled out on paper.
+We built only the last row. The others were ruled out on paper. [A backup that follows the cluster](following-backup.md) came later.
 
 | Option | Against it |
 |---|---|
@@ -64,7 +64,7 @@ A suspended edit gets `retry`, not a rejection: a verdict is for good, and a sus
 not reach readers.
 
 Catalog changes are asked for again until they show, which suits only changes that nothing undoes. A repeated "suspend" could land after a
-"resume", so each order carries the next number.
+"resume", so each order carries the next number. The catalog alone proved not to be enough: see [Orders that last](lasting-orders.md).
 
 ## The admin token
 

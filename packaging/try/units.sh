@@ -22,6 +22,11 @@ hearth relay credentials --authority authority --out relay.toml
 install -m 600 relay.toml /etc/hearth/
 systemctl enable --now hearth-relay
 
+install -m 600 node-1/credentials/admin.token /etc/hearth/
+systemctl enable --now hearth-backup
+has_backup() { curl -f 127.0.0.1:7702/metrics | grep '^hearth_backup_lag_seconds'; }
+eventually has_backup
+
 # One member's server dials the node, and the other's the relay.
 for pair in a:7700 b:7710; do
   user=${pair%:*}
@@ -43,8 +48,8 @@ dpkg --install "$1"
 kill -KILL "$pid"
 a post "Saltmarsh Makers" general again --wait 60
 eventually last_post "Saltmarsh Makers" '.text == "again"' b
-systemctl stop hearth-server hearth-relay
-[[ $(systemctl show --value --property Result hearth-server hearth-relay | xargs) = "success success" ]]
+systemctl stop hearth-{server,relay,backup}
+[[ $(systemctl show --value --property Result hearth-{server,relay,backup} | xargs) = "success success success" ]]
 
 systemctl start hearth-server
 dpkg --purge hearth
