@@ -82,6 +82,19 @@ impl OrderBook {
         given.overrules(self.0.get(&given.subject()).copied())
     }
 
+    /// The last epoch that it knows of, or 0.
+    pub fn last_epoch(&self) -> u64 {
+        self.iter().map(|it| it.turn.epoch).max().unwrap_or(0)
+    }
+
+    /// The serial of the last signing key that it knows of, or 0.
+    pub fn last_serial(&self) -> u32 {
+        match self.0.last_key_value() {
+            Some((Subject::Key(serial), _)) => *serial,
+            _ => 0,
+        }
+    }
+
     /// Its orders.
     pub fn iter(&self) -> impl Iterator<Item = Given> {
         self.0.values().copied()
@@ -209,6 +222,8 @@ mod tests {
         restored.apply(Change::StartEpoch(3));
         restored.apply(Change::Orders(catalog.given().collect()));
         assert_eq!(restored.least_serial(), 20);
+        let book = OrderBook::from(Vec::from_iter(restored.given()));
+        assert_eq!((book.last_epoch(), book.last_serial()), (2, 20));
     }
 
     #[test]

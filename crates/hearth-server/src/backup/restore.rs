@@ -111,12 +111,15 @@ pub(crate) fn restore(
     // The old authority's folder knows of keys that were issued after the backup.
     let last = KeyFile::load(&old_authority);
     let serial = last.map_or(serial, |last| last.warrant.serial.max(serial));
+    let serial = serial.max(orders.last_serial());
     let (authority, shared) = (draft.path().join("authority"), key.for_nodes(serial));
     write_all(&authority, [key.file()].into())?;
 
     let data = Folder::lock(&configs[0].data)?;
     let (store, _) = Store::open(data.disk.folder("state")?)?;
-    let restored = import(next, &store, &mut orders)?;
+    let mut restored = import(next, &store, &mut orders)?;
+    // The new epoch must be above any that began after the backup, even by a clock that was ahead.
+    restored.heritage.epoch = restored.heritage.epoch.max(orders.last_epoch());
     for holder in holders.chain([authority]) {
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
