@@ -13,6 +13,10 @@ pub struct File {
     pub kind: String,
     /// What it holds.
     pub bytes: Blob,
+    /// Whether it is attached exactly as it is. Otherwise a photo or video loses its metadata, which
+    /// may say where it was taken, and one that cannot be cleaned is refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_metadata: bool,
 }
 
 /// An attachment that was asked for.

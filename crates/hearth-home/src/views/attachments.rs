@@ -65,7 +65,13 @@ impl Home {
         }
         link.files.insert(group, post, file, bytes.clone());
         let Attachment { name, kind, .. } = attachment;
-        let (file, as_of) = (File { name, kind, bytes }, visit.view(&mut link)?.1);
+        let file = File {
+            name,
+            kind,
+            bytes,
+            keep_metadata: false,
+        };
+        let as_of = visit.view(&mut link)?.1;
         Ok(Fetched { file, as_of })
     }
 

@@ -213,8 +213,8 @@ pub(super) type Composed = (Writing, Vec<Blob>);
 
 impl Matter {
     pub(super) fn new(text: String, files: Vec<File>, uncached: bool) -> Result<Self, Error> {
-        let cut = |file: File| Attachment::cut(file.name, file.kind, &file.bytes);
-        let (attachments, parts): (Vec<_>, Vec<_>) = files.into_iter().map(cut).unzip();
+        let attached = files.into_iter().map(crate::files::attach);
+        let (attachments, parts): (Vec<_>, Vec<_>) = attached.collect::<Result<_, _>>()?;
         Attachment::validate(&attachments)?;
         Ok(Self {
             text,

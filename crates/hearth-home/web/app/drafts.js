@@ -15,6 +15,13 @@ import { confirmLeavingIf, fillTray } from "./tray.js";
 const drafts = new Map();
 /** The files that each box shows. @type {WeakMap<Element, File[]>} */
 const listed = new WeakMap();
+/** The files that were chosen when their draft was told to keep metadata. @type {WeakSet<File>} */
+const untouched = new WeakSet();
+
+/** @param {File[]} files A draft's. */
+export function keepsMetadata(files) {
+  return files.some((file) => untouched.has(file));
+}
 
 export function handleDrafts() {
   on("input", ".composer textarea", (box) => {
@@ -84,7 +91,16 @@ function showFiles(holder, files) {
       onclick: () => changeDraft(holder, { files: files.toSpliced(at, 1) }),
     }),
   );
-  one(".chosen", holder)?.replaceChildren(...chips);
+  const keep = Object.assign(document.createElement("input"), {
+    type: "checkbox",
+    checked: keepsMetadata(files),
+    onchange: () => {
+      for (const file of files) untouched[keep.checked ? "add" : "delete"](file);
+    },
+  });
+  const label = Object.assign(document.createElement("label"), { className: "muted" });
+  label.append(keep, " Keep metadata, such as where a photo was taken");
+  one(".chosen", holder)?.replaceChildren(...chips, ...(files.length ? [label] : []));
 }
 
 /** @param {Element} inside */

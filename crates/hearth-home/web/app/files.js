@@ -3,7 +3,7 @@
 import { inputOf, report } from "./actions.js";
 import { call } from "./api.js";
 import { all, on, one } from "./dom.js";
-import { changeDraft, draftOf } from "./drafts.js";
+import { changeDraft, draftOf, keepsMetadata } from "./drafts.js";
 import { inertUrl, saveAs } from "./saving.js";
 
 const RETRY_MS = 3000;
@@ -56,7 +56,8 @@ export function encode(files) {
       String.fromCharCode(byte),
     );
     const $bytes = btoa(bytes.join("")).replace(/=+$/, "");
-    return { name: file.name, type: file.type || "application/octet-stream", bytes: { $bytes } };
+    const type = file.type || "application/octet-stream";
+    return { name: file.name, type, bytes: { $bytes }, keep_metadata: keepsMetadata(files) };
   });
   return Promise.all(encoded);
 }

@@ -1,4 +1,4 @@
-// Finding posts, and knowing which are new, in any script.
+// What others get to read: files, search, mentions and unread marks.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -47,6 +47,16 @@ test("search finds a word however it is composed, cased or accented", async () =
       });
     }
   }
+});
+
+test("an image that cannot be cleaned goes only once its metadata is to be kept", async () => {
+  const { ash, birch } = await together();
+  await ash.page.locator("#main [type=file]").setInputFiles("../tests/photos/porch.tiff");
+  await ash.say("my porch");
+  await ash.sees(/porch.tiff may hold the position/);
+  await ash.page.getByLabel("Keep metadata").check();
+  await ash.box.press("Enter");
+  await birch.post("my porch").getByText("porch.tiff").waitFor();
 });
 
 test("a name in any spelling is offered and is a mention", async () => {

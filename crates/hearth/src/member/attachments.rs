@@ -39,7 +39,9 @@ impl Save {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
         let (Target { uri: post, group }, file) = (self.post, self.number - 1);
         let Fetched { file, as_of } = session.home.call(&GetAttachment { group, post, file })?;
-        let File { name, kind, bytes } = file;
+        let File {
+            name, kind, bytes, ..
+        } = file;
         let path = self.file.display();
         let written = new_file(&self.file, |out| out.write_all(&bytes));
         written.with_context(|| format!("cannot write {path}; name a new file"))?;
@@ -53,7 +55,7 @@ impl Save {
 }
 
 /// Reads files for one post, and stops at the first byte past the limit.
-pub(super) fn read_all(paths: &[PathBuf]) -> Result<Vec<File>> {
+pub(super) fn read_all(paths: &[PathBuf], keep_metadata: bool) -> Result<Vec<File>> {
     Invalid::within(
         "the number of attachments",
         paths.len(),
@@ -80,6 +82,7 @@ pub(super) fn read_all(paths: &[PathBuf]) -> Result<Vec<File>> {
                 .first_or_octet_stream()
                 .to_string(),
             bytes: bytes.into(),
+            keep_metadata,
         })
     };
     paths.iter().map(read).collect()

@@ -50,6 +50,9 @@ pub(crate) enum Command {
         /// Attach a file. A post takes up to 4, of 5 MiB together
         #[arg(long, value_name = "FILE")]
         attach: Vec<PathBuf>,
+        /// Attach the files exactly as they are, with the position where a photo was taken
+        #[arg(long, requires = "attach")]
+        keep_metadata: bool,
     },
     /// Save a post's attachment to a file
     Save(attachments::Save),
@@ -107,6 +110,7 @@ impl Command {
                 reply_to,
                 no_cache,
                 attach,
+                keep_metadata,
             } => {
                 let (text, parent, uncached) = (or_input(text)?, reply_to, no_cache);
                 (
@@ -116,7 +120,7 @@ impl Command {
                         text,
                         parent,
                         uncached,
-                        files: attachments::read_all(&attach)?,
+                        files: attachments::read_all(&attach, keep_metadata)?,
                     },
                 )
             }

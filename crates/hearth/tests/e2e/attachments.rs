@@ -156,3 +156,28 @@ fn an_attachment_written_offline_survives_a_rejection_and_an_export_and_may_forb
         save(&new, group, &uncached.text("uri"), "1", shy).is_ok()
     });
 }
+
+#[test]
+fn a_photo_loses_its_position_whatever_its_name_unless_its_owner_keeps_it() {
+    let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let photos = concat!(env!("CARGO_MANIFEST_DIR"), "/../hearth-home/tests/photos");
+    let named = folder.path().join(format!("{}.txt", "Смета".repeat(24)));
+    fs::copy(format!("{photos}/porch.jpg"), &named).unwrap();
+    let (photo, raw) = (named.to_str().unwrap(), &*format!("{photos}/porch.tiff"));
+    let post = ["post", group, "general", "", "--attach"];
+
+    let uri = &a.ok(&[&post[..], &[photo]].concat()).text("uri");
+    let copy = folder.path().join("copy");
+    let saved = b.ok(&["save", uri, copy.to_str().unwrap(), "--group", group]);
+    assert!(saved.text("name").ends_with("….txt"), "{saved}");
+    assert!(fs::read(copy).unwrap().ends_with(b"\xff\xd9"));
+    let refusal = a.fails(&[&post[..], &[raw]].concat());
+    assert!(refusal.contains("porch.tiff"), "{refusal}");
+    assert!(dev.files_holding("", "Tidewell").is_empty());
+
+    let kept = a.ok(&[&post[..], &[photo, "--keep-metadata"]].concat());
+    assert_eq!(save(&b, group, &kept.text("uri"), "1", photo), Ok(()));
+    assert!(!dev.files_holding("home-a", "Tidewell").is_empty());
+}
