@@ -4,6 +4,7 @@
 //! cluster has one node, and authors stay away while that is read, so nothing can be made good from
 //! elsewhere.
 
+mod invites;
 mod writing;
 
 use std::fs;
