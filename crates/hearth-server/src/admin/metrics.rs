@@ -50,6 +50,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ("draining_connections", "The connections with backlog unanswered", load.draining),
         ("connections", "Clients' open connections", clients.open),
         ("half_received_bytes", "Long messages that have begun to arrive", clients.half_received_bytes),
+        ("unsent_bytes", "Calls, and replies that clients have yet to take", clients.unsent_bytes),
         ("disk_free_bytes", "The room on the data folder's disk", free_bytes as usize),
     ];
     let counters = [
@@ -60,7 +61,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ),
         (
             "evicted_connections",
-            "Closed in mid-message",
+            "Closed in mid-message, or for leaving replies unread",
             clients.evicted,
         ),
         ("entries", "Entries that this node applied", SAVED.get()),

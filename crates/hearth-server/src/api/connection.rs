@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
+use super::outflow::Charge;
 use super::pieces::Pieces;
 use super::places::Place;
 use super::plain::Plain;
@@ -32,6 +33,8 @@ const TURN_BYTES: usize = 128 << 10;
 const TURN_WRITES: usize = 16;
 /// What a message counts for beyond its bytes.
 const MESSAGE_BYTES: usize = 1 << 10;
+/// What the parts hold is counted in steps of this size, so most turns take no shared lock.
+const BOOKED_BYTES: usize = 16 << 10;
 /// Reading stops while this many pongs wait for a client that does not read.
 const UNSENT_PONGS: usize = 16;
 /// A client that is silent for this long is pinged, and is dropped if it is silent as long again.
@@ -59,6 +62,10 @@ struct Connection<S> {
     /// Absent on a link between nodes.
     place: Option<Arc<Place>>,
     pieces: Pieces,
+    /// For what the parts hold.
+    charge: Charge,
+    /// Whether the socket has yet to take something that was queued.
+    is_blocked: bool,
     unsent_pongs: usize,
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
@@ -76,10 +83,15 @@ where
         parts: service.parts(),
         place,
         pieces: Pieces::default(),
+        charge: Charge::default(),
+        is_blocked: false,
         unsent_pongs: 0,
         silences: 0,
         is_placed: false,
     };
+    if let Some(place) = &connection.place {
+        (connection.parts.iter_mut()).for_each(|part| part.charge_to(&place.account));
+    }
     connection
         .queue(ServerMessage::Hello(service.hello()).encode())
         .ok();
@@ -129,7 +141,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     /// Reads and writes. It is ready if there is more to do at once.
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
         // A connection that is full reads nothing, and would not learn of it from its socket.
-        if (self.place.as_ref()).is_some_and(|place| place.meter.check().is_err()) {
+        if (self.place.as_ref()).is_some_and(|place| place.check().is_err()) {
             return Poll::Ready(Err(End::Gone));
         }
         let more_to_read = self.read(cx)?;
@@ -146,10 +158,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
         for _ in 0..TURN_WRITES {
             more_to_write = more_to_write && self.write(cx)?;
         }
+        self.book();
         if more_to_write || (more_to_read || was_full) && !self.is_full() {
             return Poll::Ready(Ok(()));
         }
         Poll::Pending
+    }
+
+    fn book(&mut self) {
+        let held_bytes: usize = self.parts.iter().map(|part| part.held_bytes()).sum();
+        let held_bytes = held_bytes / BOOKED_BYTES * BOOKED_BYTES;
+        if let Some(place) = (self.place.as_ref()).filter(|_| held_bytes != self.charge.bytes()) {
+            self.charge = place.account.charge(held_bytes);
+        }
     }
 
     fn is_full(&self) -> bool {
@@ -215,7 +236,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
 
     /// Gives `true` if the socket has room and the parts may have more.
     fn write(&mut self, cx: &mut Context) -> Result<bool, End> {
-        if self.socket.poll_flush_unpin(cx)?.is_pending() {
+        if !self.flush(cx)? {
             return Ok(false);
         }
         self.unsent_pongs = 0;
@@ -230,10 +251,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             }
             let is_drained = queued_bytes == before_bytes;
             if is_drained || queued_bytes >= TURN_BYTES {
-                let has_room = queued_bytes == 0 || self.socket.poll_flush_unpin(cx)?.is_ready();
+                let has_room = queued_bytes == 0 || self.flush(cx)?;
                 return Ok(has_room && !is_drained);
             }
         }
+    }
+
+    /// Gives `true` if the socket has taken all that was queued.
+    fn flush(&mut self, cx: &mut Context) -> Result<bool, End> {
+        let is_flushed = self.socket.poll_flush_unpin(cx)?.is_ready();
+        if std::mem::replace(&mut self.is_blocked, !is_flushed) && is_flushed {
+            self.parts.iter_mut().for_each(|part| part.resume());
+        }
+        Ok(is_flushed)
     }
 
     fn send(&mut self, Outgoing { bytes, filed }: Outgoing, cx: &mut Context) -> Result<(), End> {

@@ -174,7 +174,7 @@ impl AsyncRead for Metered {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.place.meter.check()?;
+        self.place.check()?;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.tcp).poll_read(cx, buffer))?;
         self.place
@@ -190,7 +190,8 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(cx, bytes)
+        let write = Pin::new(&mut self.tcp).poll_write(cx, bytes);
+        self.place.account.watch(write, cx.waker())
     }
 
     fn poll_write_vectored(
@@ -198,7 +199,8 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write_vectored(cx, parts)
+        let write = Pin::new(&mut self.tcp).poll_write_vectored(cx, parts);
+        self.place.account.watch(write, cx.waker())
     }
 
     fn is_write_vectored(&self) -> bool {

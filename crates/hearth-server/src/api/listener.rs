@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
+use axum::body::{Body, to_bytes};
 use axum::extract::Request;
-use axum::http::{Method, StatusCode, Uri, header};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use hearth_core::wire::{CONNECT_PATH, ProblemCode};
 use hyper::server::conn::http1;
 use hyper::upgrade::Upgraded;
@@ -25,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::certificate::acceptor;
 use super::intake::Metered;
+use super::outflow::guarded;
 use super::places::{Limits, Place, Places};
 use super::plain::Plain;
 use super::xrpc::Failure;
@@ -41,6 +44,9 @@ const HEAD_BYTES: usize = 64 << 10;
 /// a crowd that fell behind would use up the memory that all connections share.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 128 << 10;
+/// A client whose socket has taken nothing for this long is dropped, with all that waits for it.
+#[cfg(target_os = "linux")]
+const UNREAD_WAIT: Duration = Duration::from_secs(120);
 
 /// A bound socket for clients.
 pub struct Listener {
@@ -60,6 +66,8 @@ impl Listener {
         let socket = bind(address)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNREAD_WAIT))?;
         Ok(Self {
             tls: tls.map(acceptor).transpose()?,
             places: Places::new(limits, behind_proxy),
@@ -116,7 +124,26 @@ fn router(service: Arc<dyn Service>) -> Router {
         )
         .method_not_allowed_fallback(unknown)
         .fallback(unknown)
+        .layer(from_fn(charge_reply))
         .with_state(())
+}
+
+/// Counts a reply against its connection until the client has taken it.
+async fn charge_reply(request: Request, next: Next) -> Response {
+    let place = request.extensions().get::<Option<Arc<Place>>>();
+    let account = place.and_then(|place| Some(place.as_ref()?.account.clone()));
+    let (head, body) = next.run(request).await.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await;
+    let bytes = bytes.expect("every method's reply is in memory");
+    let charge = account.unwrap_or_default().charge(bytes.len());
+    Response::from_parts(head, Body::from(guarded(bytes, charge)))
+}
+
+/// A proxy that kept a reply would show a post after its retraction, or a private one to others.
+fn forbid_storing(mut response: Response) -> Response {
+    let no_store = HeaderValue::from_static("no-store");
+    (response.headers_mut()).insert(header::CACHE_CONTROL, no_store);
+    response
 }
 
 /// Serves a stream that was accepted elsewhere, and does not count against the limit.
@@ -135,12 +162,14 @@ where
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request| {
         request.extensions_mut().insert(place.clone());
-        let (answer, place) = (router.call(request), place.clone());
+        let (answer, place) = (router.call(request).map_ok(forbid_storing), place.clone());
         answer.inspect(move |_| place.iter().for_each(|place| place.meter.clear()))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
         .header_read_timeout(HANDSHAKE_WAIT)
+        // A reply is then held as it is, with its charge, and is not copied.
+        .writev(true)
         .max_buf_size(HEAD_BYTES);
     let serving = http.serve_connection(TokioIo::new(stream), service);
     if let Err(error) = serving.with_upgrades().await {

@@ -7,6 +7,7 @@ mod certificate;
 mod connection;
 mod intake;
 mod listener;
+mod outflow;
 mod outgoing;
 mod pieces;
 mod places;
@@ -20,6 +21,8 @@ pub(crate) use certificate::sound_certificate;
 use hearth_core::wire::{ClientMessage, Hello};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, serve_stream, socket_for};
+pub use outflow::Account;
+pub(crate) use outflow::guarded;
 pub use outgoing::Outgoing;
 pub use places::Limits;
 pub(crate) use places::Places;
@@ -51,6 +54,17 @@ pub trait Part: Send {
     fn is_full(&self) -> bool {
         false
     }
+
+    /// What it has received or made ready, and has not charged for itself.
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
+    /// Gives it the connection's account, before any message.
+    fn charge_to(&mut self, _: &Account) {}
+
+    /// The socket, which was full until now, has taken all that was queued.
+    fn resume(&mut self) {}
 
     /// Whether the other end has shown that it is one of the operator's relays.
     fn is_relay(&self) -> bool {

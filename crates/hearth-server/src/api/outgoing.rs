@@ -37,6 +37,14 @@ impl Outgoing {
         }
     }
 
+    /// The same message, which keeps `guard` until the socket has taken it.
+    pub(crate) fn guarded(self, guard: impl Send + 'static) -> Self {
+        Self {
+            bytes: super::guarded(self.bytes, guard),
+            ..self
+        }
+    }
+
     /// Lets go of the file, once most of the crowd has had it.
     pub(crate) fn unfile(&mut self) {
         self.filed = None;

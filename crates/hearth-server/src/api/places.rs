@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::intake::{Intake, Meter};
+use super::outflow::{Account, Outflow};
 
 /// Descriptors that clients may not take, so that the node can still open its files and links. It keeps
 /// an eighth of them if that is more, since its caches take one for each 8 MiB.
@@ -68,6 +69,7 @@ pub(crate) struct Places {
     most: usize,
     taken: Mutex<Taken>,
     intake: Arc<Intake>,
+    outflow: Arc<Outflow>,
 }
 
 #[derive(Default)]
@@ -92,7 +94,9 @@ pub(crate) struct Occupancy {
     /// Closed at once, for want of a place.
     pub(crate) refused: u64,
     pub(crate) half_received_bytes: usize,
-    /// Closed to make room for newer messages.
+    /// Calls, and replies that clients have yet to take.
+    pub(crate) unsent_bytes: usize,
+    /// Closed to make room for newer messages, or for other clients' replies.
     pub(crate) evicted: u64,
 }
 
@@ -107,6 +111,7 @@ impl Places {
             most: (descriptors - spare) as usize,
             taken: Mutex::default(),
             intake: Intake::new((limits.half_received_mib as usize) << 20),
+            outflow: Arc::default(),
         })
     }
 
@@ -138,17 +143,20 @@ impl Places {
             address,
             is_relay: AtomicBool::new(false),
             meter: Meter::new(self.intake.clone()),
+            account: self.outflow.account(),
         }))
     }
 
     pub(crate) fn occupancy(&self) -> Occupancy {
         let (half_received_bytes, evicted) = self.intake.totals();
+        let (unsent_bytes, unread) = self.outflow.totals();
         let taken = self.taken.lock();
         Occupancy {
             open: taken.all,
             refused: taken.refused,
             half_received_bytes,
-            evicted,
+            unsent_bytes,
+            evicted: evicted + unread,
         }
     }
 }
@@ -159,9 +167,15 @@ pub(super) struct Place {
     address: IpAddr,
     is_relay: AtomicBool,
     pub(super) meter: Meter,
+    pub(super) account: Account,
 }
 
 impl Place {
+    /// Fails once the connection is to be closed for the memory that it holds.
+    pub(super) fn check(&self) -> std::io::Result<()> {
+        self.meter.check().and(self.account.check())
+    }
+
     /// Lifts the limit on its address for as long as this connection lasts.
     pub(super) fn give_to_relay(&self) {
         if !self.is_relay.swap(true, Relaxed) {

@@ -7,8 +7,8 @@
 //! A follower stands still while its socket is full. So whatever it does that others may be
 //! waiting on, such as reading the log, it does in a task of its own.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hearth_core::Seq;
@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
-use super::shared::{Filter, SharedFrame};
+use super::shared::{Filter, SharedFrame, size_bytes_of};
 use super::{Clearance, Feed, Seat, State, retry};
 use crate::api::Outgoing;
 use crate::read::{Caller, Line, Passes};
@@ -231,9 +231,19 @@ impl Follower {
             true => Line::ServerBehind,
             false => Line::Behind,
         };
+        let _room = self.caller.room_for_frame().await;
+        // A frame that many readers share is charged to the one for whom it was read.
+        let charge = Arc::new(OnceLock::new());
         let read = |ask| {
             let (reads, own) = (self.caller.reads.clone(), self.caller.reads.clone());
-            let read = async move { retry::briefly(|| own.source.catch_up(ask, line)).await };
+            let (account, charge) = (self.caller.account(), Arc::downgrade(&charge));
+            let read = async move {
+                let frame = retry::briefly(|| own.source.catch_up(ask, line)).await?;
+                if let (Some(frame), Some(charge)) = (&frame, charge.upgrade()) {
+                    charge.get_or_init(|| account.charge(size_bytes_of(frame)));
+                }
+                Ok(frame)
+            };
             async move { reads.finish(read).await?.ok_or_else(lagging) }
         };
         let (past, readers) = (&self.feed().past, self.feed().readers.load(Relaxed));
@@ -243,7 +253,7 @@ impl Follower {
             return Err(problem.clone());
         }
         self.cursor = frame.last;
-        Ok(frame.message(&self.filter))
+        Ok(frame.message(&self.filter).guarded(charge))
     }
 }
 

@@ -65,6 +65,14 @@ impl Filter {
     }
 }
 
+/// About the size of a frame's longest message.
+pub(super) fn size_bytes_of(frame: &Frame) -> usize {
+    let sections = frame.sections.iter().map(|section| {
+        section.entries.len() + section.bodies.as_ref().map_or(0, |bodies| bodies.len())
+    });
+    ENVELOPE_BYTES + frame.header.bytes.len() + sections.sum::<usize>()
+}
+
 /// A whole frame, with the messages that have been made of it.
 pub(super) struct SharedFrame {
     /// The last number covered.
@@ -93,13 +101,10 @@ struct Kept {
 
 impl SharedFrame {
     pub(super) fn new(frame: Frame, last: Seq, made: Instant) -> Self {
-        let sections = frame.sections.iter().map(|section| {
-            section.entries.len() + section.bodies.as_ref().map_or(0, |bodies| bodies.len())
-        });
         Self {
             last,
             made,
-            size_bytes: ENVELOPE_BYTES + frame.header.bytes.len() + sections.sum::<usize>(),
+            size_bytes: size_bytes_of(&frame),
             forms: Mutex::new(Forms {
                 frame,
                 messages: Vec::new(),

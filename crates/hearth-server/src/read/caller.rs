@@ -9,14 +9,19 @@ use hearth_core::wire::call::{GetMembers, Method};
 use hearth_core::wire::{Call, CatchUp, Pass, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId, Hash, PublicKey, Seq, cbor};
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::fresh::Asked;
 use super::turns::Share;
 use super::{Asker, Line, Reads, limits};
+use crate::api::Account;
 
 /// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
 /// only another check.
 const REMEMBERED: usize = 16 << 10;
+
+/// The groups in which a client may be waiting for a frame from the log at once.
+const FRAMES_READ_AHEAD: usize = 16;
 
 /// How a connection came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +42,10 @@ pub(crate) struct Caller {
     /// Whether a client has shown any pass.
     has_pass: AtomicBool,
     share: Share,
+    /// What the connection's memory is counted under, once it is known.
+    account: OnceLock<Account>,
+    /// One permit for each frame from the log that may be on its way to the connection.
+    frames: Semaphore,
     /// Whether it has shown the operator's pass.
     vouched: AtomicBool,
     /// The key of the first relay's pass that it showed.
@@ -56,6 +65,8 @@ impl Caller {
             reads,
             origin,
             share: Share::default(),
+            account: OnceLock::new(),
+            frames: Semaphore::new(FRAMES_READ_AHEAD),
             vouched: AtomicBool::new(false),
             relay: OnceLock::new(),
             verified: Mutex::default(),
@@ -65,6 +76,25 @@ impl Caller {
 
     pub(crate) fn is_vouched(&self) -> bool {
         self.vouched.load(Relaxed)
+    }
+
+    pub(super) fn charge_to(&self, account: &Account) {
+        self.account.get_or_init(|| account.clone());
+    }
+
+    /// A relay's memory is limited for each of its connections, and none is closed for the sake of
+    /// others: a crowd depends on it.
+    pub(crate) fn account(&self) -> Account {
+        let account = self.account.get().filter(|_| !self.is_vouched());
+        account.cloned().unwrap_or_default()
+    }
+
+    /// Waits until one more frame may be read from the log for a client.
+    pub(crate) async fn room_for_frame(&self) -> Option<SemaphorePermit<'_>> {
+        match self.is_vouched() {
+            true => None,
+            false => self.frames.acquire().await.ok(),
+        }
     }
 
     fn line(&self, call: &Call) -> Line<'_> {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use futures_util::future::join_all;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetParts, GetPosts, Method};
-use hearth_core::wire::{AttachedBody, Beat, ClientMessage, Hold, Pass, Request};
+use hearth_core::wire::{AttachedBody, Beat, CatchUp, ClientMessage, Hold, Pass, Request};
 use hearth_core::wire::{PostStatus, ProblemCode, ServerMessage, Submission, Supply, Want};
 use hearth_core::{Action, Attachment, Blob, Cid, Content, PostUri, Record, Salt};
 
@@ -227,6 +227,53 @@ async fn a_retraction_erases_every_version_and_spares_an_equal_post() {
     }
     until_copies(&cluster, REVISED, 0).await;
     until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_frame_from_the_log_brings_a_body_only_while_its_entry_is_the_posts_current_version() {
+    let (cluster, mut writer, owner, group) = crate::feeds::founded(1).await;
+    // A replica gives out bodies only once it has been confirmed, as any call does.
+    call(&cluster, 1, GetGroup { group: group.id }).await;
+    let mut relay = cluster.connect(1).await;
+    let pass = relay.pass(&cluster.operator());
+    relay.send(ClientMessage::Vouch(pass.into())).await;
+    let mut has_body = async |seq: u64, as_of| {
+        let ask = CatchUp {
+            token: 0,
+            group: group.id,
+            after: seq - 1,
+            limit: 1,
+            bodies_as_of: Some(as_of),
+        };
+        relay.send(ClientMessage::CatchUp(ask)).await;
+        let Some(ServerMessage::Range(range)) = relay.receive().await else {
+            panic!("no range came");
+        };
+        (range.frame.unwrap().sections.iter()).any(|it| it.bodies.is_some())
+    };
+
+    // An uncached body stays in memory for some seconds, whatever becomes of its post.
+    let (reference, run) = post(&owner, group);
+    let posted = writer.save(&[attach(run, TEXT, true)]).await[0];
+    assert!(has_body(posted, posted).await);
+    let retracted = writer.save(&[retraction(&owner, group, reference)]).await[0];
+    assert!(!has_body(posted, retracted).await);
+
+    // The cache holds bytes that match an entry whose version was replaced.
+    let (post, posted) = writer.post(&owner, group, TEXT).await;
+    let (mut replaces, mut revised) = (post, 0);
+    for text in [REVISED, TEXT] {
+        let content = Content::of(text);
+        let revise = Action::Revise {
+            post,
+            replaces,
+            content,
+        };
+        let (id, run) = owner.edit(group.id, revise);
+        (replaces, revised) = (id, writer.save(&[attach(run, text, false)]).await[0]);
+    }
+    assert!(has_body(revised, revised).await);
+    assert!(!has_body(posted, revised).await);
 }
 
 #[tokio::test]

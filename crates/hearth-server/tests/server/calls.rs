@@ -7,6 +7,8 @@ use hearth_core::wire::call::{
 use hearth_core::wire::{PostStatus, ProblemCode};
 use hearth_core::{Action, GroupId, Page, PageKey, Run, Verdict};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::feeds::founded;
 use crate::support::{Group, Member, eventually, http};
@@ -290,5 +292,27 @@ async fn a_bad_query_is_refused_with_its_cause() {
             reply["message"].as_str().unwrap().contains(cause),
             "{reply}"
         );
+    }
+}
+
+#[tokio::test]
+async fn no_http_reply_may_be_stored() {
+    let (cluster, _, _, group) = founded(1).await;
+    let (node, admin) = (cluster.address(1), cluster.configs[&1].admin_listen);
+    let relay = cluster.relay(&[node]);
+    let read = format!("/xrpc/example.hearth.getPosts?group={}&channel=0", group.id);
+    for (address, path) in [
+        (node, &*read),
+        (node, "/xrpc/example.hearth.describeServer"),
+        (node, "/missing"),
+        (relay.address(), &read),
+        (admin, "/status"),
+        (admin, "/metrics"),
+    ] {
+        let (mut stream, mut reply) = (TcpStream::connect(address).await.unwrap(), String::new());
+        let request = format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.contains("\r\ncache-control: no-store\r\n"), "{reply}");
     }
 }

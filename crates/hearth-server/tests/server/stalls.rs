@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
-use hearth_core::wire::{Beat, ClientMessage, PostStatus, ServerMessage};
-use hearth_core::{Action, EditId, Seq};
-use tokio::net::TcpSocket;
+use hearth_core::wire::call::{BodyRef, GetBodies, GetPosts, GetView, Method};
+use hearth_core::wire::{Beat, Call, ClientMessage, PostStatus, Reply, Request, ServerMessage};
+use hearth_core::{Action, Cid, EditId, PostUri, Seq};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use crate::bodies::{post_and_hold, want};
@@ -17,13 +18,23 @@ use crate::support::{Client, Group, Member};
 pub(crate) const LONG: [u8; 60_000] = [7; 60_000];
 
 /// A connection whose socket holds little.
-pub(crate) async fn narrow(address: SocketAddr) -> Client {
+pub(crate) async fn narrow_stream(address: SocketAddr) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(16 << 10).unwrap();
-    Client::over(socket.connect(address).await.unwrap()).await
+    socket.connect(address).await.unwrap()
+}
+
+pub(crate) async fn narrow(address: SocketAddr) -> Client {
+    Client::over(narrow_stream(address).await).await
 }
 
 impl Client {
+    /// Makes a call, and does not wait for its reply.
+    pub(crate) async fn ask(&mut self, token: u64, call: Call) {
+        let pass = None;
+        (self.send(ClientMessage::Call(Request { token, call, pass }.into()))).await;
+    }
+
     /// Retracts `posts`, and waits until the server at `address` has passed that on.
     async fn retract(
         &mut self,
@@ -83,6 +94,62 @@ async fn a_frame_that_was_read_for_a_stalled_reader_loses_its_retracted_bodies()
             }
         }
         assert!(reached.len() > 2, "the reader did not stall");
+    }
+}
+
+#[tokio::test]
+async fn replies_that_wait_for_a_stalled_reader_lose_their_retracted_bodies_and_keep_the_rest() {
+    const EACH: usize = 8;
+    let (cluster, mut writer, owner, _) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    for address in [cluster.address(1), relay.address()] {
+        let (group, mut posts) = (writer.found(&owner).await, Vec::new());
+        for _ in 0..8 {
+            posts.push(writer.post(&owner, group, &LONG).await.0);
+        }
+        let reference = |&post: &EditId| BodyRef {
+            uri: PostUri {
+                owner: owner.device.author,
+                post,
+            },
+            cid: Cid::of(&LONG),
+        };
+        let bodies = GetBodies {
+            group: group.id,
+            refs: posts.iter().map(reference).collect(),
+        };
+        let view = GetView {
+            group: group.id,
+            keys: Vec::new(),
+            newest: vec![0],
+            bodies: 8,
+        };
+        let calls = [
+            bodies.into_call(),
+            view.into_call(),
+            GetPosts::into_call(newest(group)),
+        ];
+        let mut reader = narrow(address).await;
+        for (token, call) in (0..).zip(calls.iter().cycle().take(3 * EACH)) {
+            reader.ask(token, call.clone()).await;
+        }
+        sleep(QUIET).await;
+
+        writer.retract(&owner, group, &posts[1..], address).await;
+        let begun = reader.skip_to_now().await;
+        assert!(begun < EACH, "the reader did not stall");
+        for _ in begun..3 * EACH {
+            let Some(ServerMessage::Reply(response)) = reader.receive().await else {
+                panic!("not a reply");
+            };
+            let bodies = match response.reply {
+                Reply::GetBodies(it) => it.bodies.len(),
+                Reply::GetView(it) => it.bodies.len(),
+                Reply::GetPosts(it) => it.posts.iter().flat_map(|post| &post.body).count(),
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(bodies, 1);
+        }
     }
 }
 

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::commands::main_job;
-use crate::harness::{Dev, Fields, NODES, PENDING, eventually};
+use crate::harness::{Dev, Fields, NODES, PENDING, agent, counted_link, eventually};
 
 #[test]
 fn every_command_works_with_any_one_node_killed() {
@@ -198,4 +200,73 @@ fn a_personal_server_remembers_nodes_that_it_was_never_given() {
     dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
     a.post(group, "after a restart");
     assert_eq!(a.texts(group).len(), 3);
+}
+
+#[test]
+fn the_search_for_a_body_does_not_wait_for_a_frozen_node() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.ok(&["post", group, "general", "only at home", "--no-cache"]);
+    dev.kill("home-a");
+    let read = format!("getPosts?group={group}&channel=0");
+    let is_missing = || dev.xrpc(&read)["posts"][0]["status"] == "unavailable";
+    eventually("the nodes have let go of the body", is_missing);
+
+    let leader = dev.leader(group);
+    let frozen = if leader == "node-1" {
+        "node-3"
+    } else {
+        "node-1"
+    };
+    dev.signal(frozen, Signal::STOP);
+    let status = format!(
+        "http://{}/status",
+        dev.process("node-2").admin.as_ref().unwrap()
+    );
+    let is_linked = || {
+        let reply = agent().get(&status).call().unwrap().into_body();
+        let status: Value = serde_json::from_reader(reply.into_reader()).unwrap();
+        status["linked"].as_array().unwrap().len() == 2
+    };
+    // The links last five seconds. A search that waited for them would take two, and its result
+    // would be given again for a quarter of a second, so there could be no long run of quick ones.
+    let (mut searches, pause) = (0, std::time::Duration::from_millis(300));
+    while is_missing() && is_linked() {
+        searches += 1;
+        std::thread::sleep(pause);
+    }
+    assert!(searches > 3, "{searches}");
+}
+
+#[test]
+fn an_idle_personal_server_watches_its_node_only_if_it_holds_an_uncached_body() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let node = dev.process("node-1").address.trim_start_matches("ws://");
+    let node = node.parse().unwrap();
+    let [plain, holder] = [("plain", &[][..]), ("holder", &["--no-cache"])].map(|(name, flags)| {
+        let (link, bytes) = counted_link(node);
+        let member = dev.add_home_with(name, &[format!("--server={link}")]);
+        member.ok(&["account", "add", name]);
+        // Someone who has left a private group follows nothing, and so sends no probes.
+        let group = &a.found_private_with(&[&member]);
+        member.ok(&[&["post", group, "general", "hello"], flags].concat());
+        member.ok(&["leave", group]);
+        bytes
+    });
+    let assert_watches = || {
+        let (mut pings, mut seen) = ([0; 2], [0; 2]);
+        while pings[1] < 6 {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            for (at, bytes) in [&plain, &holder].into_iter().enumerate() {
+                let now = AtomicUsize::load(bytes, Ordering::Relaxed);
+                pings[at] += usize::from(std::mem::replace(&mut seen[at], now) != now);
+            }
+            assert!(pings[0] < 5, "{pings:?}");
+        }
+    };
+    assert_watches();
+    dev.go_online("holder");
+    assert_watches();
 }

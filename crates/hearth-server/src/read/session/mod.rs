@@ -1,5 +1,8 @@
 //! The reading half of one WebSocket: its follows, its probes and its calls.
 
+mod calls;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -10,31 +13,24 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use hearth_core::wire::{
-    Audience, CatchUp, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem,
-    ProblemCode, Range, Reply, Request, Response, ServerMessage,
+    Audience, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem, ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinSet;
 
+use self::calls::{Calls, Question};
 use super::{Caller, Confirmed};
-use crate::api::{Outgoing, Part};
+use crate::api::{Account, Outgoing, Part};
 use crate::feed::{Clearance, Feed, Follower, Progress};
 
 /// Groups that one connection may follow, and probes that it may have unanswered. A relay has
 /// [`RELAY_SHARE`] times as much of each limit here.
 const FOLLOWS: usize = 16 << 10;
-/// Calls that one connection may have unanswered. It is not read while it has more.
-const CALLS: usize = 1024;
-/// Bytes of replies that may wait for one connection's socket.
-const UNSENT_BYTES: usize = 2 * limits::SERVER_MESSAGE_BYTES;
+/// A connection is not read while this many short answers wait for its socket.
+const UNSENT_SAID: usize = 64;
 const RELAY_SHARE: usize = 16;
 /// After this, an answer to a probe would buy its reader little, and it has sent another.
 const PROBE_WAIT: Duration = Duration::from_millis(limits::FRESH_MS / 2);
-
-/// A message, with the room that it takes until it is sent.
-type Finished = (Bytes, Option<OwnedSemaphorePermit>);
 
 /// One connection's reads.
 pub(crate) struct Session {
@@ -42,10 +38,10 @@ pub(crate) struct Session {
     followed: HashMap<GroupId, Followed>,
     /// Each follower's messages. One that was stopped is here until it is next polled.
     streams: SelectAll<Abortable<BoxStream<'static, Result<Outgoing, Ended>>>>,
-    calls: JoinSet<Finished>,
+    calls: Calls,
+    /// Short answers that needed no work.
+    said: VecDeque<Bytes>,
     probes: FuturesUnordered<BoxFuture<'static, Option<Head>>>,
-    /// One permit for each byte.
-    room: Arc<Semaphore>,
     /// What each limit is multiplied by.
     share: usize,
     /// The threads that the connection belongs on, once that is known.
@@ -64,12 +60,12 @@ struct Followed {
 impl Session {
     pub(crate) fn new(caller: Arc<Caller>) -> Self {
         Self {
+            calls: Calls::new(caller.clone()),
             caller,
             followed: HashMap::default(),
             streams: SelectAll::new(),
-            calls: JoinSet::new(),
+            said: VecDeque::new(),
             probes: FuturesUnordered::new(),
-            room: Arc::new(Semaphore::new(UNSENT_BYTES)),
             share: 1,
             threads: None,
             is_dismissed: false,
@@ -139,43 +135,6 @@ impl Session {
         }));
     }
 
-    fn call(&mut self, Request { token, call, pass }: Request) {
-        let caller = self.caller.clone();
-        self.answer(async move { caller.call(call, pass).await }, move |reply| {
-            let reply = reply.unwrap_or_else(Reply::Problem);
-            ServerMessage::Reply(Response { token, reply })
-        });
-    }
-
-    fn catch_up(&mut self, ask: CatchUp) {
-        let caller = self.caller.clone();
-        self.answer(async move { caller.catch_up(ask).await }, move |read| {
-            ServerMessage::Range(Range {
-                token: ask.token,
-                problem: read.as_ref().err().cloned(),
-                frame: read.unwrap_or_default(),
-            })
-        });
-    }
-
-    /// Sends the message that `wrap` makes of what `work` gives, or of why there is no room for that.
-    fn answer<T>(
-        &mut self,
-        work: impl Future<Output = Result<T, Problem>> + Send + 'static,
-        wrap: impl Fn(Result<T, Problem>) -> ServerMessage + Send + 'static,
-    ) {
-        let room = self.room.clone();
-        let answer = async move {
-            let result = work.await;
-            let message = Bytes::from(wrap(result).encode());
-            match make_room(room, message.len()) {
-                Ok(permit) => (message, Some(permit)),
-                Err(problem) => (wrap(Err(problem)).encode().into(), None),
-            }
-        };
-        self.calls.spawn_on(answer, &self.caller.reads.send_threads);
-    }
-
     /// Only a relay is told, since the answer shows whether a private group exists.
     fn locate(&mut self, Locate { token, group }: Locate) {
         let nodes = match self.caller.is_vouched() {
@@ -187,7 +146,7 @@ impl Session {
 
     fn serve_relay(&mut self) {
         self.share = RELAY_SHARE;
-        self.room.add_permits(UNSENT_BYTES * (RELAY_SHARE - 1));
+        self.calls.widen(RELAY_SHARE);
         self.threads = Some(self.caller.reads.runtime.clone());
     }
 
@@ -200,15 +159,14 @@ impl Session {
     }
 
     fn say(&mut self, message: ServerMessage) {
-        let ready = async move { (message.encode().into(), None) };
-        self.calls.spawn_on(ready, &self.caller.reads.runtime);
+        self.said.push_back(message.encode().into());
     }
 
     /// Drops all that was asked for, and says why, the first time and whenever there was anything.
     fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
         let old = std::mem::replace(self, Self::new(self.caller.clone()));
         self.is_dismissed = true;
-        if old.is_dismissed && old.streams.is_empty() && old.calls.is_empty() {
+        if old.is_dismissed && old.streams.is_empty() && old.calls.len() == 0 {
             return Poll::Pending;
         }
         Poll::Ready(ServerMessage::Error(problem).encode().into())
@@ -230,8 +188,8 @@ impl Part for Session {
             ClientMessage::Follow(order) => self.follow(order),
             ClientMessage::Unfollow(order) => self.unfollow(&order.group),
             ClientMessage::Probe(probe) => self.probe(probe),
-            ClientMessage::Call(request) => self.call(*request),
-            ClientMessage::CatchUp(ask) => self.catch_up(ask),
+            ClientMessage::Call(request) => self.calls.add(Question::Call(request)),
+            ClientMessage::CatchUp(ask) => self.calls.add(Question::CatchUp(ask)),
             ClientMessage::Locate(ask) => self.locate(ask),
             ClientMessage::Audience(audience) => self.report_audience(audience),
             ClientMessage::Vouch(pass) => match self.caller.vouch(*pass) {
@@ -253,13 +211,12 @@ impl Part for Session {
         if let Err(problem) = self.caller.check_credentials() {
             return self.dismiss(problem);
         }
-        if let Some(head) = self.poll_head(cx) {
-            return Poll::Ready(head.into());
+        if let Some(short) = self.said.pop_front().or_else(|| self.poll_head(cx)) {
+            return Poll::Ready(short.into());
         }
-        while let Poll::Ready(Some(finished)) = self.calls.poll_join_next(cx) {
-            if let Ok((message, _room)) = finished {
-                return Poll::Ready(message.into());
-            }
+        let reply = self.calls.poll(cx);
+        if reply.is_ready() || self.calls.is_repeating() {
+            return reply.map(Outgoing::from);
         }
         match self.streams.poll_next_unpin(cx) {
             Poll::Ready(Some(Ok(message))) => Poll::Ready(message),
@@ -280,7 +237,24 @@ impl Part for Session {
     }
 
     fn is_full(&self) -> bool {
-        self.calls.len() >= self.share * CALLS || self.streams.len() >= 2 * self.share * FOLLOWS
+        self.calls.is_full()
+            || self.said.len() >= self.share * UNSENT_SAID
+            || self.streams.len() >= 2 * self.share * FOLLOWS
+    }
+
+    fn held_bytes(&self) -> usize {
+        match self.is_relay() {
+            true => 0,
+            false => self.calls.size_bytes(),
+        }
+    }
+
+    fn charge_to(&mut self, account: &Account) {
+        self.caller.charge_to(account);
+    }
+
+    fn resume(&mut self) {
+        self.calls.resume();
     }
 }
 
@@ -294,16 +268,4 @@ fn messages_of(group: GroupId, follower: Follower) -> BoxStream<'static, Result<
         ))
     };
     stream::unfold(Box::new(follower), next).boxed()
-}
-
-fn make_room(room: Arc<Semaphore>, size_bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
-    if size_bytes > limits::SERVER_MESSAGE_BYTES {
-        return Err(ProblemCode::InvalidRequest.because(format!(
-            "the reply would be {size_bytes} bytes, and the limit is {}; ask for less",
-            limits::SERVER_MESSAGE_BYTES
-        )));
-    }
-    room.try_acquire_many_owned(size_bytes as u32).map_err(|_| {
-        ProblemCode::Unavailable.because("too many replies are unread; read them, then ask again")
-    })
 }
