@@ -69,6 +69,11 @@ pub fn is_blank(text: &str) -> bool {
 /// The [`key`] without the accents and vowel points that people leave out when they search. Marks
 /// that spell a word, as in Devanagari, Thai or kana, stay. No rule depends on this.
 pub fn fold(text: &str) -> String {
+    // A search folds megabytes.
+    if text.is_ascii() {
+        let words: Vec<_> = text.split_whitespace().collect();
+        return words.join(" ").to_ascii_lowercase();
+    }
     let mut folded = String::with_capacity(text.len());
     let key = key(text);
     for c in DecomposingNormalizerBorrowed::new_nfd().normalize_iter(key.chars()) {
@@ -229,6 +234,14 @@ mod tests {
         for (a, b) in [("ガス", "カス"), ("कुल", "कल"), ("ข้าว", "ขาว")]
         {
             assert_ne!(fold(a), fold(b));
+        }
+    }
+
+    #[test]
+    fn ascii_is_folded_as_any_text_is() {
+        for c in '\0'..='\x7f' {
+            let text = format!("{c}A{c}{c}b {c}");
+            assert_eq!(fold(&text), key(&text));
         }
     }
 

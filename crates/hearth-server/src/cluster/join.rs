@@ -15,6 +15,7 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use data_encoding::BASE32_DNSSEC;
+use hearth_client::{addresses_of, first_to_answer};
 use hearth_core::{Did, Hash, cbor};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::NodeInfo;
@@ -126,7 +127,11 @@ pub async fn join(
 
 async fn apply(token: &Token, info: NodeInfo) -> Result<Welcome> {
     let (inviter, address) = &token.inviter;
-    let mut stream = TcpStream::connect(address).await?;
+    let attempts = addresses_of(address)
+        .await?
+        .into_iter()
+        .map(TcpStream::connect);
+    let mut stream = first_to_answer(attempts).await?;
     stream.write_all(&node::join_opening(token.node)).await?;
     let authority: Option<String> = receive(&mut stream).await?;
     let authority = authority.context(

@@ -12,9 +12,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hearth_client::{addresses_of, first_to_answer};
 use hearth_replica::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -77,9 +78,12 @@ impl Dialer {
 
     async fn dial(&self, peer: NodeId, lane: u8) -> io::Result<Stream> {
         let name = self.node.directory.borrow().addresses.get(&peer).cloned();
-        let found = lookup_host(name.unwrap_or_default()).await?;
-        let address = found.min_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
-        let address = address.ok_or(io::ErrorKind::NotFound)?;
+        let mut found = addresses_of(name.unwrap_or_default()).await?;
+        found.sort_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
+        first_to_answer(found.into_iter().map(|it| self.dial_at(it, peer, lane))).await
+    }
+
+    async fn dial_at(&self, address: SocketAddr, peer: NodeId, lane: u8) -> io::Result<Stream> {
         let socket = api::socket_for(address)?;
         let can_reach = address.ip().is_loopback() || !self.source.is_loopback();
         if address.is_ipv4() == self.source.is_ipv4() && can_reach {
