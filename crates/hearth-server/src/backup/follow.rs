@@ -1,4 +1,4 @@
-//! The command `hearth cluster follow`: a backup that keeps up with the cluster.
+//! A backup that keeps up with the cluster.
 //!
 //! Twice a second it *looks*: a node tells it how far each shard has come. Other threads then bring
 //! each shard that has a new checkpoint up to that. Their copies enter the index after the next
@@ -6,15 +6,12 @@
 //! committed, and no body.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::Args;
-use hearth_client::Address;
 use hearth_replica::catalog::OrderBook;
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::{Mirror, Mirrored};
@@ -35,53 +32,6 @@ const COPIERS: usize = 8;
 /// While nothing changes, the time in the index is moved on this often.
 const IDLE_PERIOD: Duration = Duration::from_secs(10);
 
-#[derive(Debug, Args)]
-pub(crate) struct FollowArgs {
-    /// The backup's folder. It is made if it is missing.
-    folder: PathBuf,
-    /// A node's configuration, which gives its admin address and the token. Repeat it for others.
-    #[arg(long, value_name = "FILE", env = "HEARTH_CONFIG")]
-    config: Vec<PathBuf>,
-    /// Admin addresses, such as https://one.example.org:7702. Any one of them is enough to go on.
-    #[arg(long, value_name = "URL,...", env = "HEARTH_ADMIN")]
-    #[arg(value_delimiter = ',')]
-    admin: Vec<Address>,
-    /// A copy of the nodes' credentials/admin.token. It is read again whenever a node fails.
-    #[arg(long, value_name = "FILE", env = "HEARTH_ADMIN_TOKEN_FILE")]
-    token_file: Option<PathBuf>,
-    /// Trusts only this PEM file's certificates, and not the system's.
-    #[arg(long, value_name = "FILE", env = "HEARTH_ADMIN_CA")]
-    admin_ca: Option<PathBuf>,
-}
-
-impl FollowArgs {
-    /// Follows until the process is ended, which is safe at any moment.
-    pub(crate) fn run(self) -> Result<()> {
-        let nodes = self.nodes();
-        nodes.iter().try_for_each(|node| node.client().map(drop))?;
-        let follow = || {
-            let folder = Folder(self.folder.clone());
-            let _lock = folder.lock()?;
-            Follower::open(folder)?.follow(&nodes)
-        };
-        follow().with_context(|| format!("cannot keep a backup in {}", self.folder.display()))
-    }
-
-    fn nodes(&self) -> Vec<AdminArgs> {
-        let node = |config: Option<&PathBuf>, admin: Option<&Address>| AdminArgs {
-            config: config.cloned(),
-            admin: admin.cloned(),
-            token_file: self.token_file.clone(),
-            admin_ca: self.admin_ca.clone(),
-        };
-        match (&self.config[..], &self.admin[..]) {
-            ([], []) => vec![node(None, None)],
-            (configs, []) => configs.iter().map(|it| node(Some(it), None)).collect(),
-            (configs, all) => (all.iter().map(|it| node(configs.first(), Some(it)))).collect(),
-        }
-    }
-}
-
 /// Why a look came to nothing.
 enum Setback {
     /// Another node may do better.
@@ -90,7 +40,7 @@ enum Setback {
     Folder(anyhow::Error),
 }
 
-struct Follower {
+pub(super) struct Follower {
     folder: Folder,
     /// What the folder's index says.
     index: Option<Index>,
@@ -105,7 +55,7 @@ struct Follower {
 }
 
 impl Follower {
-    fn open(folder: Folder) -> Result<Self> {
+    pub(super) fn open(folder: Folder) -> Result<Self> {
         let index = folder.index()?;
         let load = |index: &Index| book::load(&folder.orders(), index.host);
         let orders = index.as_ref().map(load).transpose()?.unwrap_or_default();
@@ -136,7 +86,8 @@ impl Follower {
         self.catalog = heritage.map(|it| (it.epoch, it.group_count()));
     }
 
-    fn follow(mut self, nodes: &[AdminArgs]) -> Result<()> {
+    /// Asks each of `nodes` for as long as it answers, and then the next.
+    pub(super) fn follow(mut self, nodes: &[AdminArgs]) -> Result<()> {
         let ((jobs, waiting), (tell, news)) = (mpsc::channel(), mpsc::channel());
         let waiting = Arc::new(Mutex::new(waiting));
         for _ in 0..COPIERS {

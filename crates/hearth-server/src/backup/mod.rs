@@ -4,6 +4,7 @@
 //! catalog. No snapshot holds a body. Groups are independent, so the shards need no common moment.
 //! It is either [taken](take) once, as a file, or kept in a folder that [follows](follow) the cluster.
 
+mod cli;
 mod copy;
 mod file;
 mod folder;
@@ -15,8 +16,8 @@ mod source;
 mod take;
 mod track;
 
+pub(crate) use self::cli::FollowArgs;
 pub(crate) use self::file::{Summary, save};
-pub(crate) use self::follow::FollowArgs;
 pub(crate) use self::lag::Lag;
 pub(crate) use self::restore::{Restored, restore};
 pub(crate) use self::source::serve;
