@@ -80,6 +80,7 @@ impl Reader<'_> {
             emoji: self.raw(b"\x83")?.text()?.try_into().ok()?,
             count: self.number()?,
             members: self.list(SmallVec::with_capacity, Self::number)?,
+            digest: Default::default(),
         })
     }
 }

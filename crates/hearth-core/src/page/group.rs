@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Door, PinList, pins, put};
+use super::{Door, KeyDigest, PinList, pins, put};
 use crate::{
     ChannelNo, Did, EditId, Effect, Entry, MemberNo, Permission, Profile, PublicKey, RoleNo,
     RoleSpec, Seq, Standing, text,
@@ -76,6 +76,8 @@ pub struct Channel {
     pub read_only: Option<Seq>,
     /// How many seconds must pass between one member's posts.
     pub slow: u16,
+    #[serde(skip)]
+    pub(crate) digest: KeyDigest,
 }
 
 /// A role.
@@ -87,6 +89,8 @@ pub struct Role {
     pub spec: RoleSpec,
     /// The entry that last set those.
     pub version: Version,
+    #[serde(skip)]
+    pub(crate) digest: KeyDigest,
 }
 
 /// An invite.
@@ -137,7 +141,11 @@ impl Core {
 
     /// The list whose name reads as this one does.
     pub fn list_named(&self, name: &str) -> Option<&PinList> {
-        text::find(&self.lists, name, |list| &list.name)
+        self.list(name).or_else(|| {
+            let wanted = KeyDigest::of(name);
+            let mut lists = self.lists.iter();
+            lists.find(|list| list.digest.get(&list.name) == wanted && text::same(&list.name, name))
+        })
     }
 
     /// The list of exactly this name.
@@ -275,6 +283,7 @@ impl Core {
                     closed: None,
                     read_only: old.and_then(|old| old.read_only),
                     slow: old.map_or(0, |old| old.slow),
+                    digest: KeyDigest::default(),
                 })
             }
             &Effect::LimitChannel {
@@ -295,6 +304,7 @@ impl Core {
                 put(&mut self.roles, usize::from(*role), |old| Role {
                     id: old.map_or(entry.id, |old| old.id),
                     spec: spec.clone(),
+                    digest: KeyDigest::default(),
                     version,
                 })
             }

@@ -5,6 +5,7 @@
 //! every page and a reader that holds five run the same code, and a page from an older checkpoint
 //! is brought up to date by applying the entries since.
 
+mod digest;
 mod door;
 mod group;
 mod key;
@@ -16,6 +17,7 @@ mod posts;
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 
+pub(crate) use self::digest::KeyDigest;
 pub use self::door::{Door, JoinRequest};
 pub use self::group::{Channel, Core, HiddenAuthor, Invite, Role, Version};
 pub use self::key::{PAGE_ROWS, PageKey};

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::KeyDigest;
 use crate::{EditId, Effect, Entry, PostAt, Seq, limits};
 
 /// A named list of posts. Its first pin creates it.
@@ -12,6 +13,8 @@ pub struct PinList {
     pub name: String,
     /// The places, from the top, with those of recently unpinned posts.
     pub places: Vec<Pin>,
+    #[serde(skip)]
+    pub(crate) digest: KeyDigest,
 }
 
 /// One place in a list.
@@ -80,6 +83,7 @@ pub(super) fn apply(lists: &mut Vec<PinList>, entry: &Entry) {
             lists.push(PinList {
                 name: name.clone(),
                 places: Vec::new(),
+                digest: KeyDigest::default(),
             });
             lists.len() - 1
         });

@@ -4,7 +4,7 @@ use arrayvec::ArrayString;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use smallvec::SmallVec;
 
-use super::{Core, PAGE_ROWS, PageKey, toggle};
+use super::{Core, KeyDigest, PAGE_ROWS, PageKey, toggle};
 use crate::log::entry::{Posted, Reacted, Revised};
 use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq, limits};
 
@@ -66,11 +66,18 @@ pub struct Reaction {
     pub count: u32,
     /// Up to [`Reaction::LISTED`] of them, sorted. The rest are in reactors pages.
     pub members: SmallVec<[MemberNo; 4]>,
+    #[serde(skip)]
+    pub(crate) digest: KeyDigest,
 }
 
 impl Reaction {
     /// How many members are listed beside the count.
     pub const LISTED: usize = 32;
+
+    /// What reactions that read the same share.
+    pub(crate) fn kind(&self) -> u64 {
+        self.digest.get(&self.emoji)
+    }
 
     /// How many of its givers are in reactors pages.
     pub fn unlisted(&self) -> usize {
@@ -226,6 +233,7 @@ fn react(reactions: &mut SmallVec<[Reaction; 1]>, change: &Reacted) {
                 emoji,
                 count: 0,
                 members: SmallVec::new(),
+                digest: KeyDigest::default(),
             });
             reactions.len() - 1
         });

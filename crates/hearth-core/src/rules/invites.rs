@@ -76,15 +76,13 @@ impl<L: Ledger> Case<'_, L> {
         if !may_end {
             return Ok(());
         }
-        let mut ended = Vec::new();
+        let (mut ended, mut judged) = (Vec::new(), foldhash::HashMap::default());
         for invite in self.core()?.invites.clone() {
-            let lasts = match self.backer(&invite)? {
-                Some(maker) => {
-                    let roles = self.member(maker)?.roles.clone();
-                    invites_after(effect, self.core()?, maker, roles)
-                }
-                None => false,
+            let lasts = match invite.maker.and_then(|maker| judged.get(&maker)) {
+                Some(&lasts) => lasts,
+                None => self.outlasts(&invite, effect)?,
             };
+            judged.extend(invite.maker.map(|maker| (maker, lasts)));
             ended.extend((!lasts).then_some(invite.id));
         }
         if let Effect::Standing { ends, .. }
@@ -95,6 +93,14 @@ impl<L: Ledger> Case<'_, L> {
             *ends = ended;
         }
         Ok(())
+    }
+
+    fn outlasts(&mut self, invite: &Invite, effect: &Effect) -> Ruling<bool, L> {
+        let Some(maker) = self.backer(invite)? else {
+            return Ok(false);
+        };
+        let roles = self.member(maker)?.roles.clone();
+        Ok(invites_after(effect, self.core()?, maker, roles))
     }
 
     fn is_backed(&mut self, invite: &Invite) -> Ruling<bool, L> {

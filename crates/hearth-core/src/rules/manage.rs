@@ -2,7 +2,7 @@
 
 use super::Ledger;
 use super::decide::{Case, Ruling, Sameness, ensure, unless};
-use crate::page::Version;
+use crate::page::{KeyDigest, Version};
 use crate::{
     ChannelNo, EditId, Effect, MemberNo, Permission, Profile, Reason, Rejection, RoleNo, RoleSpec,
     limits,
@@ -45,8 +45,12 @@ impl<L: Ledger> Case<'_, L> {
             channel = number;
             same = sameness_after(same, &found.name, name);
         }
+        let wanted = KeyDigest::of(name);
         let rival = (0..).zip(&core.channels).find(|(number, other)| {
-            channel != *number && other.closed.is_none() && same(&other.name, name)
+            channel != *number
+                && other.closed.is_none()
+                && other.digest.get(&other.name) == wanted
+                && same(&other.name, name)
         });
         unless(rival.map(|(_, other)| other.version.seq), Reason::NameTaken)?;
         ensure(
@@ -104,9 +108,12 @@ impl<L: Ledger> Case<'_, L> {
             role = number;
             same = sameness_after(same, &found.spec.name, &spec.name);
         }
-        let rival = (0..)
-            .zip(&core.roles)
-            .find(|(number, other)| role != *number && same(&other.spec.name, &spec.name));
+        let wanted = KeyDigest::of(&spec.name);
+        let rival = (0..).zip(&core.roles).find(|(number, other)| {
+            role != *number
+                && other.digest.get(&other.spec.name) == wanted
+                && same(&other.spec.name, &spec.name)
+        });
         unless(rival.map(|(_, other)| other.version.seq), Reason::NameTaken)?;
         ensure(usize::from(role) < limits::ROLES, Reason::LimitReached)?;
         Ok(Effect::Role {

@@ -3,6 +3,7 @@
 //! Since version 2, reactions that read the same are one, spelled as its first giver did. A post
 //! from before may hold several such spellings, so every rule here looks at all of them.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
@@ -11,7 +12,7 @@ use super::Ledger;
 use super::decide::{Case, Names, Ruling, ensure};
 use super::posts::as_post;
 use crate::log::entry::{Cleared, Reacted};
-use crate::page::Reaction;
+use crate::page::{KeyDigest, Reaction};
 use crate::{EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, limits, text};
 
 type Spellings = SmallVec<[Reaction; 1]>;
@@ -94,15 +95,17 @@ impl<L: Ledger> Case<'_, L> {
 
     /// The reactions to a shown post that count as `emoji`, oldest first.
     fn spellings(&mut self, at: PostAt, owner: MemberNo, emoji: &str) -> Ruling<Spellings, L> {
-        let (is_exact, mut key) = (self.rules < 2, None);
+        let is_exact = self.rules < 2;
+        let reactions = self
+            .shown_mark(at, owner)?
+            .map_or(&[][..], |mark| &mark.reactions);
+        let exact = reactions.iter().find(|held| held.emoji == *emoji);
+        let kind = LazyCell::new(|| exact.map_or_else(|| KeyDigest::of(emoji), Reaction::kind));
         let counts = |held: &&Reaction| {
             held.emoji == *emoji
-                || !is_exact
-                    && text::key(&held.emoji) == *key.get_or_insert_with(|| text::key(emoji))
+                || !is_exact && held.kind() == *kind && text::same(&held.emoji, emoji)
         };
-        let mark = self.shown_mark(at, owner)?;
-        let reactions = mark.into_iter().flat_map(|mark| &mark.reactions);
-        Ok(reactions.filter(counts).cloned().collect())
+        Ok(reactions.iter().filter(counts).cloned().collect())
     }
 
     /// Rejects if one more giver of these spellings would show one reaction too many. Those that
@@ -123,7 +126,7 @@ impl<L: Ledger> Case<'_, L> {
         let reactions = self.mark(at)?.into_iter().flat_map(|mark| &mark.reactions);
         let shown: BTreeSet<_> = reactions
             .filter(|it| shows(it))
-            .map(|it| text::key(&it.emoji))
+            .map(Reaction::kind)
             .collect();
         let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
         Ok(ensure(

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::page::{Core, Mark, Reaction, Wrapper};
-use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq, text};
+use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq};
 
 /// Whether a post's body can be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +106,7 @@ fn shown(reactions: &[Reaction], core: &Core) -> Vec<ReactionCount> {
         if count == 0 {
             continue;
         }
-        let key = text::key(&reaction.emoji);
+        let key = reaction.kind();
         if let Some(place) = firsts.iter().position(|(first, _)| *first == key) {
             // Someone who gave two spellings counts once.
             let mut uncounted = [&hidden[..], firsts[place].1].concat();
