@@ -7,6 +7,7 @@
 //! Safety: a frame's bodies are as of the newest entry that was [noted](Past::note) before its read
 //! began. Every later withdrawal is taken out before the frame is given to anyone. A reader may stall
 //! for any length of time while it waits, so that goes on for as long as anyone holds the read.
+//! An operator's purge is no entry, so a frame that is older than any in a buffer loses all its bodies.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use hearth_core::wire::{CatchUp, Problem};
 use hearth_core::{ChannelNo, Did, EditId, Entry, Frame, Seq};
 use parking_lot::Mutex;
 
+use super::buffer::KEEP_AT_MOST;
 use super::shared::SharedFrame;
 
 /// How long a frame is shared. A body that was missing from it may have come by then.
@@ -171,6 +173,7 @@ impl Span {
         // The lock is held until the bodies are gone, so that nobody else takes the frame sooner.
         let mut withdrawn = self.withdrawn.lock();
         let Withdrawn { posts, owners, all } = std::mem::take(&mut *withdrawn);
+        let all = all || self.began.elapsed() > KEEP_AT_MOST;
         let any = all || !(posts.is_empty() && owners.is_empty());
         for (channel, seq, post, owner) in read.bodies.iter().take_while(|_| any) {
             if all || posts.contains(post) || owners.contains(owner) {

@@ -208,11 +208,10 @@ impl Replica {
                 if refs.is_empty() {
                     return Ok(Reply::GetPosts(page));
                 }
-                let before = page.posts.last().map(|post| post.index + 1);
                 drop(page);
                 let bodies = get(refs).await?;
                 // The search can take seconds, in which any post of the page may be withdrawn.
-                let same = Call::GetPosts(GetPosts { before, ..wanted });
+                let same = Call::GetPosts(wanted);
                 let mut page = GetPosts::output(self.build(same, asker, stale, line).await?.1)?;
                 fill(&mut page, bodies);
                 return Ok(Reply::GetPosts(page.into()));

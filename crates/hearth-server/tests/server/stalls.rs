@@ -160,13 +160,18 @@ async fn a_page_that_waits_for_one_body_loses_another_that_is_retracted_meanwhil
     let (address, mut holder) = (cluster.address(1), cluster.connect(1).await);
     post_and_hold(&mut holder, &owner, group).await;
     let mut reader = connect(address).await;
-    let (page, ()) = tokio::join!(reader.call(newest(group), None), async {
+    let (page, newer) = tokio::join!(reader.call(newest(group), None), async {
         want(&mut holder).await;
         writer.retract(&owner, group, &[post], address).await;
+        let (_, newer) = writer.post(&owner, group, b"newer").await;
         drop(holder);
+        newer
     });
-    let first = &page.unwrap().posts[0];
+    let page = page.unwrap();
+    let first = &page.posts[0];
     assert_eq!((first.status, &first.body), (PostStatus::Retracted, &None));
+    let has_newer = page.posts.iter().any(|post| post.seq == newer);
+    assert_eq!(has_newer, page.seq >= newer);
 }
 
 #[tokio::test]

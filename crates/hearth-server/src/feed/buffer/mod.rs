@@ -20,7 +20,7 @@ use super::shared::SharedFrame;
 /// otherwise turn to the nodes for the log and for every body, and never catch up.
 pub(super) const KEEP: Duration = Duration::from_secs(5);
 /// How long a frame is kept at most.
-const KEEP_AT_MOST: Duration = Duration::from_secs(30);
+pub(super) const KEEP_AT_MOST: Duration = Duration::from_secs(30);
 /// How many of the newest frames a crowd may still be being sent.
 const NEW_FRAMES: usize = 32;
 

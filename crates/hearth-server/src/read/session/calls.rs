@@ -171,12 +171,12 @@ impl Calls {
         async move {
             let message = open.0.clone().put_to(&caller).await;
             let perishes_from = holds_bodies(&message).then(Instant::now);
-            let encoded = Bytes::from(message.encode());
+            let encoded = message.encode();
             drop(message);
             let (message, perishes_from) = match make_room(room, encoded.len()) {
                 Ok(permit) => {
-                    let charge = caller.account().charge(encoded.len());
-                    (guarded(encoded, (permit, charge)), perishes_from)
+                    let charge = caller.account().charge(encoded.capacity());
+                    (guarded(encoded.into(), (permit, charge)), perishes_from)
                 }
                 Err(problem) => (open.0.refusal(problem), None),
             };
