@@ -32,7 +32,8 @@ leave a file unavailable if its owner closed the laptop first. So the owner's se
 that answers shares them with the other replicas.
 
 A node waits 1.5 s for an owner, which a whole file over a home line would miss every time. So a call asks for 8 parts, and the caller halves
-that on a miss. One part in that time needs about 320 kbit/s; that is arithmetic, and no slow line was tested.
+that on a miss. One part in that time needs about 320 kbit/s; that is arithmetic, and no slow line was tested. When one was, this failed, and
+[Thin uplinks](thin-uplinks.md) tells what replaced it.
 
 ## What is left out
 
