@@ -13,7 +13,7 @@ const HOME: &str = "small";
 fn start() -> Option<(Volume, Dev, Cli)> {
     if !rustix::process::geteuid().is_root() {
         // Written past the test harness, which would hide it.
-        writeln!(stderr(), "SKIPPED a personal server's own disk: not root").unwrap();
+        let _ = writeln!(stderr(), "SKIPPED a personal server's own disk: not root");
         return None;
     }
     let mut dev = Dev::start();
