@@ -94,6 +94,7 @@ fn write(run_edits: usize, queued: u64) -> f64 {
             let runs = submit.runs.iter().map(|run| Answered {
                 token: run.token,
                 outcome: Outcome::Answers(vec![Answer::Saved(1); run.bodies.len()]),
+                proof: None,
             });
             let (runs, credit) = (runs.collect(), CREDIT);
             let answers = ServerMessage::Answers(Answers { runs, credit });

@@ -1,6 +1,6 @@
 //! What a client tells its caller.
 
-use hearth_core::wire::call::Body;
+use hearth_core::wire::call::{Body, Proof};
 use hearth_core::wire::{Problem, Reply, Want};
 use hearth_core::{Answer, Blob, Did, EditId, Entry, GroupId, Invalid, PostUri, Seq};
 
@@ -20,6 +20,8 @@ pub enum Event {
         author: Did,
         answers: Vec<(EditId, Answer)>,
     },
+    /// The verdicts just given came with their proof; see [`set_epoch`](crate::Client::set_epoch).
+    Attested { group: GroupId, proof: Box<Proof> },
     /// The server will never take the run that held these edits. They have left the outbox, and
     /// have no verdict.
     Refused {

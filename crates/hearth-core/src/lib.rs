@@ -14,6 +14,7 @@ pub mod rules;
 pub mod text;
 pub mod wire;
 
+pub use format::admitted::Grounds;
 pub use format::attachment::Attachment;
 pub use format::cbor::{self, Blob};
 pub use format::cid::Cid;
@@ -26,6 +27,7 @@ pub use format::record::{PostUri, Record};
 pub use format::run::{Device, Draft, OpenRun, Run};
 pub use format::signed::{Signable, Signed};
 pub use format::warrant::{Signer, SigningKey, Warrant};
+pub use log::attestation::{Attestation, Attested, Precedent};
 pub use log::checkpoint::Checkpoint;
 pub use log::entry::{Effect, Entry, PostAt, Standing};
 pub use log::frame::{Frame, FrameHeader, Section};

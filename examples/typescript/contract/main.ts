@@ -38,7 +38,7 @@ async function send(method: string, input: object, headers: Record<string, strin
   const [id, def] = [`example.hearth.${method}`, definition(method)];
   const { data } = await (def.type === "query"
     ? xrpc.call(id, input, undefined, { headers })
-    : xrpc.call(id, {}, input));
+    : xrpc.call(id, {}, input, { headers }));
   assertDeclared(lexicons, def.output?.schema as Schema, data, method);
   uncalled.delete(id);
   return data;
@@ -200,6 +200,9 @@ const authorization = `Bearer ${Buffer.from(encode(pass)).toString("base64url")}
 const own = await send("getOwnPosts", { group, cursor: 0 }, { authorization });
 assert(own.posts.length > 0, "getOwnPosts gave no posts");
 await assertFails("getOwnPosts", { group }, "AuthRequired");
+const asked = { group, ids: [idToText(post)], closingsAfter: 0 };
+const attested = await send("getAttestations", asked, { authorization });
+assert.equal(attested.attestations.length, 1);
 assert.deepEqual([...uncalled], []);
 
 // What a Lexicon forbids, the server refuses; and it fails only with the errors that are declared.

@@ -143,6 +143,18 @@ impl Client {
         follower.is_some_and(|it| it.view.drop_body(post))
     }
 
+    /// Stops sending all edits, carried ones too.
+    pub fn cancel_all(&mut self) {
+        self.session.outbox.clear();
+    }
+
+    /// Says which epoch the caller has dealt with. From now on each verdict comes with its
+    /// [proof](crate::Event::Attested), and in a later epoch nothing is decided until this is called
+    /// again, so no lost edit is judged as new before the caller has sent it with that proof.
+    pub fn set_epoch(&mut self, epoch: Option<u32>) {
+        self.session.outbox.epoch = epoch;
+    }
+
     /// How many edits have no verdict yet.
     pub fn pending(&self) -> usize {
         self.session.outbox.pending()

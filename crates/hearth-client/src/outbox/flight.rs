@@ -180,7 +180,10 @@ impl Outbox {
                 self.list((number, kind));
             }
         }
-        (!runs.is_empty()).then_some(Submit { runs })
+        (!runs.is_empty()).then_some(Submit {
+            runs,
+            epoch: self.epoch,
+        })
     }
 
     /// How many more edits of a kind may be sent, and whether that is plenty.
@@ -204,7 +207,11 @@ impl Outbox {
     pub(crate) fn answered(
         &mut self,
         now_ms: u64,
-        Answered { token, outcome }: Answered,
+        Answered {
+            token,
+            outcome,
+            proof,
+        }: Answered,
         events: &mut VecDeque<Event>,
     ) -> bool {
         let Some(flight) = self.flights.get(&token) else {
@@ -280,6 +287,7 @@ impl Outbox {
                 answers,
             }),
         }
+        events.extend(proof.map(|proof| Event::Attested { group, proof }));
         !self.cut_off
     }
 

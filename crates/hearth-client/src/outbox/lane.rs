@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use hearth_core::wire::{AttachedBody, Submission};
-use hearth_core::{Action, Blob, Class, Device, Did, Edit, EditId, GroupId, PublicKey, limits};
+use hearth_core::{
+    Action, Blob, Class, Device, Did, Edit, EditId, Grounds, GroupId, PublicKey, limits,
+};
 
 use super::edit::{Pending, State, Topic};
 use crate::uplink::Urgency;
@@ -68,7 +70,7 @@ pub(super) enum Sealer {
     /// The edits are sealed here, anew each time that they are sent.
     Device(Device),
     /// The edits came in this run, which is only ever sent whole.
-    Carried(Blob),
+    Carried(Blob, Option<Box<Grounds>>),
 }
 
 /// Edits in the order that they were pushed. Each has an *ordinal*, which stays while those before
@@ -259,7 +261,7 @@ impl Lane {
     ) -> (Submission, Range<usize>) {
         let queue = &mut self.queues[kind as usize];
         let (places, run) = match &self.sealer {
-            Sealer::Carried(run) => (0..queue.edits.len(), run.clone()),
+            Sealer::Carried(run, _) => (0..queue.edits.len(), run.clone()),
             Sealer::Device(device) => {
                 let first = queue.cursor - queue.base;
                 let founds = queue.edits[first].topic == Topic::Founding;
@@ -295,7 +297,12 @@ impl Lane {
                 uncached: edit.uncached,
             }));
         }
+        let grounds = match &self.sealer {
+            Sealer::Carried(_, grounds) => grounds.clone(),
+            Sealer::Device(_) => None,
+        };
         let submission = Submission {
+            grounds,
             token,
             run,
             bodies,
@@ -310,7 +317,7 @@ impl Lane {
 
     /// Lets go of finished edits. Returns whether the lane is now empty.
     pub(super) fn tidy(&mut self) -> bool {
-        if let Sealer::Carried(_) = self.sealer {
+        if let Sealer::Carried(..) = self.sealer {
             return self.queues.iter().all(|queue| queue.tail().is_none());
         }
         for queue in &mut self.queues {

@@ -67,6 +67,8 @@ pub(crate) struct Outbox {
     dialled_ms: Option<u64>,
     /// The last lane number or token given.
     serial: u64,
+    /// The newest epoch that the caller has dealt with, if they have said.
+    pub(crate) epoch: Option<u32>,
     pending: usize,
     sent: u64,
 }
@@ -185,7 +187,7 @@ impl Outbox {
         };
         let classes = open.edits.iter().map(|(_, edit)| edit.action.class());
         let kind = Kind::of(classes.max().expect("an edit"), submission.backlog);
-        let number = self.add_lane(key, Sealer::Carried(submission.run));
+        let number = self.add_lane(key, Sealer::Carried(submission.run, submission.grounds));
         for (place, ((id, edit), bytes)) in open.edits.iter().zip(open.run.edits).enumerate() {
             let mut bodies = submission.bodies.iter();
             let body = bodies.find(|body| usize::from(body.edit) == place);
@@ -217,6 +219,16 @@ impl Outbox {
             self.tidy(number);
         }
         self.pending < before
+    }
+
+    /// Stops sending every edit. Runs that are in flight still land, and say nothing.
+    pub(crate) fn clear(&mut self) {
+        self.lanes.clear();
+        self.numbers.clear();
+        self.parked.clear();
+        self.waiting.clear();
+        self.retracting.clear();
+        self.pending = 0;
     }
 
     /// Drops every queued body of a post, before anything more is sent. Retractions come by the

@@ -219,7 +219,14 @@ impl Fetcher {
             if header.first != after + 1 || !(header.first..=end).contains(&header.last) {
                 return Err(wrong(Invalid::Shape("the server sent another range")));
             }
-            return Ok((header.last, Part { frame, evidence }));
+            return Ok((
+                header.last,
+                Part {
+                    frame,
+                    evidence,
+                    precedents: reply.precedents,
+                },
+            ));
         }
         Err(unavailable("the server is behind the group's checkpoint"))
     }

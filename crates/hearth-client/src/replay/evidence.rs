@@ -5,7 +5,7 @@ use hearth_core::{Blob, Claim, Edit, EditId, Entry, GroupId, Invalid, OpenRun, R
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
-use super::Failure;
+use super::{Failure, Part};
 
 /// Runs whose signatures are checked together.
 const BATCH_RUNS: usize = 256;
@@ -18,10 +18,10 @@ pub(super) type Grants = RwLock<HashSet<Claim>>;
 pub(super) fn signed_edits(
     group: GroupId,
     entries: &[Entry],
-    evidence: &[Blob],
+    part: &Part,
     grants: &Grants,
 ) -> Result<Vec<Option<OpenRun>>, Failure> {
-    let batches = evidence.par_chunks(BATCH_RUNS);
+    let batches = part.evidence.par_chunks(BATCH_RUNS);
     let runs: Vec<_> = batches.flat_map_iter(|it| open(it, grants)).collect();
     let mut by_id = HashMap::<EditId, _>::default();
     for (run, genuine) in runs.iter().filter(|(run, _)| run.group == group) {
@@ -31,6 +31,8 @@ pub(super) fn signed_edits(
             }
         }
     }
+    let precedents = part.precedents.iter().map(|it| (it.id, it.precedent));
+    let precedents: HashMap<_, _> = precedents.collect();
     let signed_edit = |entry: &Entry| {
         let unsigned = || Failure::at(entry.seq, "no signed edit stands behind it");
         let &(run, edit, genuine) = by_id.get(&entry.id).ok_or_else(unsigned)?;
@@ -47,6 +49,7 @@ pub(super) fn signed_edits(
                 ..*run
             },
             edits: vec![(entry.id, edit)],
+            precedent: precedents.get(&entry.id).copied(),
         })
     };
     let of_entry = |entry: &Entry| (!entry.is_reset()).then(|| signed_edit(entry)).transpose();

@@ -17,6 +17,7 @@ use std::io::{self, Write};
 
 use hearth_core::proof::LogTree;
 use hearth_core::wire::Problem;
+use hearth_core::wire::call::EditPrecedent;
 use hearth_core::{
     Blob, Checkpoint, Entry, FORMAT_VERSION, Frame, GroupId, Hash, Invalid, OpenRun, PublicKey,
     Seq, Signed,
@@ -54,6 +55,9 @@ pub struct Part {
     pub frame: Frame,
     /// Encoded runs that between them hold the edit of every entry. A replay needs none.
     pub evidence: Vec<Blob>,
+    /// What the host says was attested of the edits that it took back after a loss.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub precedents: Vec<EditPrecedent>,
 }
 
 /// A log, in order.
@@ -186,7 +190,7 @@ impl Opener {
             return Err(wrong(Invalid::Mismatch("the group's founding entry")));
         }
         let edits = match &self.grants {
-            Some(grants) => evidence::signed_edits(group, &entries, &part.evidence, grants)?,
+            Some(grants) => evidence::signed_edits(group, &entries, &part, grants)?,
             None => Vec::new(),
         };
         Ok(Opened {

@@ -17,6 +17,7 @@ use super::Failure;
 /// A ledger that keeps only what the rules read: no log, and no timelines.
 pub(super) struct Rules {
     upgrades: Upgrades,
+    epoch: u32,
     tables: MemoryLedger,
     last: Option<Entry>,
     /// What is still to come of a reset.
@@ -38,6 +39,7 @@ impl Rules {
         }
         Ok(Self {
             upgrades: checkpoint.upgrades.clone(),
+            epoch: checkpoint.epoch,
             tables: MemoryLedger::default(),
             last: None,
             resetting: VecDeque::new(),
@@ -59,6 +61,10 @@ impl Rules {
             }
             if (self.last.as_ref()).is_some_and(|last| entry.time_ms < last.time_ms) {
                 return Err(Failure::at(entry.seq, "it is older than the one before it"));
+            }
+            if edit.precedent.is_some_and(|it| it.epoch >= self.epoch) {
+                let why = "it is said to have been saved before, but not in an earlier epoch";
+                return Err(Failure::at(entry.seq, why));
             }
             let terms = Terms {
                 rules: self.upgrades.rules_at(entry.seq),

@@ -147,6 +147,7 @@ impl Host {
             run: device.seal(group, [&draft].into_iter()),
             bodies: Vec::new(),
             backlog: false,
+            grounds: None,
         };
         (draft.id, submission)
     }
@@ -302,6 +303,7 @@ impl Host {
                     stale,
                     frame: self.frame(ask.after, last, None, false),
                     evidence: Vec::new(),
+                    precedents: Vec::new(),
                 }))
             }
             Call::GetBodies(ask) => {

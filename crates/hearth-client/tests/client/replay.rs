@@ -33,6 +33,7 @@ fn serve(host: &mut Host, meddle: impl FnOnce(&mut Vec<Part>)) -> Served {
         Part {
             frame: host.frame(after, last, None, true).unwrap(),
             evidence: host.evidence[after as usize..last as usize].to_vec(),
+            precedents: Vec::new(),
         }
     });
     let mut parts = parts.collect();

@@ -347,6 +347,7 @@ impl World {
                             Health::Busy => retry(Wait::Busy),
                             _ => Outcome::Answers(host.submit(run)),
                         },
+                        proof: None,
                     });
                     // Runs go to different shards, so their answers come apart.
                     said.extend(runs.map(|run| {

@@ -1,5 +1,6 @@
 //! What members write and sign, and the names and keys that it is made of.
 
+pub mod admitted;
 pub mod attachment;
 pub mod cbor;
 pub mod cid;

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Action, Blob, Claim, Did, Edit, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, PublicKey,
-    SecretKey, Signature, cbor, direct, limits,
+    Action, Blob, Claim, Did, Edit, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, Precedent,
+    PublicKey, SecretKey, Signature, cbor, direct, limits,
 };
 
 /// Edits as they travel. Carriers pass its encoding on unchanged.
@@ -46,6 +46,8 @@ pub struct OpenRun {
     pub run: Run,
     /// Each of `run.edits`, decoded, with its id.
     pub edits: Vec<(EditId, Edit)>,
+    /// What a node found attested of its one edit; see [`Run::open_admitted`].
+    pub precedent: Option<Precedent>,
 }
 
 impl Run {
@@ -77,7 +79,12 @@ impl Run {
                 ));
             }
         };
-        Ok(OpenRun { group, run, edits })
+        Ok(OpenRun {
+            group,
+            run,
+            edits,
+            precedent: None,
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a group's log is made of, and the signed forms in which it reaches readers.
 
+pub mod attestation;
 pub mod checkpoint;
 pub mod entry;
 pub mod frame;

@@ -69,7 +69,10 @@ pub(super) struct Case<'a, L> {
     pub(super) id: EditId,
     /// The version of the rules that decides it.
     pub(super) rules: u16,
+    /// The time of its admission; of the first, if it is being taken back.
     pub(super) now_ms: u64,
+    /// The present time, if it is being taken back after a loss. It then has every permission.
+    pub(super) returned_ms: Option<u64>,
     /// The tombstone that this edit sets, whether it is saved or rejected.
     pub(super) bars: Option<Barred>,
     /// The slow channel in which this edit, if it is saved, uses the author's turn.
@@ -80,6 +83,9 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn decide(&mut self, edit: &Edit) -> Ruling<Effect, L> {
         let mut effect = self.effect(edit)?;
         self.end_invites(&mut effect)?;
+        if self.rules >= 2 {
+            self.follow_returned(edit, &effect)?;
+        }
         Ok(effect)
     }
 
@@ -198,7 +204,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// When something ends that `lasts` for a length of time from now, or else `until` a time.
-    fn end(&self, until: u64, lasts: Option<u64>) -> u64 {
+    pub(super) fn end(&self, until: u64, lasts: Option<u64>) -> u64 {
         lasts.map_or(until, |lasts| {
             self.now_ms.saturating_add(lasts).min(limits::TIME_MAX)
         })
@@ -277,6 +283,9 @@ impl<L: Ledger> Case<'_, L> {
 
     /// The actor's rank, if they hold `permission`.
     pub(super) fn permitted(&mut self, actor: MemberNo, permission: Permission) -> Ruling<u32, L> {
+        if self.returned_ms.is_some() {
+            return Ok(u32::MAX);
+        }
         match self.power(actor, permission)? {
             (rank, true) => Ok(rank),
             (_, false) => Err(Reason::NotPermitted

@@ -4,6 +4,7 @@
 //! all give the same verdicts and the same numbers. `decide` only reads; this file does all the
 //! writing. Permission is judged here and now, never at the time that an edit claims.
 
+mod closings;
 mod decide;
 mod door;
 mod invites;
@@ -16,19 +17,21 @@ mod pins;
 mod posts;
 mod reactions;
 pub mod reset;
+mod returning;
 mod spans;
 mod terms;
 pub mod verdict;
 mod withdraw;
 
+pub use self::closings::{Closing, ClosingAt, LastClosing};
 use self::decide::{Case, Halt};
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 use crate::{
-    Answer, Class, Did, Edit, EditId, Effect, Entry, OpenRun, PageKey, PublicKey, Retry, Standing,
-    Wait,
+    Answer, Class, Did, Edit, EditId, Effect, Entry, OpenRun, PageKey, Precedent, PublicKey, Retry,
+    Standing, Verdict, Wait,
 };
 
 /// How long an edit that waits for another is told to stay away.
@@ -53,7 +56,14 @@ pub fn admit<L: Ledger>(
     };
     let mut answers = Vec::with_capacity(run.edits.len());
     for (id, edit) in &run.edits {
-        answers.push(admit_edit(ledger, &mut signer, *id, edit, terms)?);
+        answers.push(admit_edit(
+            ledger,
+            &mut signer,
+            *id,
+            edit,
+            run.precedent,
+            terms,
+        )?);
     }
     if signer.known != known {
         ledger.put_author(did, signer.known);
@@ -85,6 +95,7 @@ fn admit_edit<L: Ledger>(
     signer: &mut Signer,
     id: EditId,
     edit: &Edit,
+    precedent: Option<Precedent>,
     terms: Terms,
 ) -> Result<Answer, L::Error> {
     // An id fixes its edit's author, time and action. So an edit that the author's spans would
@@ -96,8 +107,14 @@ fn admit_edit<L: Ledger>(
     } else {
         edit.created_us < signer.known.withdrawn_before_us
     };
+    let mut overruled = None;
     if may_be_decided && let Some(decided) = ledger.decided(&id)? {
-        return Ok(decided.verdict().into());
+        // Whoever sent a lost edit without its attestation must not have got it rejected for good.
+        let was_saved = precedent.is_some_and(|it| matches!(it.verdict, Verdict::Saved(_)));
+        match decided {
+            Decided::Rejected(rejection) if was_saved => overruled = Some(rejection),
+            _ => return Ok(decided.verdict().into()),
+        }
     }
 
     let Terms { rules, now_ms } = terms;
@@ -107,10 +124,14 @@ fn admit_edit<L: Ledger>(
         id,
         rules,
         now_ms,
+        returned_ms: None,
         bars: None,
         paces: None,
     };
-    let outcome = case.decide(edit);
+    let outcome = match precedent {
+        Some(precedent) => case.take_back(edit, precedent),
+        None => case.decide(edit),
+    };
     let (bars, paces) = (case.bars, case.paces);
     let decided = match outcome {
         Ok(effect) => {
@@ -124,7 +145,13 @@ fn admit_edit<L: Ledger>(
             if let Some(channel) = paces {
                 signer.known.take_turn(channel, now_ms);
             }
+            if rules >= 2 {
+                closings::note(ledger, &entry)?;
+            }
             save(ledger, signer, entry)?
+        }
+        Err(Halt::Rejected(_)) if let Some(rejection) = overruled => {
+            return Ok(Answer::Rejected(rejection));
         }
         Err(Halt::Rejected(_))
             if signer.known.member.is_none() && !ledger.has_room_for_stranger() =>
@@ -173,7 +200,10 @@ fn admit_edit<L: Ledger>(
         let before_us = &mut signer.known.withdrawn_before_us;
         *before_us = edit.created_us.saturating_add(1).max(*before_us);
     }
-    ledger.put_decided(id, decided);
+    match overruled {
+        Some(_) => ledger.overrule(id, decided),
+        None => ledger.put_decided(id, decided),
+    }
     Ok(decided.verdict().into())
 }
 

@@ -23,15 +23,25 @@ impl<L: Ledger> Case<'_, L> {
             return Ok(Effect::Retract { post, at: Some(at) });
         }
         self.not_yet_logged(Barred::Post(post), Reason::AlreadyRetracted)?;
-        ensure(decided.is_none(), Reason::DependencyRejected)?;
-        self.bars = Some(Barred::Post(post));
+        // A rejection can be overruled after a loss, so that post is barred too.
+        self.bars = (decided.is_none() || self.rules >= 2).then_some(Barred::Post(post));
+        let is_returning = self.returned_ms.is_some();
+        ensure(
+            decided.is_none() || is_returning,
+            Reason::DependencyRejected,
+        )?;
         ensure(self.is_active()?, Reason::NothingToRetract)?;
         Ok(Effect::Retract { post, at: None })
     }
 
     pub(super) fn abandon(&mut self, edit: EditId) -> Ruling<Effect, L> {
         self.not_yet_logged(Barred::Edit(edit), Reason::NoChange)?;
-        ensure(self.decided(&edit)?.is_none(), Reason::NoChange)?;
+        // An audit sees no rejection, and must come to the same entry.
+        let is_open = match self.decided(&edit)? {
+            Some(Decided::Rejected(_)) => self.returned_ms.is_some(),
+            decided => decided.is_none(),
+        };
+        ensure(is_open, Reason::NoChange)?;
         self.bars = Some(Barred::Edit(edit));
         ensure(self.is_active()?, Reason::NotMember)?;
         Ok(Effect::Abandon { edit })
@@ -40,7 +50,8 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn revoke_key(&mut self, key: PublicKey) -> Ruling<Effect, L> {
         self.not_yet_logged(Barred::Key(key), Reason::NoChange)?;
         self.bars = Some(Barred::Key(key));
-        ensure(self.signer.known.member.is_some(), Reason::NotMember)?;
+        let is_known = self.signer.known.member.is_some() || self.returned_ms.is_some();
+        ensure(is_known, Reason::NotMember)?;
         Ok(Effect::RevokeKey { key })
     }
 
@@ -52,7 +63,11 @@ impl<L: Ledger> Case<'_, L> {
         )?)
     }
 
+    /// An edit that is taken back after a loss was a member's, whatever they are now.
     fn is_active(&mut self) -> Ruling<bool, L> {
+        if self.returned_ms.is_some() {
+            return Ok(true);
+        }
         let Some(number) = self.signer.known.member else {
             return Ok(false);
         };

@@ -4,13 +4,14 @@
 
 use serde::{Deserialize, Serialize};
 
+pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
 pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
 use crate::proof::ViewHeader;
 use crate::{
     Blob, ChannelNo, Checkpoint, Cid, Did, EditId, Frame, GroupId, Hash, MemberNo, PageKey, PostAt,
-    PostUri, PublicKey, Receipt, Seq, Signed, Verdict,
+    PostUri, Precedent, PublicKey, Receipt, Seq, Signed, Verdict,
 };
 
 macro_rules! calls {
@@ -120,15 +121,17 @@ calls! {
     GetVerdicts -> Verdicts,
     /// The ids of the asker's own posts.
     GetOwnPosts -> OwnPosts,
+    /// Proof of the verdicts on the asker's own edits.
+    GetAttestations -> Attestations,
 }
 
 impl Call {
     /// Whether only a reader of the group may ask this. Whoever holds a signed run may ask for its
-    /// verdicts, and an author may ask for their own posts.
+    /// verdicts, and an author may ask about their own edits.
     pub fn needs_access(&self) -> bool {
         match self {
             Self::GetVerdicts(get) => !get.ids.is_empty() || get.runs.is_empty(),
-            Self::GetOwnPosts(_) => false,
+            Self::GetOwnPosts(_) | Self::GetAttestations(_) => false,
             _ => true,
         }
     }
@@ -373,6 +376,9 @@ pub struct Log {
     /// Encoded runs that between them hold the edit of every entry in the frame.
     #[serde(default)]
     pub evidence: Vec<Blob>,
+    /// With those, what was attested of the edits that were taken back after a loss.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub precedents: Vec<EditPrecedent>,
 }
 
 /// One version of one post. A body is never asked for by CID alone, or a wrapper could borrow
@@ -540,4 +546,13 @@ pub struct EditVerdict {
     pub id: EditId,
     /// Its verdict.
     pub verdict: Verdict,
+}
+
+/// What was attested of one edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditPrecedent {
+    /// The edit.
+    pub id: EditId,
+    /// Its verdict in an earlier epoch.
+    pub precedent: Precedent,
 }

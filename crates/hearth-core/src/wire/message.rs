@@ -166,6 +166,10 @@ impl Hello {
 pub struct Submit {
     /// The runs.
     pub runs: Vec<Submission>,
+    /// The newest epoch that the sender has dealt with. In a later one nothing is decided, and in
+    /// this one the verdicts come with their proof.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u32>,
 }
 
 /// Outcomes, in any order. It is also the output of `example.hearth.submit`.

@@ -3,6 +3,7 @@
 //! One WebSocket carries [`ClientMessage`]s and [`ServerMessage`]s. Each [`Call`] on it is also a
 //! plain XRPC method, with the same input and output in JSON.
 
+mod attest;
 pub mod call;
 mod message;
 mod own;

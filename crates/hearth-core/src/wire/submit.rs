@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::Problem;
-use crate::{Answer, Blob, Retry};
+use super::call::Proof;
+use crate::{Answer, Blob, Grounds, Retry};
 
 /// One run, with the bodies that its edits pin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +20,9 @@ pub struct Submission {
     /// Whether the edits were queued while offline, and so may wait behind live ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub backlog: bool,
+    /// What to go by, if the run is of one edit that is sent again after a loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grounds: Option<Box<Grounds>>,
 }
 
 /// The body of one edit in a run.
@@ -40,6 +44,9 @@ pub struct Answered {
     pub token: u64,
     /// What became of it.
     pub outcome: Outcome,
+    /// The proof of its verdicts, if the sender named an epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Box<Proof>>,
 }
 
 /// The fate of a run.

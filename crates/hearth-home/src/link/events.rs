@@ -154,6 +154,7 @@ impl Link {
                     return Some(Chore::CheckStandings(group, Some(author)));
                 }
             }
+            Event::Attested { .. } => {}
             Event::Refused {
                 group,
                 author,

@@ -239,6 +239,7 @@ impl Link {
             run,
             bodies,
             backlog,
+            grounds: None,
         })?;
         Ok(())
     }

@@ -35,7 +35,7 @@ pub(super) fn apply(
         ))));
     }
     let mut places = HashMap::default();
-    let (mut runs, mut opened) = (command.runs().map(Run::open), Vec::new());
+    let (mut runs, mut opened) = (command.runs().map(Run::open_admitted), Vec::new());
     loop {
         opened.extend(runs.by_ref().take(helper.map_or(1, |_| AHEAD_RUNS)));
         if opened.is_empty() {

@@ -12,10 +12,11 @@ use hearth_core::Wait;
 use hearth_core::wire::Outcome;
 use hearth_replica::{NodeId, ShardId};
 
+use super::attest;
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::window::Window;
 use crate::node::Node;
-use crate::node::proposal::{Fate, Proposal, Proposals};
+use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
 
 /// How long a shard may have no leader before its runs are handed back, so that their senders can
 /// try another node.
@@ -191,11 +192,11 @@ impl<'a> Forwarder<'a> {
             return;
         };
         match fate {
-            Fate::Applied(answers, queued) => {
+            Fate::Applied(answers, queued, added) => {
                 let now = Instant::now();
                 self.windows[batch.tempo as usize].note_answer(now - batch.made, queued, now);
                 let mut answers = answers.into_iter();
-                self.answer(id, courier, |ticket| match answers.next() {
+                self.answer(id, courier, &added, |ticket| match answers.next() {
                     Some(answers) if answers.len() == ticket.size.edits => {
                         Outcome::Answers(answers)
                     }
@@ -204,7 +205,9 @@ impl<'a> Forwarder<'a> {
                 });
             }
             _ if batch.sent_to != Some(from) => {}
-            Fate::DiskFull => self.answer(id, courier, |_| retry(Wait::Busy, DISK_FULL_DELAY_MS)),
+            Fate::DiskFull => {
+                self.answer(id, courier, &[], |_| retry(Wait::Busy, DISK_FULL_DELAY_MS))
+            }
             Fate::NotLeader | Fate::Busy => {
                 (batch.sent_to, batch.was_busy) = (None, matches!(fate, Fate::Busy));
                 self.held.insert(batch.shard);
@@ -234,6 +237,7 @@ impl<'a> Forwarder<'a> {
                         id,
                         shard,
                         live: batch.tempo == Tempo::Live,
+                        attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
                         runs,
                     });
                 }
@@ -245,7 +249,7 @@ impl<'a> Forwarder<'a> {
         self.first_new_id = self.next_id;
 
         for (id, why) in given_up {
-            self.answer(id, courier, |_| retry(why, NO_MAJORITY_DELAY_MS));
+            self.answer(id, courier, &[], |_| retry(why, NO_MAJORITY_DELAY_MS));
         }
         for (leader, proposals) in parcels {
             self.send(leader, proposals);
@@ -280,6 +284,7 @@ impl<'a> Forwarder<'a> {
         &mut self,
         id: u64,
         courier: &mut Courier,
+        added: &[Addition],
         mut outcome: impl FnMut(&Ticket) -> Outcome,
     ) {
         let Some(batch) = self.batches.remove(&id) else {
@@ -288,7 +293,8 @@ impl<'a> Forwarder<'a> {
         self.windows[batch.tempo as usize].used_edits -= batch.counted_edits;
         for ticket in batch.tickets {
             let outcome = outcome(&ticket);
-            courier.answer(ticket, outcome);
+            let proof = attest::prove(self.node, &ticket, &outcome, added);
+            courier.answer_with(ticket, outcome, proof);
         }
     }
 }

@@ -11,6 +11,7 @@ use hearth_replica::ShardId;
 use hearth_replica::catalog::Catalog;
 
 use super::Admission;
+use super::attest;
 use super::check::Checker;
 use super::forward::Forwarder;
 use super::founding::Foundings;
@@ -246,14 +247,13 @@ impl<'a> Gate<'a> {
         let mut genuine = Vec::with_capacity(opened.len());
         let mut shipment = Shipment::default();
         for ((shard, mut ticket, open), check) in opened.into_iter().zip(checks) {
-            match check {
+            let check = check.map_err(|invalid| Outcome::Refused(invalid.into()));
+            match check.and_then(|()| attest::prepare(&self.admission.node, &mut ticket, &open)) {
                 Ok(()) => {
                     shipment.add(shard, &open, std::mem::take(&mut ticket.submission.bodies));
                     genuine.push((shard, ticket));
                 }
-                Err(invalid) => self
-                    .courier
-                    .answer(ticket, Outcome::Refused(invalid.into())),
+                Err(outcome) => self.courier.answer(ticket, outcome),
             }
         }
         self.admission.bodies.ship(shipment);

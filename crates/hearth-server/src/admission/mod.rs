@@ -13,6 +13,7 @@
 //!
 //! All of a connection's runs pass through one gate, and so keep their order.
 
+mod attest;
 mod budget;
 mod check;
 mod forward;

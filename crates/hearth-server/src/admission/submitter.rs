@@ -55,12 +55,12 @@ impl Submitter {
         Answers { runs, credit }
     }
 
-    fn submit(&mut self, Submit { runs }: Submit) {
+    fn submit(&mut self, Submit { runs, epoch }: Submit) {
         let (mut tickets, mut refusals) = (Vec::with_capacity(runs.len()), Vec::new());
         let now = Instant::now();
         for submission in runs {
             let token = submission.token;
-            match self.ticket_for(submission, now) {
+            match self.ticket_for(submission, epoch, now) {
                 Ok(ticket) => tickets.push(ticket),
                 Err(invalid) => refusals.push((token, Outcome::Refused(invalid.into()))),
             }
@@ -78,7 +78,11 @@ impl Submitter {
         let refusals = refusals.into_iter();
         mailbox
             .answers
-            .extend(refusals.map(|(token, outcome)| Answered { token, outcome }));
+            .extend(refusals.map(|(token, outcome)| Answered {
+                token,
+                outcome,
+                proof: None,
+            }));
         drop(mailbox);
 
         self.mark_short(&mut tickets);
@@ -86,12 +90,18 @@ impl Submitter {
         inboxes[self.sender.id as usize % inboxes.len()].add_tickets(tickets);
     }
 
-    fn ticket_for(&self, submission: Submission, arrived: Instant) -> Result<Ticket, Invalid> {
+    fn ticket_for(
+        &self,
+        submission: Submission,
+        epoch: Option<u32>,
+        arrived: Instant,
+    ) -> Result<Ticket, Invalid> {
         let outline = Outline::of(&submission.run)?;
         let bodies = submission.bodies.iter();
         let body_bytes: usize = bodies
             .map(|body| size_of::<AttachedBody>() + body.bytes.len())
             .sum();
+        let grounds_bytes = submission.grounds.as_ref().map_or(0, |it| it.size_bytes());
         Ok(Ticket {
             sender: self.sender.clone(),
             group: outline.group,
@@ -105,10 +115,12 @@ impl Submitter {
             short: false,
             size: Size {
                 edits: outline.edits,
-                bytes: size_of::<Ticket>() + submission.run.len() + body_bytes,
+                bytes: size_of::<Ticket>() + submission.run.len() + body_bytes + grounds_bytes,
             },
             arrived,
             paced: false,
+            epoch,
+            to_attest: None,
             submission,
         })
     }

@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
+use hearth_core::wire::call::Proof;
 use hearth_core::wire::{Answered, Outcome, Submission};
 use hearth_core::{Answer, GroupId, Retry, Wait};
 use parking_lot::Mutex;
 
+use super::attest::ToAttest;
 use super::budget::Budget;
 use super::pace::Pacer;
 
@@ -143,6 +145,10 @@ pub(super) struct Ticket {
     pub(super) arrived: Instant,
     /// Whether it has used up some of its group's pace.
     pub(super) paced: bool,
+    /// The newest epoch that its sender has dealt with, if they said.
+    pub(super) epoch: Option<u32>,
+    /// What its verdicts' proof will need, once its signatures are checked.
+    pub(super) to_attest: Option<ToAttest>,
 }
 
 #[cfg(test)]
@@ -156,6 +162,7 @@ impl Ticket {
                 run: Default::default(),
                 bodies: Vec::new(),
                 backlog: class.tempo() == Tempo::Backlog,
+                grounds: None,
             },
             group: GroupId([group; 20]),
             founds: false,
@@ -164,6 +171,8 @@ impl Ticket {
             size: Size { edits, bytes: 0 },
             arrived: Instant::now(),
             paced: false,
+            epoch: None,
+            to_attest: None,
         }
     }
 }
@@ -197,7 +206,16 @@ impl Courier {
         (wait >= STORM_WAIT && seen.elapsed() < wait).then_some(wait)
     }
 
-    pub(super) fn answer(&mut self, ticket: Ticket, mut outcome: Outcome) {
+    pub(super) fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.answer_with(ticket, outcome, None);
+    }
+
+    pub(super) fn answer_with(
+        &mut self,
+        ticket: Ticket,
+        mut outcome: Outcome,
+        proof: Option<Box<Proof>>,
+    ) {
         let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);
         if ticket.class == Class::Backlog
             && let Outcome::Answers(answers) = &mut outcome
@@ -229,7 +247,11 @@ impl Courier {
         ticket.sender.budget.release(class, ticket.size, unanswered);
         // In a storm a sender goes on only once all its backlog is answered, so one message will do.
         let more_to_come = storm_wait.is_some() && unanswered.edits > 0 && !ticket.short;
-        mailbox.answers.push(Answered { token, outcome });
+        mailbox.answers.push(Answered {
+            token,
+            outcome,
+            proof,
+        });
         if !more_to_come {
             self.wakers.extend(mailbox.waker.take());
         }

@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
+use hearth_core::GroupId;
+use hearth_replica::ShardId;
 use hearth_replica::consensus::Task;
-use hearth_replica::machine::{Ahead, Outcome};
+use hearth_replica::machine::{Ahead, Entries, Outcome};
 
 use super::Node;
 use super::agenda::Agenda;
 use super::driver::{Waiter, Work};
 use super::herald::Herald;
 use super::pressure::Gauge;
-use super::proposal::{Fate, Replies};
+use super::proposal::{Addition, Fate, Replies};
 use super::strangers::Strangers;
+use crate::read::attest;
 
 /// While there is more to apply, answers to backlog are gathered for this long.
 const GATHER: Duration = Duration::from_millis(3);
@@ -97,7 +100,11 @@ impl Applier {
                     .announce(|observer| observer.applied(shard, &applied));
                 self.strangers.charge(shard, applied.strangers);
                 if let Some(Waiter::Proposal(origin)) = waiter {
-                    replies.push(origin, Fate::Applied(applied.answers, queued));
+                    let groups = applied.groups.iter().filter(|_| origin.attest);
+                    let added =
+                        groups.filter_map(|(id, entries)| self.addition(shard, *id, entries));
+                    let added = added.collect();
+                    replies.push(origin, Fate::Applied(applied.answers, queued, added));
                 }
             }
             (Outcome::Read(_), Some(Waiter::Read(reader))) => {
@@ -115,6 +122,20 @@ impl Applier {
             }
         }
         Ok(())
+    }
+
+    /// If the group cannot be read, the senders ask for their proof later.
+    fn addition(&self, shard: ShardId, id: GroupId, entries: &Entries) -> Option<Addition> {
+        let (first, group) = (
+            entries.entries().first()?,
+            self.node.machine.group(shard, id).ok()?,
+        );
+        Some(Addition {
+            group: id,
+            first: first.seq,
+            time_ms: first.time_ms,
+            readers: attest::readers(&group, 0, 1).ok()?,
+        })
     }
 }
 

@@ -141,7 +141,7 @@ impl Driver {
     fn propose(&mut self, node: NodeId, proposals: Proposals) {
         self.read_clocks();
         for proposal in proposals.0 {
-            let (shard, id) = (proposal.shard, proposal.id);
+            let (shard, id, attest) = (proposal.shard, proposal.id, proposal.attest);
             let strangers = self.strangers.allowance(shard);
             let command = Command::encode(
                 self.consensus.stamp(shard),
@@ -149,7 +149,7 @@ impl Driver {
                 proposal.live,
                 proposal.runs.iter().map(|run| &run[..]),
             );
-            let token = self.token_for(Waiter::Proposal(Origin { node, id }));
+            let token = self.token_for(Waiter::Proposal(Origin { node, id, attest }));
             self.consensus.propose(shard, command, token);
         }
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hearth_core::{Answer, Blob};
+use hearth_core::wire::call::Readers;
+use hearth_core::{Answer, Blob, GroupId, Seq};
 use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub(crate) struct Proposal {
     pub(crate) shard: ShardId,
     /// Whether members are waiting on it, unlike backlog.
     pub(crate) live: bool,
+    /// Whether any of their senders wants proof of the verdicts.
+    pub(crate) attest: bool,
     pub(crate) runs: Vec<Blob>,
 }
 
@@ -30,12 +33,24 @@ impl Message for Proposals {
     const LANE: Lane = Lane::Quick;
 }
 
+/// The entries that one proposal added to one group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Addition {
+    pub(crate) group: GroupId,
+    /// The number of the first.
+    pub(crate) first: Seq,
+    /// The time of them all.
+    pub(crate) time_ms: u64,
+    /// Who could read the group just after.
+    pub(crate) readers: Readers,
+}
+
 /// What became of a proposal.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
-    /// It was committed and applied. These are the answers for each run, and how long it waited to
-    /// be applied.
-    Applied(Vec<Vec<Answer>>, Duration),
+    /// It was committed and applied. These are the answers for each run, how long it waited to be
+    /// applied, and what it added to each group if it is to be attested.
+    Applied(Vec<Vec<Answer>>, Duration, Vec<Addition>),
     /// The node does not lead the shard, or stopped before it knew the outcome.
     NotLeader,
     /// The leader has too much to do.
@@ -69,6 +84,7 @@ impl Message for Fates {
 pub(super) struct Origin {
     pub(super) node: NodeId,
     pub(super) id: u64,
+    pub(super) attest: bool,
 }
 
 /// Fates that are gathered into one message for each node.

@@ -21,7 +21,7 @@ use hearth_replica::machine::GroupReader;
 
 use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES, SEARCHED_ENTRIES};
 use super::replica::unreadable;
-use super::{Asker, access};
+use super::{Asker, access, attest};
 use crate::bodies::{self, Shown};
 
 /// One group on this node, about to be asked.
@@ -73,6 +73,7 @@ impl Answerer<'_> {
             Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
             Call::GetOwnPosts(get) => Reply::GetOwnPosts(self.own_posts(get)?.into()),
+            Call::GetAttestations(get) => Reply::GetAttestations(self.attestations(get)?.into()),
             Call::ListGroups(_) => {
                 return Err(Invalid::Shape("this call is not about one group").into());
             }
@@ -275,13 +276,15 @@ impl Answerer<'_> {
                 Some(last) if get.evidence => self.group.evidence(get.after, last.seq),
                 _ => Ok(Vec::new()),
             };
-            let evidence: Vec<Blob> = evidence.map_err(unreadable)?;
+            let mut evidence: Vec<Blob> = evidence.map_err(unreadable)?;
+            let precedents = attest::take_precedents(&mut evidence)?;
             if evidence.iter().map(|run| run.len()).sum::<usize>() <= PAYLOAD_BYTES {
                 return Ok(Log {
                     seq,
                     stale: self.stale,
                     frame: Frame::seal(self.id, self.epoch, entries.outgoing(), self.host),
                     evidence,
+                    precedents,
                 });
             }
             limit = entries.entries().len() / 2;

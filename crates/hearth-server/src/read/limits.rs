@@ -16,6 +16,7 @@ pub(super) fn check(call: &Call) -> Result<(), Invalid> {
     let rows = |limit: Option<u32>| limit.unwrap_or(DEFAULT_ROWS) as usize;
     let (what, count) = match call {
         Call::GetGroup(_) | Call::GetLog(_) | Call::GetOwnPosts(_) => return Ok(()),
+        Call::GetAttestations(get) => ("the number of edits asked about", get.ids.len()),
         Call::GetMembers(get) => ("the number of members asked for", rows(get.limit)),
         Call::GetPosts(get) => ("the number of posts asked for", rows(get.limit)),
         Call::GetBodies(get) => ("the number of bodies asked for", get.refs.len()),

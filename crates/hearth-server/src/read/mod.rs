@@ -7,6 +7,7 @@
 
 mod access;
 mod answer;
+pub(crate) mod attest;
 mod caller;
 mod fresh;
 mod limits;

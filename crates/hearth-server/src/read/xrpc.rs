@@ -11,8 +11,8 @@ use axum::{Json, Router};
 use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
-    GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages, GetParts, GetPosts,
-    GetVerdicts, GetView, ListGroups, Method,
+    GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages, GetParts,
+    GetPosts, GetVerdicts, GetView, ListGroups, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -30,6 +30,7 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getPosts", get(query::<GetPosts>)),
         ("getLog", get(query::<GetLog>)),
         ("getOwnPosts", get(query::<GetOwnPosts>)),
+        ("getAttestations", post(procedure::<GetAttestations>)),
         ("getView", post(procedure::<GetView>)),
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),

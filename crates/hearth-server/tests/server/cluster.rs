@@ -223,7 +223,7 @@ async fn plain_http_describes_the_server_and_takes_submissions() {
 
     let host = serde_json::from_value(hello["host"].take()).unwrap();
     let runs = vec![owner.founding(host).1];
-    let input = serde_json::to_string(&Submit { runs }).unwrap();
+    let input = serde_json::to_string(&Submit { runs, epoch: None }).unwrap();
     let (status, answers) = http(address, "POST", "/xrpc/example.hearth.submit", &input).await;
     assert_eq!(status, 200);
     assert_eq!(

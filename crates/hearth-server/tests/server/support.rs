@@ -242,7 +242,8 @@ impl Client {
             });
             if size_bytes > 800 << 10 || token + 1 == runs.len() as u64 {
                 let runs = std::mem::take(&mut message);
-                self.send(ClientMessage::Submit(Submit { runs })).await;
+                self.send(ClientMessage::Submit(Submit { runs, epoch: None }))
+                    .await;
                 size_bytes = 0;
             }
         }
@@ -374,6 +375,7 @@ impl Member {
             run: self.device.seal(group, drafts.iter()),
             bodies: Vec::new(),
             backlog: false,
+            grounds: None,
         };
         (drafts.iter().map(|draft| draft.id).collect(), submission)
     }

@@ -141,7 +141,11 @@ impl Front {
             edit: None,
         };
         let outcome = answers.map_or(Outcome::Retry(retry), Outcome::Answers);
-        let runs = vec![Answered { token, outcome }];
+        let runs = vec![Answered {
+            token,
+            outcome,
+            proof: None,
+        }];
         self.replies.push(ServerMessage::Answers(Answers {
             runs,
             credit: CREDIT,
@@ -200,6 +204,7 @@ impl Front {
                     stale,
                     frame,
                     evidence: Vec::new(),
+                    precedents: Vec::new(),
                 }))
             }
             _ => return None,

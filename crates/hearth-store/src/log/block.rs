@@ -2,14 +2,16 @@
 //!
 //! A block is the number before its first entry, and then runs. A run is its device's number, its
 //! admission time, its signature and its [records](super::record). A device's author, key and grant
-//! are stored once for the whole group.
+//! are stored once for the whole group. The number of records follows the signature; if the run's edit
+//! was taken back after a loss, a zero and its precedent come between them.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hearth_core::format::admitted;
 use hearth_core::{
-    Blob, Did, Entry, FORMAT_VERSION, GroupId, OpenRun, PublicKey, Run, Seq, Signature,
+    Blob, Did, Entry, FORMAT_VERSION, GroupId, OpenRun, PublicKey, Run, Seq, Signature, cbor,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,8 +60,13 @@ pub(crate) struct OpenBlock {
 impl OpenBlock {
     /// Adds a run, and the one or more entries that it made.
     pub(crate) fn push(&mut self, device: DeviceNo, run: &OpenRun, entries: &[Entry]) {
-        self.begin_run(device, &run.run.sig.0, run.edits.len(), entries);
+        self.begin_run(device, &run.run.sig.0, entries);
         let out = &mut self.bytes;
+        if let Some(precedent) = &run.precedent {
+            out.put_number(0u64);
+            out.put_bytes(&cbor::encode(precedent));
+        }
+        out.put_number(run.edits.len() as u64);
         let mut entries = entries.iter().peekable();
         for ((id, edit), bytes) in run.edits.iter().zip(&run.run.edits) {
             match entries.next_if(|entry| entry.id == *id) {
@@ -72,13 +79,14 @@ impl OpenBlock {
 
     /// Adds the entries of a reset, as a run of the host's that has no edits and no signature.
     pub(crate) fn push_reset(&mut self, host: DeviceNo, entries: &[Entry]) {
-        self.begin_run(host, &[0; 64], entries.len(), entries);
+        self.begin_run(host, &[0; 64], entries);
+        self.bytes.put_number(entries.len() as u64);
         for entry in entries {
             (self.context).put_bare(&mut self.bytes, entry.id, &entry.effect);
         }
     }
 
-    fn begin_run(&mut self, device: DeviceNo, sig: &[u8; 64], records: usize, entries: &[Entry]) {
+    fn begin_run(&mut self, device: DeviceNo, sig: &[u8; 64], entries: &[Entry]) {
         let out = &mut self.bytes;
         if out.is_empty() {
             out.put_number(entries[0].seq - 1);
@@ -86,7 +94,6 @@ impl OpenBlock {
         out.put_number(device);
         out.put_offset(self.time_ms, entries[0].time_ms);
         out.extend_from_slice(sig);
-        out.put_number(records as u64);
         (self.last, self.time_ms) = (entries[entries.len() - 1].seq, entries[0].time_ms);
     }
 
@@ -127,6 +134,8 @@ struct Cursor<'a> {
     seq: Seq,
     /// The admission time of the run that is being read.
     time_ms: u64,
+    /// Its encoded precedent.
+    precedent: Option<&'a [u8]>,
     context: Context,
 }
 
@@ -137,6 +146,7 @@ impl<'a> Cursor<'a> {
             seq: bytes.number()?,
             bytes,
             time_ms: 0,
+            precedent: None,
             context: Context::default(),
         })
     }
@@ -145,7 +155,12 @@ impl<'a> Cursor<'a> {
     fn run(&mut self) -> Result<(DeviceNo, &'a [u8; 64], usize), Error> {
         let device = self.bytes.number()?;
         self.time_ms = self.bytes.offset(self.time_ms)?;
-        Ok((device, self.bytes.array()?, self.bytes.number()?))
+        let (sig, mut records) = (self.bytes.array()?, self.bytes.number()?);
+        self.precedent = None;
+        if records == 0 {
+            (self.precedent, records) = (Some(self.bytes.bytes()?), self.bytes.number()?);
+        }
+        Ok((device, sig, records))
     }
 
     #[inline]
@@ -206,7 +221,7 @@ impl Block {
         Ok(())
     }
 
-    /// Adds to `runs` the encoded runs that made any entry in `range`.
+    /// Adds to `runs` the encoded runs that made any entry in `range`, each wrapped if it has a precedent.
     pub(crate) fn evidence(
         &self,
         group: GroupId,
@@ -222,7 +237,7 @@ impl Block {
             let records: Vec<_> = records.collect::<Result<_, _>>()?;
             if cursor.seq >= *range.start() && !records.iter().any(Record::is_bare) {
                 let Device { author, key, grant } = *devices.device(device)?;
-                runs.push(Blob::of(&Run {
+                let run = Blob::of(&Run {
                     v: FORMAT_VERSION,
                     group: (!founds).then_some(group),
                     author,
@@ -230,7 +245,11 @@ impl Block {
                     grant,
                     edits: records.iter().map(Record::edit).collect(),
                     sig: Signature(*sig),
-                }));
+                });
+                runs.push(match cursor.precedent {
+                    Some(bytes) => admitted::wrap(&run, Some(cbor::decode(bytes)?)),
+                    None => run,
+                });
             }
         }
         Ok(())

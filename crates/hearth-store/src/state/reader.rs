@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
-use hearth_core::rules::{Barred, Decided, Made};
+use hearth_core::rules::{Barred, Decided, Made, Memo};
 use hearth_core::{
     Blob, ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Page, PageKey, PostAt,
     PublicKey, Seq, Standing,
@@ -199,6 +199,43 @@ impl GroupReader {
         Ok((reached, posts))
     }
 
+    /// The entries with these numbers, which are sorted. Each block is read once.
+    pub fn entries(&self, mut seqs: &[Seq]) -> Result<Vec<Entry>, Error> {
+        let mut entries = Vec::with_capacity(seqs.len());
+        while let Some(&first) = seqs.first() {
+            let mut reached = first;
+            self.blocks(&(first..=first), |stored, blocks| {
+                for block in blocks {
+                    let wanted = |seq| seqs.binary_search(&seq).is_ok();
+                    block.entries(stored, wanted, |entry| entries.push(entry))?;
+                    reached = block.last;
+                }
+                Ok(())
+            })?;
+            seqs = &seqs[seqs.partition_point(|&seq| seq <= reached)..];
+        }
+        Ok(entries)
+    }
+
+    /// Whether anyone may read the group, and the number that this is as of. No page is copied.
+    pub fn is_public(&self) -> Result<(Seq, bool), Error> {
+        let of = |page: &Page| page.core().is_some_and(|core| core.profile.public);
+        let held = |group: &Group| group.pages.peek(&PageKey::Core).map(|it| of(it.page()));
+        let (seq, public) = self.read(held, |stored, _, held| {
+            let load = || Ok(of(&*stored.page(PageKey::Core)?));
+            held.ok().flatten().map_or_else(load, Ok)
+        })?;
+        Ok((seq, public == Some(true)))
+    }
+
+    /// What the rules remember under a name.
+    pub fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Error> {
+        let held = |group: &Group, key: &_| group.memos.peek(key).cloned().map(Some);
+        let load = |stored: Option<&Stored>, key: &_| stored.map_or(Ok(None), |it| it.memo(*key));
+        let (_, rows) = self.rows(&[name.key()], held, load)?;
+        Ok(rows[0].as_ref().map(|row| M::decode(row)))
+    }
+
     /// The head, and up to `limit` entries after `after`: fewer if they pass a few megabytes.
     pub fn log(&self, after: Seq, limit: usize) -> Result<(Seq, Entries), Error> {
         let range = after.saturating_add(1)..=after.saturating_add(limit as Seq);
@@ -216,7 +253,7 @@ impl GroupReader {
     }
 
     /// Encoded runs that hold the edits of the entries after `after` up to `last`, which
-    /// [`GroupReader::log`] gave in one call.
+    /// [`GroupReader::log`] gave in one call. They are as [admitted](hearth_core::Run::open_admitted).
     pub fn evidence(&self, after: Seq, last: Seq) -> Result<Vec<Blob>, Error> {
         let (mut covered, mut runs) = (after, Vec::new());
         while covered < last {

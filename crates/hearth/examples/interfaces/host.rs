@@ -122,7 +122,10 @@ impl Wire for Xrpc {
     }
 
     fn submit(&mut self, runs: &[Submission]) -> Result<()> {
-        let input = serde_json::to_vec(&Submit { runs: runs.into() })?;
+        let input = serde_json::to_vec(&Submit {
+            runs: runs.into(),
+            epoch: None,
+        })?;
         let reply = self
             .agent
             .post(format!("{}.submit", self.prefix))
@@ -313,6 +316,7 @@ fn seal(
         run: device.seal(group, drafts.iter()),
         bodies,
         backlog: false,
+        grounds: None,
     };
     Ok((drafts.iter().map(|draft| draft.id).collect(), run))
 }

@@ -63,6 +63,20 @@ impl Cargo {
         }
     }
 
+    /// The host has lost data, and the client's outbox was emptied. Old verdicts say nothing now. The
+    /// open parcels set out again, but with no bodies: only a post's owner can tell who may read it.
+    pub fn start_epoch(&mut self) {
+        for hold in self.holds.values_mut() {
+            hold.retain(Held::is_open);
+            hold.trips = Trips::default();
+            for (&id, held) in &mut hold.parcels {
+                held.parcel.body = None;
+                hold.trips.plan(id, held, 0);
+                hold.changed.insert(id);
+            }
+        }
+    }
+
     /// Takes in one of the client's events. It must see them all.
     pub fn observe(&mut self, client: &mut Client, event: &Event) {
         match event {
@@ -177,6 +191,7 @@ impl Hold {
                         run,
                         bodies: Vec::from_iter(bodies),
                         backlog: true,
+                        grounds: None,
                     };
                     client.carry(submission).expect("the run was opened before");
                     self.trips.sent.insert(id, client.now_ms());

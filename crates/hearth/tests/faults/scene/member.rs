@@ -129,6 +129,7 @@ impl Member {
             run,
             bodies: Vec::new(),
             backlog: false,
+            grounds: None,
         };
         self.state
             .lock()

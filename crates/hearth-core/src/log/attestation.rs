@@ -1,0 +1,74 @@
+//! The host's proof of verdicts, which outlasts the loss of its log.
+
+use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+
+use crate::{EditId, GroupId, Signable, Verdict};
+
+/// The verdicts on some of one author's edits. Shown with an edit's signed run in a later epoch, it
+/// gets the edit the same kind of verdict again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The format version.
+    pub v: u8,
+    /// The group.
+    pub group: GroupId,
+    /// The epoch in which the verdicts hold.
+    pub epoch: u32,
+    /// Up to [`Attestation::EDITS`] edits, which share the cost of the signature.
+    pub edits: Vec<Attested>,
+}
+
+/// One edit of an [`Attestation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct Attested {
+    /// The edit.
+    pub id: EditId,
+    /// Its verdict.
+    pub verdict: Verdict,
+    /// Its entry's time, or 0 if it was rejected.
+    pub time_ms: u64,
+}
+
+impl Attestation {
+    /// The most edits under one signature. The whole attestation travels with each of them.
+    pub const EDITS: usize = 32;
+}
+
+impl Signable for Attestation {
+    const LABEL: &'static [u8] = b"hearth.attestation.1\0";
+}
+
+/// What attestations have shown of one edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Precedent {
+    /// The latest epoch in which it had `verdict`.
+    pub epoch: u32,
+    /// Its verdict then.
+    pub verdict: Verdict,
+    /// Its entry's time then.
+    pub time: u64,
+    /// Its entry's time in the earliest epoch.
+    pub first_time: u64,
+}
+
+impl Precedent {
+    /// Sums up what genuine `attestations` say of an edit. That it was ever saved outweighs any
+    /// rejection, since the host acknowledged it.
+    pub fn of(group: GroupId, id: EditId, attestations: &[Attestation]) -> Option<Self> {
+        let of_group = attestations.iter().filter(|it| it.group == group);
+        let rows = of_group.filter_map(|it| {
+            let row = it.edits.iter().find(|row| row.id == id)?;
+            Some((matches!(row.verdict, Verdict::Saved(_)), it.epoch, row))
+        });
+        let (_, epoch, latest) = rows.clone().max_by_key(|it| (it.0, it.1))?;
+        let (_, _, first) = rows.min_by_key(|it| (!it.0, it.1))?;
+        Some(Self {
+            epoch,
+            verdict: latest.verdict,
+            time: latest.time_ms,
+            first_time: first.time_ms,
+        })
+    }
+}

@@ -1,0 +1,353 @@
+//! What each kind of returning edit does. A rejection here makes it void.
+//!
+//! Where the usual rule does the right thing with permission waived, it is used as it is.
+
+use std::cmp::Ordering::{self, Equal};
+
+use super::trail::{Place, Rank, Subject};
+use super::wait;
+use crate::log::entry::{Posted, Revised};
+use crate::rules::decide::{Case, Names, Ruling, ensure, unless};
+use crate::rules::posts::as_post;
+use crate::rules::{Ledger, Made};
+use crate::{
+    Action, ChannelNo, Content, EditId, Effect, MemberNo, PageKey, Permission, PostAt, Profile,
+    Reason, RoleNo, RoleSpec, Standing, limits, text,
+};
+
+impl<L: Ledger> Case<'_, L> {
+    pub(super) fn effect_again(&mut self, action: &Action, rank: Rank) -> Ruling<Effect, L> {
+        let author = self.signer.did;
+        let (did, to) = match *action {
+            Action::Retract { post } => return self.retract(post),
+            Action::Abandon { edit } => return self.abandon(edit),
+            Action::RevokeKey { key, .. } => return self.revoke_key(key),
+            Action::Join { ref invitation } => {
+                return self.join_again(invitation.as_ref().map(|it| it.invite), rank);
+            }
+            Action::RequestJoin {} => (author, Standing::Requested),
+            Action::Leave {} => (author, Standing::Left),
+            Action::Approve { member, on: true } => (member, Standing::Active),
+            Action::Approve { member, .. } | Action::Remove { member } => {
+                (member, Standing::Removed)
+            }
+            Action::Ban { member, on: false } => (member, Standing::Left),
+            Action::Ban { member, .. } | Action::BanAndHide { member } => {
+                (member, Standing::Banned)
+            }
+            _ => {
+                let Some(actor) = self.signer.known.member else {
+                    return wait();
+                };
+                return self.members_effect_again(actor, action, rank);
+            }
+        };
+        self.stand_again(did, to, matches!(action, Action::BanAndHide { .. }), rank)
+    }
+
+    /// The kinds whose author must have a number, whatever their standing is now.
+    fn members_effect_again(
+        &mut self,
+        actor: MemberNo,
+        action: &Action,
+        rank: Rank,
+    ) -> Ruling<Effect, L> {
+        let author = self.signer.did;
+        match *action {
+            Action::Post {
+                channel,
+                content,
+                parent,
+            } => self.post_again(channel, content, parent),
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            } => self.revise_again(post, replaces, content),
+            Action::React {
+                post,
+                ref emoji,
+                on,
+            } => {
+                let names = self.needs_post(post)?;
+                let key = text::key(emoji).into_owned();
+                let cleared = self.trail(&Subject::Clearing(post, key.clone()))?;
+                ensure(cleared.place_of(rank) == Place::After, Reason::Conflict)?;
+                self.must_prevail(Subject::Reaction(post, author, key), rank, Equal)?;
+                self.react(actor, emoji, on, names)
+            }
+            Action::ClearReaction { post, ref emoji } => {
+                let names = self.needs_post(post)?;
+                let subject = Subject::Clearing(post, text::key(emoji).into());
+                self.must_prevail(subject, rank, Ordering::Greater)?;
+                self.clear_reaction(actor, post, emoji, names)
+            }
+            Action::Hide { post, on } => {
+                let names = self.needs_post(post)?;
+                let mark = self.mark(as_post(names[0])?.0)?;
+                let is_hidden = mark.is_some_and(|mark| mark.hidden.is_some());
+                self.must_prevail(Subject::Hiding(post), rank, on.cmp(&is_hidden))?;
+                self.hide(actor, post, on, names)
+            }
+            Action::Pin {
+                ref list,
+                post,
+                below,
+            }
+            | Action::MovePin {
+                ref list,
+                post,
+                below,
+            } => {
+                let names = self.needs_post(post)?;
+                self.must_prevail(Subject::pin(list, post), rank, Equal)?;
+                let place = self.core()?.list(list).and_then(|list| list.place(&post));
+                let is_pinned = place.is_some_and(|place| place.unpinned.is_none());
+                self.pin(actor, list, post, below, is_pinned, names)
+            }
+            Action::Unpin { ref list, post } => {
+                let names = self.needs_post(post)?;
+                self.must_prevail(Subject::pin(list, post), rank, Equal)?;
+                self.unpin(actor, list, post, names)
+            }
+            Action::SetName { ref name } => {
+                self.must_prevail(Subject::Name(author), rank, Equal)?;
+                self.set_name(name)
+            }
+            Action::Timeout {
+                member: did,
+                until,
+                lasts,
+            } => {
+                let (member, until) = (self.still_active(&did, rank)?, self.end(until, lasts));
+                let old = self.member(member)?.timeout.map_or(0, |it| it.until_ms);
+                self.must_prevail(Subject::Timeout(did), rank, until.cmp(&old))?;
+                self.timeout(actor, &did, until)
+            }
+            Action::HandOver { member } => {
+                let is_past = self.trail(&Subject::Owner)?.place_of(rank) == Place::Before;
+                ensure(!is_past, Reason::Conflict)?;
+                let member = self.still_active(&member, rank)?;
+                self.must_prevail(Subject::Owner, rank, Equal)?;
+                ensure(self.core()?.owner != member, Reason::NoChange)?;
+                let lifts = self.member(member)?.timeout.is_some();
+                Ok(Effect::Owner {
+                    member,
+                    lifts,
+                    ends: Vec::new(),
+                })
+            }
+            Action::AssignRole {
+                role: id,
+                member: did,
+                on,
+            } => {
+                let role = self.needs_role(id)?;
+                let member = self.still_active(&did, rank)?;
+                let holds = self.member(member)?.roles.contains(&role);
+                self.must_prevail(Subject::Holding(id, did), rank, holds.cmp(&on))?;
+                ensure(holds != on, Reason::NoChange)?;
+                Ok(Effect::AssignRole {
+                    member,
+                    role,
+                    on,
+                    ends: Vec::new(),
+                })
+            }
+            Action::SetProfile { ref profile, .. } => self.set_profile_again(profile, rank),
+            Action::SetDoor {
+                approval,
+                joins_per_minute,
+            } => {
+                let old = self.core()?.door.approval;
+                let approval = self.field(Subject::Approval, rank, approval, |on| on.cmp(&old))?;
+                let joins = self.field(Subject::JoinLimit, rank, joins_per_minute, |_| Equal)?;
+                self.set_door(actor, approval, joins)
+            }
+            Action::CreateInvite {
+                key,
+                uses,
+                expires,
+                lasts,
+            } => {
+                // It ends with its maker's right to invite, which may have ended already.
+                let standing = self.trail(&Subject::Standing(author))?.place_of(rank);
+                let is_backed =
+                    standing == Place::After && self.power(actor, Permission::Invite)?.1;
+                ensure(
+                    is_backed && self.spent(self.id)? < uses,
+                    Reason::InviteInvalid,
+                )?;
+                self.create_invite(actor, key, uses, self.end(expires, lasts))
+            }
+            Action::RevokeInvite { invite } => {
+                self.spend(invite, u32::MAX)?;
+                self.revoke_invite(actor, invite)
+            }
+            // Its name may be taken by a channel whose renaming is still to return, so both keep it.
+            Action::CreateChannel { ref name } => {
+                let channel = self.core()?.channels.len();
+                ensure(channel < limits::CHANNELS, Reason::LimitReached)?;
+                let (channel, name) = (channel as ChannelNo, name.clone());
+                Ok(Effect::Channel { channel, name })
+            }
+            Action::RenameChannel {
+                channel: id,
+                ref name,
+                ..
+            } => {
+                let channel = self.needs_channel(id)?;
+                self.must_prevail(Subject::Version(id), rank, Equal)?;
+                let closed = self.core()?.channels[usize::from(channel)].closed;
+                unless(closed, Reason::ChannelClosed)?;
+                let name = name.clone();
+                Ok(Effect::Channel { channel, name })
+            }
+            Action::CloseChannel { channel } => {
+                self.needs_channel(channel)?;
+                self.close_channel(actor, &channel)
+            }
+            Action::LimitChannel {
+                channel: id,
+                read_only,
+                slow,
+            } => {
+                let channel = usize::from(self.needs_channel(id)?);
+                let old = &self.core()?.channels[channel];
+                let old = (old.read_only.is_some(), old.slow);
+                let read_only =
+                    self.field(Subject::ReadOnly(id), rank, read_only, |on| on.cmp(&old.0))?;
+                let slow = self.field(Subject::Slow(id), rank, slow, |slow| slow.cmp(&old.1))?;
+                self.limit_channel(actor, &id, read_only, slow)
+            }
+            Action::CreateRole { ref spec } => {
+                let role = self.core()?.roles.len();
+                ensure(role < limits::ROLES, Reason::LimitReached)?;
+                let (role, spec) = (role as RoleNo, spec.clone());
+                Ok(Effect::Role {
+                    role,
+                    spec,
+                    ends: Vec::new(),
+                })
+            }
+            Action::ChangeRole { role, ref spec, .. } => self.change_role_again(role, spec, rank),
+            Action::Found { .. } => Err(Reason::NoChange.into()),
+            Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin {}
+            | Action::Leave {}
+            | Action::Approve { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. } => unreachable!("these need no number"),
+        }
+    }
+
+    /// A reply whose parent is void stands alone.
+    fn post_again(
+        &mut self,
+        channel: EditId,
+        Content { cid, size }: Content,
+        parent: Option<EditId>,
+    ) -> Ruling<Effect, L> {
+        let channel = self.needs_channel(channel)?;
+        let parent = parent.map(|id| self.needs(id)).transpose()?;
+        let parent = as_post(parent).ok().map(|(at, _)| at.index);
+        let index = self.page(PageKey::Count(channel))?.count();
+        let index = index.expect("a count's key holds a count");
+        ensure(index < limits::POSTS, Reason::LimitReached)?;
+        Ok(Effect::Post(Posted {
+            at: PostAt { channel, index },
+            cid,
+            size,
+            parent,
+        }))
+    }
+
+    /// Versions name each other, so they need no trail. A hidden post is revised too, or its old text
+    /// would show once it is shown again.
+    fn revise_again(
+        &mut self,
+        post: EditId,
+        replaces: EditId,
+        Content { cid, size }: Content,
+    ) -> Ruling<Effect, L> {
+        let (at, _) = as_post(self.needs_post(post)?[0])?;
+        let replaced = self.needs(replaces)?;
+        let mark = self.mark(at)?;
+        unless(mark.and_then(|mark| mark.retracted), Reason::Retracted)?;
+        let revision = mark.and_then(|mark| mark.revision.as_ref());
+        let history = revision.map_or(&[][..], |revision| &revision.history);
+        let is_current = replaced.made != Made::Other && history.last() <= Some(&replaced.seq);
+        ensure(is_current, Reason::Conflict)?;
+        ensure(history.len() < limits::REVISIONS, Reason::LimitReached)?;
+        Ok(Effect::Revise(Revised {
+            at,
+            post,
+            cid,
+            size,
+        }))
+    }
+
+    /// Beside a newer profile, it only makes the group private, or shuts its door.
+    fn set_profile_again(&mut self, profile: &Profile, rank: Rank) -> Ruling<Effect, L> {
+        let old = self.core()?.profile.clone();
+        let narrowed = Profile {
+            public: old.public && profile.public,
+            open: old.open && profile.open,
+            ..old.clone()
+        };
+        let is_beside = self.trail(&Subject::Profile)?.place_of(rank) == Place::Beside;
+        let widens = profile.public && !old.public || profile.open && !old.open;
+        let (strictness, profile) = match is_beside {
+            true if narrowed != old => (Ordering::Greater, narrowed),
+            true if widens => (Ordering::Less, narrowed),
+            _ => (Equal, profile.clone()),
+        };
+        self.must_prevail(Subject::Profile, rank, strictness)?;
+        Ok(Effect::Profile { profile })
+    }
+
+    fn change_role_again(&mut self, id: EditId, spec: &RoleSpec, rank: Rank) -> Ruling<Effect, L> {
+        let role = self.needs_role(id)?;
+        let old = &self.core()?.roles[usize::from(role)].spec.permissions;
+        let adds = spec.permissions.iter().any(|it| !old.contains(it));
+        let drops = old.iter().any(|it| !spec.permissions.contains(it));
+        self.must_prevail(Subject::Version(id), rank, drops.cmp(&adds))?;
+        let spec = spec.clone();
+        Ok(Effect::Role {
+            role,
+            spec,
+            ends: Vec::new(),
+        })
+    }
+
+    /// One of the things that an edit may set, if it does and prevails.
+    fn field<T: Copy>(
+        &mut self,
+        subject: Subject,
+        rank: Rank,
+        value: Option<T>,
+        strictness: impl FnOnce(T) -> Ordering,
+    ) -> Ruling<Option<T>, L> {
+        let Some(value) = value else { return Ok(None) };
+        let prevails = self.prevails(subject, rank, strictness(value))?;
+        Ok(prevails.then_some(value))
+    }
+
+    fn needs_post(&mut self, id: EditId) -> Ruling<Names, L> {
+        Ok([Some(self.needs(id)?), None])
+    }
+
+    fn needs_channel(&mut self, id: EditId) -> Ruling<ChannelNo, L> {
+        self.needs(id)?;
+        Ok(self.core()?.channel(&id).ok_or(Reason::WrongTarget)?.0)
+    }
+
+    fn needs_role(&mut self, id: EditId) -> Ruling<RoleNo, L> {
+        self.needs(id)?;
+        Ok(self.core()?.role(&id).ok_or(Reason::WrongTarget)?.0)
+    }
+}

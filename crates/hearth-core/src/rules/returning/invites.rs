@@ -1,0 +1,64 @@
+//! Keeping a lost invite, or a lost use of one, from letting in more people than it did.
+
+use serde::Serialize;
+
+use super::trail::{Rank, Subject};
+use crate::rules::decide::{Case, Halt, Ruling, ensure};
+use crate::rules::{Ledger, Memo};
+use crate::{EditId, Effect, Reason, Standing};
+
+/// Names the uses of an invite that returning edits have shown, and that the core does not count.
+#[derive(Serialize)]
+struct Spent(EditId);
+
+impl Memo for Spent {
+    const KIND: &str = "spent";
+    type Value = u32;
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// A join is complete without its invite, whose maker may never return.
+    pub(super) fn join_again(&mut self, invite: Option<EditId>, rank: Rank) -> Ruling<Effect, L> {
+        let mut joined = self.stand_again(self.signer.did, Standing::Active, false, rank);
+        let Some(id) = invite else { return joined };
+        let is_held = self.core()?.invites.iter().any(|held| held.id == id);
+        match &mut joined {
+            Ok(Effect::Standing { invite, .. }) if is_held => *invite = Some(id),
+            _ => self.spend(id, 1)?,
+        }
+        joined
+    }
+
+    /// Takes uses from an invite, which need not be back yet.
+    pub(super) fn spend(&mut self, invite: EditId, uses: u32) -> Ruling<(), L> {
+        let spent = self.spent(invite)?.saturating_add(uses);
+        Spent(invite).put(self.ledger, &spent);
+        Ok(())
+    }
+
+    pub(super) fn spent(&mut self, invite: EditId) -> Ruling<u32, L> {
+        let spent = Spent(invite).get(self.ledger).map_err(Halt::Storage)?;
+        Ok(spent.unwrap_or(0))
+    }
+
+    /// Rejects a new join by an invite that is used up. Someone whose removal has returned needs a
+    /// newer invite too, since they could be keeping back the join that used theirs.
+    pub(super) fn check_invite(&mut self, effect: &Effect) -> Ruling<(), L> {
+        let &Effect::Standing {
+            did,
+            from,
+            invite: Some(id),
+            ..
+        } = effect
+        else {
+            return Ok(());
+        };
+        let spent = self.spent(id)?;
+        let mut invites = self.core()?.invites.iter();
+        let has_uses = invites.any(|held| held.id == id && held.uses > spent);
+        let predates = from == Some(Standing::Removed)
+            && self.trail(&Subject::Standing(did))?.returned_from_ms()
+                > Some(id.created_us() / 1000);
+        Ok(ensure(has_uses && !predates, Reason::InviteInvalid)?)
+    }
+}

@@ -1,0 +1,215 @@
+//! Which of the edits that set one thing prevails.
+//!
+//! Edits that were saved in one epoch have an order, and the last prevails. Edits of different
+//! epochs may each have been written in ignorance of the other: a banned member joins again before
+//! the ban is back. There the stricter prevails, and of two as strict, the newer.
+
+use std::cmp::Ordering;
+
+use serde::Serialize;
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+
+use crate::rules::decide::{Case, Halt, Ruling, ensure};
+use crate::rules::{Ledger, Memo};
+use crate::{Action, Did, Edit, EditId, Reason, Seq, text};
+
+/// Where an edit stood in the log that was lost.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize_tuple, Deserialize_tuple,
+)]
+pub(super) struct Rank {
+    pub(super) epoch: u32,
+    pub(super) seq: Seq,
+    pub(super) time_ms: u64,
+}
+
+/// Something that edits can set, and set back.
+#[derive(Clone, Debug, Serialize)]
+pub(super) enum Subject {
+    Profile,
+    Owner,
+    Approval,
+    JoinLimit,
+    Standing(Did),
+    Timeout(Did),
+    Name(Did),
+    Holding(EditId, Did),
+    /// A channel's name, or a role's definition.
+    Version(EditId),
+    ReadOnly(EditId),
+    Slow(EditId),
+    Hiding(EditId),
+    Pin(String, EditId),
+    Reaction(EditId, Did, String),
+    Clearing(EditId, String),
+}
+
+/// The edits that have set a [`Subject`].
+#[derive(Clone, Copy, Debug, Default, Serialize_tuple, Deserialize_tuple)]
+pub(super) struct Trail {
+    /// When the last of them entered this log.
+    placed_ms: u64,
+    /// The latest of those that were taken back.
+    returned: Option<Rank>,
+    /// Whether the one that prevails was decided by the usual rules.
+    anew: bool,
+}
+
+impl Memo for Subject {
+    const KIND: &str = "trail";
+    type Value = Trail;
+}
+
+/// How a returning edit stands to those that have set the same thing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    Before,
+    After,
+    /// Neither came after the other in any one log.
+    Beside,
+}
+
+impl Trail {
+    pub(super) fn place_of(&self, rank: Rank) -> Place {
+        let peer = self.returned.filter(|it| it.epoch == rank.epoch);
+        if peer.is_some_and(|peer| peer.seq > rank.seq) {
+            Place::Before
+        } else if self.placed_ms <= rank.time_ms || peer.is_some() && !self.anew {
+            // What was placed by then is in the part of the log that both epochs share.
+            Place::After
+        } else {
+            Place::Beside
+        }
+    }
+
+    /// When the edit that prevails was admitted in its own epoch, if it was taken back.
+    pub(super) fn returned_from_ms(&self) -> Option<u64> {
+        self.returned.filter(|_| !self.anew).map(|it| it.time_ms)
+    }
+}
+
+impl Subject {
+    pub(super) fn pin(list: &str, post: EditId) -> Self {
+        Self::Pin(text::key(list).into(), post)
+    }
+
+    /// What an edit sets. Reactions are too many to mark each, and nobody but their author contests one.
+    fn all_of(action: &Action, author: Did) -> [Option<Self>; 2] {
+        let only = match *action {
+            Action::SetDoor {
+                approval,
+                joins_per_minute,
+            } => {
+                let joins = joins_per_minute.map(|_| Self::JoinLimit);
+                return [approval.map(|_| Self::Approval), joins];
+            }
+            Action::LimitChannel {
+                channel,
+                read_only,
+                slow,
+            } => {
+                let slow = slow.map(|_| Self::Slow(channel));
+                return [read_only.map(|_| Self::ReadOnly(channel)), slow];
+            }
+            Action::SetProfile { .. } => Self::Profile,
+            Action::HandOver { .. } => Self::Owner,
+            Action::Join { .. } | Action::RequestJoin {} | Action::Leave {} => {
+                Self::Standing(author)
+            }
+            Action::Approve { member, .. }
+            | Action::Remove { member }
+            | Action::Ban { member, .. }
+            | Action::BanAndHide { member } => Self::Standing(member),
+            Action::Timeout { member, .. } => Self::Timeout(member),
+            Action::SetName { .. } => Self::Name(author),
+            Action::AssignRole { role, member, .. } => Self::Holding(role, member),
+            Action::RenameChannel { channel: id, .. } | Action::ChangeRole { role: id, .. } => {
+                Self::Version(id)
+            }
+            Action::Hide { post, .. } => Self::Hiding(post),
+            Action::ClearReaction { post, ref emoji } => {
+                Self::Clearing(post, text::key(emoji).into())
+            }
+            Action::Pin { ref list, post, .. }
+            | Action::MovePin { ref list, post, .. }
+            | Action::Unpin { ref list, post } => Self::pin(list, post),
+            _ => return [None, None],
+        };
+        [Some(only), None]
+    }
+}
+
+impl<L: Ledger> Case<'_, L> {
+    pub(super) fn trail(&mut self, subject: &Subject) -> Ruling<Trail, L> {
+        let trail = subject.get(self.ledger).map_err(Halt::Storage)?;
+        Ok(trail.unwrap_or_default())
+    }
+
+    /// Whether a returning edit prevails, which is then marked. So call this once nothing can make
+    /// it wait. `strictness` compares what it would set with what is so now.
+    pub(super) fn prevails(
+        &mut self,
+        subject: Subject,
+        rank: Rank,
+        strictness: Ordering,
+    ) -> Ruling<bool, L> {
+        let old = self.trail(&subject)?;
+        let prevails = match old.place_of(rank) {
+            Place::Before => return Ok(false),
+            Place::After => true,
+            Place::Beside => {
+                let is_newer = !old.anew && old.returned < Some(rank);
+                strictness.is_gt() || strictness.is_eq() && is_newer
+            }
+        };
+        let new = Trail {
+            placed_ms: self.returned_ms.unwrap_or(self.now_ms),
+            returned: old.returned.max(Some(rank)),
+            anew: old.anew && !prevails,
+        };
+        subject.put(self.ledger, &new);
+        Ok(prevails)
+    }
+
+    /// The same, for an edit that is void unless it prevails.
+    pub(super) fn must_prevail(
+        &mut self,
+        subject: Subject,
+        rank: Rank,
+        strictness: Ordering,
+    ) -> Ruling<(), L> {
+        let prevails = self.prevails(subject, rank, strictness)?;
+        Ok(ensure(prevails, Reason::Conflict)?)
+    }
+
+    /// Marks what an edit sets that the usual rules will save.
+    ///
+    /// Any member can keep a signed run and send it without its attestation. So an edit may not lift
+    /// what a returned one imposed, if it was written before that.
+    pub(super) fn mark_anew(&mut self, edit: &Edit) -> Ruling<(), L> {
+        let may_lift = matches!(
+            edit.action,
+            Action::Join { .. }
+                | Action::Approve { on: true, .. }
+                | Action::Ban { on: false, .. }
+                | Action::Hide { on: false, .. }
+                | Action::AssignRole { on: true, .. }
+                | Action::Timeout { .. }
+        );
+        for subject in Subject::all_of(&edit.action, self.signer.did)
+            .iter()
+            .flatten()
+        {
+            let old = self.trail(subject)?;
+            let is_old = old.returned_from_ms() > Some(edit.created_us / 1000);
+            ensure(!(may_lift && is_old), Reason::Conflict)?;
+            let new = Trail {
+                placed_ms: self.now_ms,
+                anew: true,
+                ..old
+            };
+            subject.put(self.ledger, &new);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Admission's part in surviving a loss: the proof that goes out with verdicts, and the grounds on
+//! which an edit comes back.
+
+use hearth_core::format::admitted::Trust;
+use hearth_core::wire::Outcome;
+use hearth_core::wire::call::Proof;
+use hearth_core::{Answer, Attested, EditId, OpenRun, Verdict};
+
+use super::ticket::{Ticket, busy};
+use crate::node::Node;
+use crate::node::proposal::Addition;
+use crate::read::attest;
+
+/// A run whose sender wants proof of its verdicts.
+pub(super) struct ToAttest {
+    epoch: u32,
+    /// Each edit, and whether it pins a body.
+    edits: Vec<(EditId, bool)>,
+}
+
+/// Readies a genuine run for the log, or gives its outcome.
+///
+/// A sender who has yet to learn of a new epoch is put off: they would send lost edits without their
+/// grounds, and bodies that they ought to withhold.
+pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
+    if ticket.epoch.is_some_and(|known| known != node.epoch()) {
+        return Err(busy());
+    }
+    let Some(grounds) = ticket.submission.grounds.take() else {
+        let edits = open.edits.iter();
+        let edits = edits.map(|(id, edit)| (*id, edit.action.content().is_some()));
+        ticket.to_attest = ticket.epoch.map(|epoch| ToAttest {
+            epoch,
+            edits: edits.collect(),
+        });
+        return Ok(());
+    };
+    let catalog = node.catalog();
+    let trust = Trust {
+        host: node.host(),
+        epoch: catalog.epoch() as u32,
+        least_serial: catalog.least_serial(),
+    };
+    let wrapped = grounds.apply(&ticket.submission.run, open, trust);
+    let wrapped = wrapped.map_err(|invalid| Outcome::Refused(invalid.into()))?;
+    ticket.submission.run = wrapped.ok_or_else(busy)?;
+    Ok(())
+}
+
+/// The proof of a run's verdicts. An edit that an earlier copy saved is left out, since its time is
+/// not at hand.
+pub(super) fn prove(
+    node: &Node,
+    ticket: &Ticket,
+    outcome: &Outcome,
+    added: &[Addition],
+) -> Option<Box<Proof>> {
+    let (Some(ToAttest { epoch, edits }), Outcome::Answers(answers)) = (&ticket.to_attest, outcome)
+    else {
+        return None;
+    };
+    let addition = added.iter().find(|it| it.group == ticket.group);
+    let (mut attested, mut readers) = (Vec::new(), None);
+    for (&(id, pins_body), answer) in edits.iter().zip(answers) {
+        let (verdict, time_ms) = match (*answer, addition) {
+            (Answer::Rejected(rejection), _) => (Verdict::Rejected(rejection), 0),
+            (Answer::Saved(seq), Some(addition)) if seq >= addition.first => {
+                readers = readers.or(pins_body.then_some(&addition.readers));
+                (Verdict::Saved(seq), addition.time_ms)
+            }
+            _ => continue,
+        };
+        attested.push(Attested {
+            id,
+            verdict,
+            time_ms,
+        });
+    }
+    // The epoch may have changed while the run waited for a leader.
+    let is_sound = !attested.is_empty() && *epoch == node.epoch();
+    is_sound.then(|| {
+        Box::new(Proof {
+            attestations: attest::sign(ticket.group, *epoch, &attested, &node.signing_key()),
+            readers: readers.cloned(),
+        })
+    })
+}

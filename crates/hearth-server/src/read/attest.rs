@@ -1,0 +1,149 @@
+//! Attesting verdicts, and telling an author who can read what they saved.
+
+use hearth_core::format::admitted;
+use hearth_core::rules::{Closing, ClosingAt, LastClosing};
+use hearth_core::wire::Problem;
+use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
+use hearth_core::{
+    Attestation, Attested, Blob, FORMAT_VERSION, GroupId, Invalid, Run, Seq, Signed, SigningKey,
+    Verdict,
+};
+use hearth_replica::machine::GroupReader;
+use hearth_store::Error;
+
+use super::answer::Answerer;
+use super::replica::unreadable;
+use super::{Asker, access};
+
+/// The most closings in one reply.
+const CLOSINGS: usize = 256;
+
+/// Signs for the verdicts on one author's edits.
+pub(crate) fn sign(
+    group: GroupId,
+    epoch: u32,
+    edits: &[Attested],
+    key: &SigningKey,
+) -> Vec<Signed<Attestation>> {
+    let attestation = |edits: &[Attested]| Attestation {
+        v: FORMAT_VERSION,
+        group,
+        epoch,
+        edits: edits.to_vec(),
+    };
+    let each = edits.chunks(Attestation::EDITS);
+    each.map(|it| Signed::new(&attestation(it), key)).collect()
+}
+
+/// Who can read a group now, with up to `limit` of its closings after the entry `after`.
+pub(crate) fn readers(group: &GroupReader, after: Seq, limit: usize) -> Result<Readers, Error> {
+    let (seq, public) = group.is_public()?;
+    let last = match public {
+        true => None,
+        false => group.memo(&LastClosing)?,
+    };
+    let (closings, before) = closings(group, last, after, limit)?;
+    Ok(Readers {
+        seq,
+        public,
+        closings,
+        before,
+    })
+}
+
+/// Up to `limit` closings after `after`, back from the one at `next`, and the one before those.
+fn closings(
+    group: &GroupReader,
+    mut next: Option<Seq>,
+    after: Seq,
+    limit: usize,
+) -> Result<(Vec<Closing>, Seq), Error> {
+    let mut closings = Vec::new();
+    while let Some(seq) = next.take_if(|seq| *seq > after && closings.len() < limit)
+        && let Some((id, before)) = group.memo(&ClosingAt(seq))?
+    {
+        closings.push(Closing { id, seq });
+        next = before;
+    }
+    closings.reverse();
+    Ok((closings, next.unwrap_or(0)))
+}
+
+/// Unwraps the runs of the edits that were taken back, and returns their precedents.
+pub(super) fn take_precedents(evidence: &mut [Blob]) -> Result<Vec<EditPrecedent>, Invalid> {
+    let mut precedents = Vec::new();
+    for bytes in evidence {
+        if let Some((run, precedent)) = admitted::unwrap(bytes)? {
+            let id = Run::open(&run)?.edits[0].0;
+            precedents.extend(precedent.map(|precedent| EditPrecedent { id, precedent }));
+            *bytes = run;
+        }
+    }
+    Ok(precedents)
+}
+
+impl Answerer<'_> {
+    /// An edit's id is known only to those who have seen the edit, so its verdict needs no right to
+    /// read. Someone who names none, and was never a member, is told that there is no such group.
+    pub(super) fn attestations(&self, get: &GetAttestations) -> Result<Attestations, Problem> {
+        let Asker::Member(pass) = self.asker else {
+            return Err(access::unknown_group(self.stale));
+        };
+        let (_, decided) = self.group.decided(&get.ids).map_err(unreadable)?;
+        let verdicts = get.ids.iter().zip(decided).filter_map(|(&id, decided)| {
+            let verdict = decided?.verdict();
+            Some(EditVerdict { id, verdict })
+        });
+        let verdicts: Vec<_> = verdicts.collect();
+        let readers = match access::check_author(self.group, self.asker, self.stale) {
+            Ok((_, end)) => Some(self.readers_until(end, get.closings_after)?),
+            Err(problem) if verdicts.is_empty() => return Err(problem),
+            Err(_) => None,
+        };
+
+        let (mut seqs, mut attested) = (Vec::new(), Vec::new());
+        for &EditVerdict { id, verdict } in &verdicts {
+            match verdict {
+                Verdict::Saved(seq) => seqs.push(seq),
+                Verdict::Rejected(_) => attested.push(Attested {
+                    id,
+                    verdict,
+                    time_ms: 0,
+                }),
+            }
+        }
+        seqs.sort_unstable();
+        // A void entry's number says nothing of where its edit belongs among the others.
+        let entries = self.group.entries(&seqs).map_err(unreadable)?.into_iter();
+        let own = entries.filter(|entry| entry.author == pass.author && !entry.is_void());
+        attested.extend(own.map(|entry| Attested {
+            id: entry.id,
+            verdict: Verdict::Saved(entry.seq),
+            time_ms: entry.time_ms,
+        }));
+        Ok(Attestations {
+            stale: self.stale,
+            epoch: self.epoch,
+            verdicts,
+            attestations: sign(self.id, self.epoch, &attested, self.host),
+            readers,
+        })
+    }
+
+    /// Someone who has gone from a private group learns nothing past `end`, the entry that closed it
+    /// to them.
+    fn readers_until(&self, end: Seq, after: Seq) -> Result<Readers, Problem> {
+        let now = readers(self.group, after, CLOSINGS).map_err(unreadable)?;
+        if access::check(self.group, self.asker, self.stale).is_ok() {
+            return Ok(now);
+        }
+        let (closings, before) =
+            closings(self.group, Some(end), after, CLOSINGS).map_err(unreadable)?;
+        Ok(Readers {
+            seq: end,
+            public: false,
+            closings,
+            before,
+        })
+    }
+}
