@@ -13,7 +13,7 @@ use crate::link::Link;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
-use crate::store::{Database, edits, groups, parcels, records, sweeps};
+use crate::store::{Database, edits, groups, parcels, records, returning, sweeps};
 use crate::web::Site;
 
 /// A personal server.
@@ -73,6 +73,9 @@ impl Home {
                 View::restore(&saved).inspect_err(damaged).ok()
             });
             link.follow(group, view);
+        }
+        for (group, author) in db.read(returning::due).await? {
+            link.resume_return(group, author);
         }
         let pending = db.read(|db| {
             let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));

@@ -12,6 +12,7 @@ pub mod cli;
 pub mod cluster;
 mod config;
 mod credentials;
+mod epoch;
 mod feed;
 mod files;
 mod format;

@@ -17,6 +17,7 @@ use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::cluster::{Guide, Steward};
+use crate::epoch::Epoch;
 use crate::feed::SendThreads;
 use crate::loss::Lookout;
 use crate::metrics::Tally;
@@ -50,6 +51,7 @@ struct Host {
     bodies: Arc<Bodies>,
     reads: Arc<Reads>,
     lookout: Lookout,
+    epoch: Epoch,
 }
 
 impl Service for Host {
@@ -65,6 +67,7 @@ impl Service for Host {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
         let holders = &self.bodies.holders;
         vec![
+            self.epoch.part(),
             Box::new(Guide::new(self.node.clone())),
             Box::new(self.admission.submitter()),
             Box::new(Session::new(caller.clone())),
@@ -110,7 +113,7 @@ impl Running {
         let send_threads = SendThreads::start()?;
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
-        let lookout = Lookout::start(&node);
+        let (lookout, epoch) = (Lookout::start(&node), Epoch::of(&node));
         crate::signing::start(&node);
         crate::orders::start(&node);
         let backup_lag = crate::backup::serve(&node);
@@ -157,6 +160,7 @@ impl Running {
             bodies,
             reads,
             lookout,
+            epoch,
         });
         runtime.spawn(admin_listener.serve(admin));
         let served = host.clone();

@@ -137,10 +137,11 @@ impl<S: Site> Access<'_, S> {
                          run,
                          body,
                          uncached,
+                         withheld,
                          ..
                      }| Item {
             run,
-            body: body.filter(|_| !uncached),
+            body: body.filter(|_| !uncached && !withheld),
             ..Item::default()
         };
         let own = batch.items.into_iter().map(plain);

@@ -2,7 +2,8 @@
 
 use foldhash::HashSet;
 use hearth_core::{
-    Action, Blob, Claim, Content, Did, EditId, GroupId, Invalid, PostUri, Record, Run, Verdict,
+    Action, Attestation, Blob, Claim, Content, Did, EditId, GroupId, Invalid, PostUri, Record, Run,
+    Signed, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,12 +33,22 @@ pub struct Item {
     /// Why the host would not take it, if it has no verdict.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
+    /// The host's proofs of its verdict, unless an earlier item of the batch has brought them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attestations: Vec<Signed<Attestation>>,
+    /// Whether its body is for a private group.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
+    /// Whether its body is withheld from the group, since the host lost who may read it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withheld: bool,
 }
 
 impl Item {
-    /// The bytes of its run, its body and its parts.
+    /// The bytes of its run, its body, its parts and its attestations.
     pub fn bytes(&self) -> usize {
         let bodies = self.body.iter().chain(&self.parts);
+        let bodies = bodies.chain(self.attestations.iter().map(|it| &it.bytes));
         self.run.len() + bodies.map(|body| body.len()).sum::<usize>()
     }
 }

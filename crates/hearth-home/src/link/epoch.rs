@@ -2,11 +2,12 @@
 //!
 //! A new epoch is the operator's word that saved edits may be gone, and their numbers given again.
 //! Whole groups and memberships may be among them, so no view can tell what is missing. Instead,
-//! every saved edit is sent again: one that survived gets its old verdict, and one that did not is
-//! decided anew. The outbox sends retractions first, and a retracted post has no record to send.
+//! all sending stops, every verdict is in doubt, and each member's edits are
+//! [brought back](super::returning).
 
 use hearth_core::{Did, EditId, GroupId, Verdict};
 
+use super::returning::Returns;
 use super::{Link, Note};
 
 impl Link {
@@ -28,7 +29,10 @@ impl Link {
         id: EditId,
         verdict: Verdict,
     ) {
-        if epoch >= self.host.epoch {
+        // A carrier's copy may have been rejected, which the edit's attestation will overrule.
+        let is_doubtful =
+            matches!(verdict, Verdict::Rejected(_)) && self.returns.has((group, author));
+        if epoch >= self.host.epoch && !is_doubtful {
             self.answered(group, author, id, verdict.into());
         }
     }
@@ -38,14 +42,19 @@ impl Link {
         if epoch <= self.host.epoch {
             return;
         }
-        if std::mem::replace(&mut self.host.epoch, epoch).is_some() {
+        self.client().set_epoch(epoch);
+        if let Some(old) = std::mem::replace(&mut self.host.epoch, epoch) {
             tracing::warn!("the host has started a new epoch; saved edits are sent again");
             let seats = self
                 .groups
                 .values_mut()
                 .flat_map(|it| it.seats.values_mut());
             seats.for_each(|seat| seat.since = 0);
-            self.notes.push(Note::NewEpoch);
+            self.client().cancel_all();
+            self.cargo.start_epoch();
+            (self.errands, self.retries, self.moves, self.waits) = Default::default();
+            self.returns = Returns::reopening();
+            self.notes.push(Note::NewEpoch(old, epoch));
         }
         self.notes.push(Note::Host(self.host.clone()));
     }

@@ -87,7 +87,10 @@ impl Home {
         author: Did,
         mut ids: Vec<EditId>,
     ) -> Result<(), Error> {
-        let device = self.link.lock().devices[&author].clone();
+        let (device, epoch) = {
+            let link = self.link.lock();
+            (link.devices[&author].clone(), link.host.epoch)
+        };
         let question = GetVerdicts {
             group,
             ids: ids.clone(),
@@ -110,12 +113,16 @@ impl Home {
                 .collect::<Result<Vec<_>, _>>()
         });
         let (rest, mut link) = (rest.await?, self.link.lock());
+        // A new epoch has every unanswered edit sent anew.
+        if epoch.is_some() && link.host.epoch != epoch {
+            return Ok(());
+        }
         for verdict in found {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
         for (record, stored) in rest.into_iter().filter(|(_, it)| !it.is_refused()) {
             link.errands.unanswered.insert(stored.id());
-            link.carry(&stored, record, true)?;
+            link.carry(&stored, record, true, None)?;
         }
         self.unsaved.notify_one();
         Ok(())

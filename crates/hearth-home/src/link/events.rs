@@ -92,6 +92,9 @@ impl Home {
         }
         link.cargo.drive(link.connection.client());
         if link.client().serial() > link.host.serial {
+            // An attestation by a key that has been replaced will count for nothing.
+            link.notes
+                .extend((link.host.serial > 0).then_some(Note::NewKey));
             link.host.serial = link.client().serial();
             link.notes.push(Note::Host(link.host.clone()));
         }
@@ -111,6 +114,8 @@ impl Home {
         }: Want,
     ) {
         refs.truncate(limits::CALL_ITEMS);
+        // Until the disk has heard of a new epoch, it cannot tell which bodies are withheld.
+        refs.retain(|_| !self.link.lock().returns.reopening);
         let wanted = refs.clone();
         let found = self.db.read(move |db| records::get_all(db, group, &wanted));
         let found = found.await.inspect_err(|error| tracing::error!("{error}"));
@@ -154,7 +159,7 @@ impl Link {
                     return Some(Chore::CheckStandings(group, Some(author)));
                 }
             }
-            Event::Attested { .. } => {}
+            Event::Attested { group, proof } => self.proved(group, *proof),
             Event::Refused {
                 group,
                 author,
@@ -180,6 +185,8 @@ impl Link {
                 self.files.forget(group);
                 let epoch = self.client().view(group)?.epoch();
                 self.learn_epoch(epoch);
+                self.note_readers(group, None);
+                self.returns.stir(group, None);
                 self.followed(group)?.reset(seq);
                 self.doubt_all_records(group);
                 self.warm(group);
@@ -240,10 +247,12 @@ impl Link {
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),
             Answer::Retry(retry) => {
                 self.retries.insert(id, retry);
+                self.note_wait(id, retry);
                 return;
             }
         };
         self.retries.remove(&id);
+        self.waits.0.remove(&id);
         self.stirred.insert(author);
         if let Verdict::Saved(seq) = verdict {
             self.doubt_records(group, author, seq);
@@ -271,8 +280,14 @@ impl Link {
     fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) -> Option<Chore> {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
         let (epoch, mut door_moved) = (epoch.unwrap_or_default(), false);
+        self.note_readers(group, Some(&entries));
+        self.returns.stir(group, Some(&entries));
         for Applied { entry, .. } in &entries {
             let (author, seq) = (entry.author, entry.seq);
+            // After a loss, a carrier's copy may be saved though the edit was once rejected.
+            if epoch > 1 && Some(epoch) == self.host.epoch && self.is_home_of(&author) {
+                self.notes.push(Note::Overruled(entry.id, seq));
+            }
             self.files.observe(group, entry);
             match entry.effect {
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {

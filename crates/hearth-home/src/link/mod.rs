@@ -4,6 +4,7 @@
 //! takes its events (`events`), and another writes what must last to disk (`saving`). Requests lock
 //! the link for a moment, and wait on [`Home::until`] for what they asked of it.
 
+mod attesting;
 mod door;
 mod epoch;
 mod erasing;
@@ -12,7 +13,9 @@ mod events;
 mod files;
 mod following;
 mod news;
+mod returning;
 mod saving;
+mod stranded;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -21,7 +24,9 @@ use hearth_client::peer::{Cargo, Quota};
 use hearth_client::{Client, Config, Connection, Network, Queued};
 use hearth_core::wire::call::{Body, Method};
 use hearth_core::wire::{AttachedBody, Problem, ProblemCode, Reply, Submission};
-use hearth_core::{Action, Device, Did, EditId, GroupId, PublicKey, Retry, Standing};
+use hearth_core::{
+    Action, Class, Device, Did, EditId, Grounds, GroupId, PublicKey, Retry, Standing,
+};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -29,7 +34,9 @@ use self::erasing::Sweeps;
 use self::errands::Errands;
 pub(crate) use self::following::{Followed, Seat, VIEW_BODY_BYTES};
 pub(crate) use self::news::News;
+use self::returning::Returns;
 pub(crate) use self::saving::Note;
+use self::stranded::Waits;
 use crate::Error;
 use crate::home::{Home, now_us};
 use crate::store::edits::Stored;
@@ -59,6 +66,8 @@ pub(crate) struct Link {
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
     errands: Errands,
+    returns: Returns,
+    waits: Waits,
     pub(crate) sweeps: Sweeps,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
@@ -75,6 +84,7 @@ impl Link {
             ..Config::default()
         };
         let mut connection = Connection::new(network, config);
+        connection.client().set_epoch(host.epoch);
         let mut why = "no server is known; start this one with --server ADDRESS";
         if !host.servers.is_empty() {
             connection.client().connect();
@@ -92,6 +102,8 @@ impl Link {
             calls: HashMap::new(),
             notes: Vec::new(),
             errands: Errands::default(),
+            returns: Returns::default(),
+            waits: Waits::default(),
             sweeps: Sweeps::default(),
             files: Default::default(),
             cargo: Cargo::new(quota),
@@ -186,6 +198,26 @@ impl Link {
         record: Option<Body>,
         backlog: bool,
     ) -> Result<(), Error> {
+        // A retraction that a member is waiting on must not be held behind edits that return.
+        let is_urgent = !backlog && stored.edit.action.class() == Class::Withdrawal;
+        if !is_urgent
+            && self
+                .returns
+                .hold((stored.group, stored.author), stored.id())
+        {
+            self.keep_seat(stored.group, stored.author);
+            return Ok(());
+        }
+        self.send_now(stored, record, backlog)
+    }
+
+    fn send_now(
+        &mut self,
+        stored: &Stored,
+        record: Option<Body>,
+        backlog: bool,
+    ) -> Result<(), Error> {
+        let record = record.filter(|_| !stored.withheld);
         self.stirred.insert(stored.author);
         self.cargo.discard(stored.group, stored.id());
         if let Some(uri) = stored.retracts() {
@@ -208,24 +240,29 @@ impl Link {
             }
             // A revocation must not wait behind what the revoked key signed.
             None if matches!(stored.edit.action, Action::RevokeKey { .. }) => {
-                self.carry(stored, record, backlog)?
+                self.carry(stored, record, backlog, None)?
             }
             None => self.errands.add(stored),
         }
-        match stored.edit.action {
-            Action::Found { .. } | Action::Join { .. } => {
-                self.moves.insert(stored.id(), Standing::Active)
-            }
-            Action::RequestJoin {} => self.moves.insert(stored.id(), Standing::Requested),
-            Action::Leave {} => self.moves.insert(stored.id(), Standing::Left),
-            _ => None,
-        };
+        self.note_move(stored);
         self.keep_seat(stored.group, stored.author);
         Ok(())
     }
 
-    /// Sends an edit that another key signed, as it is.
-    fn carry(&mut self, stored: &Stored, record: Option<Body>, backlog: bool) -> Result<(), Error> {
+    fn note_move(&mut self, stored: &Stored) {
+        self.moves
+            .extend(stored.moves_to().map(|to| (stored.id(), to)));
+    }
+
+    /// Sends an edit in the run that is stored: one that another key signed, or that has `grounds`.
+    fn carry(
+        &mut self,
+        stored: &Stored,
+        record: Option<Body>,
+        backlog: bool,
+        grounds: Option<Grounds>,
+    ) -> Result<(), Error> {
+        let record = record.filter(|_| !stored.withheld);
         let attach = |Body {
                           bytes, uncached, ..
                       }| AttachedBody {
@@ -239,7 +276,7 @@ impl Link {
             run,
             bodies,
             backlog,
-            grounds: None,
+            grounds: grounds.map(Box::new),
         })?;
         Ok(())
     }
@@ -254,6 +291,7 @@ impl Link {
         self.client().cancel(group, author, id);
         self.errands.unanswered.remove(&id);
         self.retries.remove(&id);
+        self.waits.0.remove(&id);
         self.moves.remove(&id);
     }
 }

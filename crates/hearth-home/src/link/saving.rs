@@ -13,8 +13,11 @@ use std::time::Duration;
 
 use hearth_client::peer::Parcel;
 use hearth_core::page::Channel;
-use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, EditId, GroupId, Place, PostUri, PublicKey, Reason, Verdict};
+use hearth_core::wire::call::Readers;
+use hearth_core::{
+    Action, Attestation, Did, EditId, GroupId, Place, PostUri, PublicKey, Reason, Seq, Signed,
+    Verdict,
+};
 use rusqlite::Connection;
 
 use super::Link;
@@ -23,9 +26,10 @@ use crate::api::KnownDevice;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
+use crate::store::readers::{self, Source};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
-use crate::store::{journal, members, parcels, peers, records};
+use crate::store::{attestations, journal, members, parcels, peers, records, returning};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -34,9 +38,22 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) enum Note {
     Host(Host),
-    /// The host may have lost saved edits.
-    NewEpoch,
+    /// The first epoch has ended and the second begun, so the host may have lost saved edits.
+    NewEpoch(u32, Option<u32>),
+    /// The host signs with a new key.
+    NewKey,
     Settled(EditId, Fate),
+    /// An entry shows that an edit is saved, in case it stands as rejected here.
+    Overruled(EditId, Seq),
+    Attested(Signed<Attestation>),
+    /// The host has been asked to attest these edits to a group.
+    Checked(GroupId, Vec<EditId>),
+    /// Who could read a group in an epoch.
+    Readers((GroupId, u32), Readers, Source),
+    /// An edit has waited in vain for a lost one.
+    Stranded(EditId),
+    /// A rejection cannot be taken back to the host.
+    Returned(EditId),
     Membership(Membership),
     /// Where the host admitted a member to a group, or that this has ended.
     Admission(GroupId, Did, Option<Place>),
@@ -71,7 +88,9 @@ struct Batch {
 /// What the link must do once a batch is on disk.
 enum Sending {
     Stop(Stored),
-    Again(Stored, Option<Body>),
+    Hold(Stored),
+    /// All that this epoch put in doubt is on disk, and these members have some of it.
+    Reopened(Option<u32>, Vec<(GroupId, Did)>),
     Erase(GroupId, PostUri),
     Forget(GroupId, Did),
 }
@@ -131,7 +150,13 @@ impl Home {
                 Sending::Erase(group, uri) => link.erase(group, uri),
                 Sending::Forget(group, member) => link.drop_seat(group, member),
                 Sending::Stop(stored) => link.cancel(stored.group, &stored.author, stored.id()),
-                Sending::Again(stored, record) => link.send(&stored, record, true)?,
+                Sending::Reopened(epoch, pairs) => {
+                    link.returns.reopening &= link.host.epoch != epoch;
+                    pairs
+                        .into_iter()
+                        .for_each(|(group, author)| link.resume_return(group, author));
+                }
+                Sending::Hold(stored) => link.send(&stored, None, true)?,
             }
         }
         self.settled.notify_waiters();
@@ -203,13 +228,21 @@ impl Batch {
         for note in &self.notes {
             match note {
                 Note::Host(host) => settings::set_host(db, host)?,
-                Note::NewEpoch => {
-                    groups::unnumber_memberships(db)?;
-                    for stored in edits::reopen_saved(db)? {
-                        let record = stored.record(db)?;
-                        sending.push(Sending::Again(stored, record));
+                &Note::NewEpoch(old, new) => sending.extend(reopen(db, old, new)?),
+                Note::NewKey => attestations::renew(db)?,
+                &Note::Overruled(id, seq) => {
+                    if !returning::holds(db, id)? {
+                        edits::settle(db, id, &Fate::Decided(Verdict::Saved(seq)))?;
                     }
                 }
+                Note::Attested(signed) => attestations::put(db, signed)?,
+                Note::Checked(group, ids) => {
+                    attestations::check(db, ids)?;
+                    readers::give_up(db, *group)?;
+                }
+                Note::Readers(of, found, source) => readers::learn(db, *of, found, *source)?,
+                Note::Stranded(id) => returning::strand(db, *id)?,
+                Note::Returned(id) => returning::remove(db, *id)?,
                 Note::Settled(id, fate) => sending.extend(settle(db, *id, fate)?),
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Admission(group, member, place) => {
@@ -253,6 +286,19 @@ impl Batch {
     }
 }
 
+/// Puts every verdict in doubt, and says what is to be sent.
+fn reopen(db: &Connection, old: u32, new: Option<u32>) -> Result<Vec<Sending>, Error> {
+    groups::unnumber_memberships(db)?;
+    readers::withhold_all(db, old)?;
+    returning::reopen_all(db)?;
+    attestations::renew(db)?;
+    // They are held until those that return have gone ahead, and their records are read then.
+    let unanswered = edits::unanswered(db)?.into_iter();
+    let mut sending: Vec<_> = unanswered.map(Sending::Hold).collect();
+    sending.push(Sending::Reopened(new, returning::due(db)?));
+    Ok(sending)
+}
+
 /// Erases a post's records, and says what is left to erase from memory.
 fn retract(db: &Connection, group: GroupId, uri: PostUri) -> Result<Sending, Error> {
     records::retract(db, group, &uri)?;
@@ -288,6 +334,7 @@ fn keep_if_disowned(db: &Connection, parcel: &Parcel) -> Result<(), Error> {
 /// Two rejections are also news: that the post was retracted, or the key revoked, elsewhere.
 fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<Option<Sending>, Error> {
     edits::settle(db, id, fate)?;
+    returning::remove(db, id)?;
     if let Fate::Decided(Verdict::Rejected(rejection)) = fate
         && let Some(stored) = edits::get(db, id)?
     {

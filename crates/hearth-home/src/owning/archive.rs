@@ -20,9 +20,12 @@ use crate::members::Member;
 use crate::peers::whole_item;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
+use crate::store::{attestations, readers, returning};
 use crate::store::{members, records, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
+use hearth_core::{Attestation, Signed};
+use std::collections::HashSet;
 
 /// A page of an export ends with the edit that takes it past this size.
 const PAGE_BYTES: usize = 2 << 20;
@@ -126,6 +129,8 @@ fn exported(item: peer::Item) -> Item {
         uncached: item.uncached,
         body: item.body,
         parts: item.parts,
+        private: item.private,
+        withheld: item.withheld,
     }
 }
 
@@ -137,7 +142,11 @@ pub(crate) struct Checked {
     pub(crate) devices: Vec<KnownDevice>,
     pub(crate) tombstones: Vec<(GroupId, PostUri)>,
     pub(crate) memberships: Vec<Membership>,
-    pub(crate) edits: Vec<Prepared>,
+    /// Each with whether its body is for a private group.
+    pub(crate) edits: Vec<(Prepared, bool)>,
+    pub(crate) attestations: Vec<Signed<Attestation>>,
+    /// The groups in which some of those edits have to be brought back after a loss.
+    pub(crate) returning: HashSet<(GroupId, Did)>,
 }
 
 impl Checked {
@@ -187,6 +196,8 @@ impl Checked {
                     body,
                     parts,
                     uncached,
+                    private,
+                    withheld,
                     ..
                 } => {
                     let erased = false;
@@ -198,6 +209,9 @@ impl Checked {
                         erased,
                         verdict,
                         refusal,
+                        attestations: Vec::new(),
+                        private,
+                        withheld,
                     });
                 }
             }
@@ -206,9 +220,19 @@ impl Checked {
             if edit.author != member {
                 return Err(Invalid::Mismatch("an edit's author").into());
             }
-            checked.edits.push(Prepared::of(edit.item)?);
+            checked.add(edit.item)?;
         }
         Ok(checked)
+    }
+
+    /// Adds an edit whose signatures and record have been checked.
+    pub(crate) fn add(&mut self, mut item: peer::Item) -> Result<(), Invalid> {
+        self.attestations.append(&mut item.attestations);
+        let (private, withheld) = (item.private, item.withheld);
+        let mut edit = Prepared::of(item)?;
+        edit.stored.withheld = withheld;
+        self.edits.push((edit, private));
+        Ok(())
     }
 
     /// Returns the rest, and the edits that are new, each with its record unless that is retracted.
@@ -227,12 +251,31 @@ impl Checked {
             .iter()
             .try_for_each(|membership| groups::put_membership(db, membership))?;
         // What took effect before the host lost data may be gone.
-        let (is_outdated, mut added) = (self.epoch < settings::host(db)?.epoch, Vec::new());
-        for mut edit in self.edits.drain(..) {
+        let epoch = settings::host(db)?.epoch;
+        let (is_outdated, mut added) = (self.epoch < epoch, Vec::new());
+        self.attestations
+            .iter()
+            .try_for_each(|it| attestations::put(db, it))?;
+        for (mut edit, is_private) in self.edits.drain(..) {
+            let (id, seq) = (edit.stored.id(), edit.stored.seq());
+            let is_returning = match edit.stored.fate {
+                Fate::Decided(_) => is_outdated,
+                _ => !attestations::before(db, id, epoch)?.is_empty(),
+            };
             if is_outdated && edit.stored.took_effect() {
                 edit.stored.fate = Fate::Pending;
             }
             if edit.store(db)? {
+                let stored = &mut edit.stored;
+                if stored.withheld || is_private && seq.is_some() {
+                    let seq = seq.filter(|_| !stored.withheld);
+                    stored.withheld |= is_outdated;
+                    readers::withhold(db, stored, seq, stored.withheld)?;
+                }
+                if is_returning {
+                    returning::add(db, id)?;
+                    self.returning.insert((stored.group, stored.author));
+                }
                 let sent = edit.stored.fate == Fate::Pending;
                 edit.record = sent.then(|| edit.stored.record(db)).transpose()?.flatten();
                 added.push(edit);
@@ -248,6 +291,9 @@ impl Checked {
         }
         for &(group, uri) in &self.tombstones {
             link.erase(group, uri);
+        }
+        for &(group, author) in &self.returning {
+            link.resume_return(group, author);
         }
         let mut imported = Imported::default();
         for edit in added {

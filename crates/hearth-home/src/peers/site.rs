@@ -1,5 +1,6 @@
 //! This server, as one member's session with a peer sees it.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -15,8 +16,7 @@ use crate::home::Home;
 use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Stored};
-use crate::store::{members, records, settings, stamps};
-use crate::writes::Prepared;
+use crate::store::{attestations, members, readers, records, settings, stamps};
 
 /// A member, at home.
 pub(super) struct Resident {
@@ -59,6 +59,7 @@ impl Site for Resident {
         let did = self.member.did;
         let batch = self.home.db.read(move |db| {
             let (epoch, mut bytes) = (settings::host(db)?.epoch, 0);
+            let mut given = HashSet::new();
             let mut batch = Batch {
                 epoch,
                 ..Batch::default()
@@ -69,7 +70,10 @@ impl Site for Resident {
                 }
                 batch.answered += 1;
                 if let Some(stored) = edits::get(db, id)?.filter(|stored| stored.author == did) {
-                    let item = whole_item(db, stored, bare)?;
+                    let mut item = whole_item(db, stored, bare)?;
+                    let attested = attestations::of(db, id)?.into_iter();
+                    let new = attested.filter(|(number, _)| given.insert(*number));
+                    item.attestations = new.map(|(_, signed)| signed).collect();
                     bytes += item.bytes();
                     batch.items.push(item);
                 }
@@ -145,7 +149,7 @@ impl Archive for Resident {
                 checked
                     .tombstones
                     .extend(erased.map(|uri| (edit.group, uri)));
-                checked.edits.push(Prepared::of(edit.item)?);
+                checked.add(edit.item)?;
             }
             checked.store(db, &did)
         });
@@ -195,6 +199,9 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     let parts = stored.parts(db, record.as_ref())?;
     let (verdict, refusal) = stored.fate.parts();
     Ok(Item {
+        attestations: Vec::new(),
+        private: pins.is_some() && readers::is_private(db, stored.group)?,
+        withheld: stored.withheld,
         parts,
         run: stored.run,
         uncached: record.as_ref().is_some_and(|record| record.uncached),

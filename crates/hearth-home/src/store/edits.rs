@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
     Action, Blob, Class, Did, Draft, Edit, EditId, GroupId, Invalid, PostUri, PublicKey, Reason,
-    Rejection, Run, Seq, Verdict,
+    Rejection, Run, Seq, Standing, Verdict,
 };
 use rusqlite::{Connection, Params, Row};
 
@@ -16,8 +16,20 @@ use crate::api::Status;
 /// The refusal of an edit that a device told of after it was revoked.
 pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server does not send it.";
 
-/// A withdrawal that is rejected for want of membership holds all the same.
-const HOLDING: [Reason; 2] = [Reason::NotMember, Reason::NothingToRetract];
+/// The refusal of an edit that has waited in vain for a lost one.
+pub(crate) const LOST: &str = "It needs an edit that the host lost, whose author has not returned. \
+    It is sent again by itself if they do.";
+
+/// A withdrawal that is rejected for want of membership, or as made already, holds all the same.
+const HOLDING: [Reason; 3] = [
+    Reason::NotMember,
+    Reason::NothingToRetract,
+    Reason::AlreadyRetracted,
+];
+
+/// Whether the edit's body is [withheld](super::readers).
+const WITHHELD: &str = "EXISTS (SELECT 1 FROM withheld
+    WHERE withheld.id = edits.id AND NOT released) AS is_withheld";
 
 /// The edit that was [sent in place](super::resends) of a failed one.
 const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
@@ -62,6 +74,8 @@ pub(crate) struct Stored {
     pub(crate) fate: Fate,
     /// The edit that was sent in its place, if it failed.
     pub(crate) resent: Option<EditId>,
+    /// Whether its body may be given to nobody but the author's own devices.
+    pub(crate) withheld: bool,
 }
 
 impl Stored {
@@ -81,6 +95,7 @@ impl Stored {
             run,
             fate,
             resent: None,
+            withheld: false,
         })
     }
 
@@ -97,6 +112,16 @@ impl Stored {
     pub(crate) fn retracts(&self) -> Option<PostUri> {
         let retracts = matches!(self.edit.action, Action::Retract { .. });
         self.uri().filter(|_| retracts && !self.is_disowned())
+    }
+
+    /// The standing that this gives its author, if it is saved.
+    pub(crate) fn moves_to(&self) -> Option<Standing> {
+        match self.edit.action {
+            Action::Found { .. } | Action::Join { .. } => Some(Standing::Active),
+            Action::RequestJoin {} => Some(Standing::Requested),
+            Action::Leave {} => Some(Standing::Left),
+            _ => None,
+        }
     }
 
     /// The record that this pins, unless that was erased.
@@ -191,7 +216,8 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
     Ok(added)
 }
 
-/// Records what the host said of an edit. Its verdict replaces hearsay, and nothing else.
+/// Records what the host said of an edit. Its verdict replaces hearsay, and after a loss a rejection
+/// can be overruled.
 pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
     set_fate(db, id, fate, false)
 }
@@ -205,22 +231,18 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
     };
     let reason = rejection.map(|rejection| rejection.reason as u8);
     let cause = rejection.and_then(|rejection| rejection.cause);
-    let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5
-               WHERE id = ? AND (seq IS NULL AND reason IS NULL OR hearsay AND NOT ?5 AND ?4 IS NULL)";
+    let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5,
+                   checked = 0
+               WHERE id = ? AND (seq IS NULL AND (reason IS NULL OR ?1 IS NOT NULL AND NOT ?5)
+                   OR hearsay AND NOT ?5 AND ?4 IS NULL)";
     execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0)).map(drop)
 }
 
-/// Makes every edit that [took effect](Stored::took_effect) pending again, and returns them, oldest first.
-pub(crate) fn reopen_saved(db: &Connection) -> Result<Vec<Stored>, Error> {
-    let held = "WHERE seq IS NOT NULL OR withdraws AND reason IN (?, ?)";
-    let reasons = HOLDING.map(|it| it as u8);
-    let mut saved = select(db, &format!("{held} ORDER BY place"), reasons)?;
-    let reopen = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0";
-    execute(db, &format!("{reopen} {held}"), reasons)?;
-    saved
-        .iter_mut()
-        .for_each(|stored| stored.fate = Fate::Pending);
-    Ok(saved)
+/// Makes every edit that [took effect](Stored::took_effect) pending again.
+pub(super) fn reopen(db: &Connection) -> Result<(), Error> {
+    let sql = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0
+               WHERE seq IS NOT NULL OR withdraws AND reason IN (?, ?, ?)";
+    execute(db, sql, HOLDING.map(|it| it as u8)).map(drop)
 }
 
 /// The edit with this id.
@@ -241,10 +263,12 @@ pub(crate) fn exists(db: &Connection, id: EditId) -> Result<bool, Error> {
         .exists([id.0])?)
 }
 
-/// Every member's edits that the host has not answered, oldest first.
+/// Every member's edits that the host has not answered, oldest first, but for those that are
+/// [returning](super::returning).
 pub(crate) fn unanswered(db: &Connection) -> Result<Vec<Stored>, Error> {
     let sql = "WHERE place IN (SELECT place FROM edits INDEXED BY pending_edits WHERE pending
-               UNION ALL SELECT place FROM edits WHERE hearsay) ORDER BY place";
+               UNION ALL SELECT place FROM edits WHERE hearsay)
+               AND place NOT IN (SELECT place FROM returns) ORDER BY place";
     select(db, sql, [])
 }
 
@@ -289,10 +313,12 @@ pub(crate) fn next(
     author: &Did,
     place: u64,
 ) -> Result<Option<(u64, Stored)>, Error> {
-    let sql = "SELECT run, seq, reason, cause, refusal, place FROM edits
-               WHERE author = ? AND place > ? ORDER BY place LIMIT 1";
+    let sql = format!(
+        "SELECT run, seq, reason, cause, refusal, place, {WITHHELD} FROM edits
+               WHERE author = ? AND place > ? ORDER BY place LIMIT 1"
+    );
     let placed = |row: &Row| Ok((row.get(5)?, stored(row)?));
-    Ok(rows(db, sql, (author.as_str(), place), placed)?.pop())
+    Ok(rows(db, &sql, (author.as_str(), place), placed)?.pop())
 }
 
 /// The owner's edits to one post, oldest first.
@@ -381,7 +407,8 @@ pub(super) fn select(
     rest: &str,
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
-    let sql = format!("SELECT run, seq, reason, cause, refusal, {RESENT} FROM edits {rest}");
+    let sql =
+        format!("SELECT run, seq, reason, cause, refusal, {RESENT}, {WITHHELD} FROM edits {rest}");
     rows(db, &sql, params, |row| {
         let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
         Ok(Stored {
@@ -392,7 +419,9 @@ pub(super) fn select(
 }
 
 fn stored(row: &Row) -> Result<Stored, Error> {
-    Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)
+    let stored = Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)?;
+    let withheld = row.get("is_withheld")?;
+    Ok(Stored { withheld, ..stored })
 }
 
 fn fate(row: &Row) -> Result<Fate, Error> {

@@ -3,6 +3,7 @@
 //! Each module holds the statements for its tables. They take the connection that
 //! [`Database::read`] or [`Database::write`] lends, so a caller can join several in one transaction.
 
+pub(crate) mod attestations;
 mod ballast;
 mod database;
 pub(crate) mod edits;
@@ -12,8 +13,10 @@ pub(crate) mod members;
 pub(crate) mod parcels;
 pub(crate) mod peers;
 pub(crate) mod read_marks;
+pub(crate) mod readers;
 pub(crate) mod records;
 pub(crate) mod resends;
+pub(crate) mod returning;
 mod schema;
 pub(crate) mod searching;
 pub(crate) mod settings;

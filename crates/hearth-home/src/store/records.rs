@@ -7,7 +7,7 @@ use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Record};
 use rusqlite::Connection;
 
-use super::{execute, resends, rows, slots};
+use super::{execute, readers, resends, rows, slots};
 use crate::Error;
 
 /// Stores a record or a part, unless it is here already or its post is retracted.
@@ -43,14 +43,24 @@ pub(crate) fn any_uncached(db: &Connection) -> Result<bool, Error> {
     Ok(!rows(db, sql, (), |_| Ok(()))?.is_empty())
 }
 
-/// Those of these versions that are here.
+/// One version of one post, if others may see it.
+pub(crate) fn get_shown(
+    db: &Connection,
+    group: GroupId,
+    at: &BodyRef,
+) -> Result<Option<Body>, Error> {
+    let is_withheld = readers::is_withheld(db, at)?;
+    Ok(get(db, group, at)?.filter(|_| !is_withheld))
+}
+
+/// Those of these versions that are here, and that others may see.
 pub(crate) fn get_all(
     db: &Connection,
     group: GroupId,
     refs: &[BodyRef],
 ) -> Result<Vec<Body>, Error> {
     refs.iter()
-        .filter_map(|at| get(db, group, at).transpose())
+        .filter_map(|at| get_shown(db, group, at).transpose())
         .collect()
 }
 

@@ -189,7 +189,7 @@ impl Home {
                 let (uri, cid) = (post.uri, post.cid);
                 match post.status {
                     PostStatus::Unavailable => {
-                        let record = records::get(db, group, &BodyRef { uri, cid })?;
+                        let record = records::get_shown(db, group, &BodyRef { uri, cid })?;
                         record
                             .into_iter()
                             .for_each(|record| post.fill(record.bytes));

@@ -14,6 +14,10 @@ use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::web;
 
+/// What is said of a saved post whose body is withheld.
+const WITHHELD: &str = "Its text is withheld, because the host lost an edit that kept someone from \
+    reading it. It shows when that edit is back, or when you revise the post.";
+
 impl Home {
     pub(crate) async fn outbox(
         &self,
@@ -107,14 +111,23 @@ impl Link {
             resent: stored.resent,
         };
         match &stored.fate {
-            Fate::Decided(Verdict::Saved(_)) => state.status = Status::Saved,
+            Fate::Decided(Verdict::Saved(_)) => {
+                state.status = Status::Saved;
+                state.why = stored.withheld.then(|| "withheld".into());
+                state.message = stored.withheld.then(|| WITHHELD.into());
+            }
             Fate::Decided(Verdict::Rejected(rejection)) => {
                 state.reason = Some(rejection.reason.code().into());
                 state.message = Some(rejection.reason.sentence().into());
                 state.cause = rejection.cause;
             }
             Fate::Refused(message) => {
-                (state.reason, state.message) = (Some("refused".into()), Some(message.clone()));
+                let reason = if message == edits::LOST {
+                    "lost"
+                } else {
+                    "refused"
+                };
+                (state.reason, state.message) = (Some(reason.into()), Some(message.clone()));
             }
             Fate::Pending => {
                 let (why, message) = self.why_pending(&state.id);

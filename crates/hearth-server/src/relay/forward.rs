@@ -24,6 +24,7 @@ use hearth_core::{Wait, limits};
 use tokio::time::{Sleep, sleep, timeout};
 use tokio_websockets::Message;
 
+use super::lookout::Lookout;
 use crate::api::xrpc::{Failure, input};
 use crate::api::{Outgoing, Part};
 use crate::read::Caller;
@@ -44,6 +45,7 @@ type Upstreams = Arc<Routes>;
 pub(super) struct Forwarder {
     caller: Arc<Caller>,
     upstreams: Upstreams,
+    lookout: Arc<Lookout>,
     stage: Stage,
     unsent: Vec<Vec<u8>>,
     /// Bytes in `unsent`, or not yet flushed.
@@ -59,10 +61,11 @@ enum Stage {
 }
 
 impl Forwarder {
-    pub(super) fn new(caller: Arc<Caller>, upstreams: Upstreams) -> Self {
+    pub(super) fn new(caller: Arc<Caller>, upstreams: Upstreams, lookout: Arc<Lookout>) -> Self {
         Self {
             caller,
             upstreams,
+            lookout,
             stage: Stage::Idle,
             unsent: Vec::new(),
             unsent_bytes: 0,
@@ -78,7 +81,10 @@ impl Forwarder {
                 Stage::Idle => return Poll::Pending,
                 Stage::Failed(problem) => return Poll::Ready(Err(problem.clone())),
                 Stage::Connecting(pipe) => {
-                    self.stage = Stage::Open(ready!(pipe.poll_unpin(cx))?.into());
+                    let pipe = ready!(pipe.poll_unpin(cx))?;
+                    // Before the client is asked for any body.
+                    self.lookout.hear(pipe.epoch);
+                    self.stage = Stage::Open(pipe.into());
                 }
                 Stage::Open(pipe) => {
                     self.unsent.drain(..).try_for_each(|it| pipe.queue(it))?;
@@ -139,6 +145,7 @@ impl Part for Forwarder {
 struct Pipe {
     upstream: Arc<Upstream>,
     socket: WebSocket,
+    epoch: Option<u32>,
     /// Runs from when something is sent until anything is heard.
     silence: Option<Pin<Box<Sleep>>>,
 }
@@ -149,10 +156,11 @@ impl Pipe {
         for upstream in upstreams.to_any() {
             match upstream.connect().await {
                 Err(problem) => failure = Some(problem),
-                Ok((socket, operator)) => {
+                Ok((socket, operator, epoch)) => {
                     let mut pipe = Self {
                         upstream,
                         socket,
+                        epoch,
                         silence: None,
                     };
                     pipe.queue(ClientMessage::Vouch(operator.into()).encode())?;

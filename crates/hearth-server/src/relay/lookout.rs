@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::api::{Outgoing, Part};
+use crate::epoch::Epoch;
 use crate::upstream::{Lane, Routes, Upstream};
 
 /// How often the epoch is asked for.
@@ -32,6 +33,8 @@ pub(super) struct Lookout {
     upstreams: Arc<Routes>,
     /// Zero until it is known.
     epoch: AtomicU32,
+    /// Ends the connections that were greeted in an older one.
+    pub(super) notice: Epoch,
     /// Genuine headers that wait to go upstream.
     unsent: Mutex<HashMap<GroupId, (Reach, Signed<FrameHeader>)>>,
     shown: Notify,
@@ -44,6 +47,7 @@ impl Lookout {
             host,
             upstreams,
             epoch: AtomicU32::new(0),
+            notice: Epoch::default(),
             unsent: Mutex::default(),
             shown: Notify::new(),
         });
@@ -59,6 +63,12 @@ impl Lookout {
         Some(self.epoch.load(Relaxed)).filter(|&epoch| epoch > 0)
     }
 
+    /// An upstream has stated this epoch.
+    pub(super) fn hear(&self, epoch: Option<u32>) {
+        self.epoch.fetch_max(epoch.unwrap_or(0), Relaxed);
+        self.notice.hear(epoch.unwrap_or(0));
+    }
+
     fn best_upstream(&self) -> Arc<Upstream> {
         self.upstreams.to_any().swap_remove(0)
     }
@@ -66,7 +76,7 @@ impl Lookout {
     async fn keep_greeting(self: Arc<Self>) {
         loop {
             if let Ok((_, hello)) = self.best_upstream().greet().await {
-                self.epoch.fetch_max(hello.epoch.unwrap_or(0), Relaxed);
+                self.hear(hello.epoch);
             }
             sleep(GREETING_PERIOD).await;
         }

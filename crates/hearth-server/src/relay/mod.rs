@@ -130,8 +130,9 @@ impl Service for Front {
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
-        let forwarder = Forwarder::new(caller.clone(), self.routes.clone());
+        let forwarder = Forwarder::new(caller.clone(), self.routes.clone(), self.lookout.clone());
         vec![
+            self.lookout.notice.part(),
             Box::new(forwarder),
             Box::new(Session::new(caller)),
             Box::new(self.lookout.clone()),

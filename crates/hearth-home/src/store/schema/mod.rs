@@ -24,6 +24,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("7-sessions.sql"),
             // Read marks that can follow a new epoch.
             include_str!("7-read-marks.sql"),
+            // Bringing edits back after the host has lost them.
+            include_str!("7-losses.sql"),
         ],
     ),
 ];

@@ -1,0 +1,397 @@
+//! Bringing one member's edits back to a group, after the host may have lost them.
+//!
+//! Their verdicts are looked up first, so those that survived cost little. The rest are sent with
+//! their attestations. Meanwhile the member's other edits to that group are held, since a new post
+//! must not overtake the join that it rests on. What cannot be finished yet rests, and the whole is
+//! tried again when what it waits for shows in the log, and ever more rarely otherwise.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_client::Applied;
+use hearth_core::wire::call::Body;
+use hearth_core::{Action, Did, EditId, Effect, Grounds, GroupId, Verdict, limits};
+use rusqlite::Connection;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::{Link, Note};
+use crate::Error;
+use crate::home::Home;
+use crate::store::edits::{self, Fate, Stored};
+use crate::store::returning::{self, Returning};
+use crate::store::{attestations, readers};
+
+/// A member in a group.
+pub(super) type Pair = (GroupId, Did);
+
+/// How many pairs are at work at once.
+const AT_ONCE: usize = 32;
+/// How long the next edits wait for the answers to those before them.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The first rest, which doubles up to the longest.
+const REST: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(600);
+
+/// The pairs that have edits to bring back, or bodies to release.
+#[derive(Default)]
+pub(super) struct Returns {
+    /// Whether a new epoch is known that the disk has yet to hear of. Nothing is sent or supplied.
+    pub(super) reopening: bool,
+    pairs: HashMap<Pair, Return>,
+}
+
+#[derive(Default)]
+struct Return {
+    /// The other edits of the pair, for as long as they are held.
+    held: Option<BTreeSet<EditId>>,
+    /// When to make the next round.
+    due: Option<Instant>,
+    is_at_work: bool,
+    rests: u32,
+    /// The edits whose saving calls for a round at once.
+    awaited: HashSet<EditId>,
+}
+
+/// An edit that is about to be sent again.
+struct Parcel {
+    stored: Stored,
+    record: Option<Body>,
+    grounds: Option<Grounds>,
+}
+
+impl Returns {
+    /// A new epoch has just been heard of.
+    pub(super) fn reopening() -> Self {
+        Self {
+            reopening: true,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn has(&self, pair: Pair) -> bool {
+        self.reopening || self.pairs.contains_key(&pair)
+    }
+
+    /// Starts on a pair, and holds its other edits until the first round is over.
+    pub(super) fn begin(&mut self, pair: Pair) {
+        let of = self.pairs.entry(pair).or_default();
+        of.held.get_or_insert_default();
+        of.due = Some(Instant::now());
+    }
+
+    /// Holds an edit, if its pair's are held.
+    pub(super) fn hold(&mut self, pair: Pair, id: EditId) -> bool {
+        if self.reopening {
+            self.begin(pair);
+        }
+        let held = self.pairs.get_mut(&pair).and_then(|of| of.held.as_mut());
+        held.map(|held| held.insert(id)).is_some()
+    }
+
+    /// Plans another round, for something that waits.
+    pub(super) fn rest(&mut self, pair: Pair, awaited: impl IntoIterator<Item = EditId>) {
+        let of = self.pairs.entry(pair).or_default();
+        of.awaited.extend(awaited);
+        if of.due.is_none() {
+            of.due = Some(Instant::now() + (REST * (1 << of.rests.min(10))).min(LONGEST_REST));
+            of.rests += 1;
+        }
+    }
+
+    /// Hurries the pairs that may have waited for one of `entries`, or without those for any.
+    pub(super) fn stir(&mut self, group: GroupId, entries: Option<&[Applied]>) {
+        let soon = Instant::now() + REST / 4;
+        for (_, of) in self.pairs.iter_mut().filter(|(pair, _)| pair.0 == group) {
+            let helps = |Applied { entry, .. }: &Applied| {
+                of.awaited.contains(&entry.id) || matches!(entry.effect, Effect::Standing { .. })
+            };
+            if entries.is_none_or(|all| all.iter().any(helps)) {
+                of.due = Some(of.due.map_or(soon, |due| due.min(soon)));
+            }
+        }
+    }
+
+    fn take_due(&mut self) -> Vec<Pair> {
+        let (now, reopening) = (Instant::now(), self.reopening);
+        let idle = self
+            .pairs
+            .iter_mut()
+            .filter(|(_, of)| !of.is_at_work && !reopening);
+        let due = idle.filter_map(|(pair, of)| {
+            of.due.take_if(|due| *due <= now)?;
+            of.is_at_work = true;
+            Some(*pair)
+        });
+        due.collect()
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        let idle = self
+            .pairs
+            .values()
+            .filter(|of| !of.is_at_work && !self.reopening);
+        idle.filter_map(|of| of.due).min()
+    }
+
+    fn end_round(&mut self, pair: Pair, failed: bool) {
+        let Some(of) = self.pairs.get_mut(&pair) else {
+            return;
+        };
+        of.is_at_work = false;
+        if failed {
+            of.due = Some(Instant::now() + REST);
+        } else if of.due.is_none() {
+            self.pairs.remove(&pair);
+        }
+    }
+}
+
+impl Parcel {
+    /// Each wave has its answers before the next is sent. Attested edits need no order. The others
+    /// are judged as new, so they follow those. A retraction that overtook its post would leave
+    /// the replies with no parent, and a revocation would undo what its key signed.
+    fn wave(&self) -> u8 {
+        match self.stored.edit.action {
+            Action::RevokeKey { .. } => 3,
+            Action::Retract { .. } => 2,
+            _ => u8::from(self.grounds.is_none()),
+        }
+    }
+
+    fn load(db: &Connection, id: EditId, epoch: Option<u32>) -> Result<Option<Self>, Error> {
+        let Some(stored) = edits::get(db, id)? else {
+            return Ok(None);
+        };
+        let mut attested = attestations::before(db, id, epoch)?;
+        // A withdrawal that was rejected only for being needless must be free to take effect.
+        let is_needed = stored.fate == Fate::Pending && !attestations::says_saved(db, id)?;
+        attested.retain(|_| !is_needed);
+        Ok(Some(Self {
+            record: stored.record(db)?,
+            grounds: (!attested.is_empty()).then_some(Grounds::Attested(attested)),
+            stored,
+        }))
+    }
+}
+
+impl Link {
+    /// Takes up the edits of a pair that the disk lists as returning.
+    pub(crate) fn resume_return(&mut self, group: GroupId, author: Did) {
+        self.keep_seat(group, author);
+        self.returns.begin((group, author));
+    }
+
+    /// Whether the host has said all that it will for now of an edit that was sent.
+    fn has_answered(&self, id: &EditId) -> bool {
+        !self.errands.unanswered.contains(id) || self.waits.0.contains_key(id)
+    }
+}
+
+impl Home {
+    /// Makes the rounds that are due, for ever.
+    pub(crate) async fn keep_returning(self: Arc<Self>) {
+        let turns = Arc::new(Semaphore::new(AT_ONCE));
+        loop {
+            let (changed, settled) = (self.changed.notified(), self.settled.notified());
+            let (due, epoch, next) = {
+                let mut link = self.link.lock();
+                let is_online = link.trouble().is_none();
+                let due = if is_online {
+                    link.returns.take_due()
+                } else {
+                    Vec::new()
+                };
+                (
+                    due,
+                    link.host.epoch,
+                    link.returns.next_due().filter(|_| is_online),
+                )
+            };
+            for pair in due {
+                let (home, turns) = (self.clone(), turns.clone());
+                tokio::spawn(async move {
+                    let _turn = turns.acquire().await;
+                    let failed = home.make_round(pair, epoch).await.inspect_err(|error| {
+                        tracing::debug!("edits to {} cannot return yet: {error}", pair.0);
+                    });
+                    let mut link = home.link.lock();
+                    if link.host.epoch == epoch {
+                        link.returns.end_round(pair, failed.is_err());
+                    }
+                    home.changed.notify_waiters();
+                });
+            }
+            tokio::select! {
+                () = changed => {}
+                () = settled => {}
+                () = tokio::time::sleep_until(next.unwrap_or_else(Instant::now)), if next.is_some() => {}
+            }
+        }
+    }
+
+    async fn make_round(&self, pair: Pair, epoch: Option<u32>) -> Result<(), Error> {
+        let (group, author) = pair;
+        self.release_bodies(pair).await?;
+        let mut place = 0;
+        loop {
+            let page = self
+                .db
+                .read(move |db| returning::page(db, group, &author, place));
+            let page = page.await?;
+            let Some(last) = page.last() else { break };
+            place = last.place;
+            self.return_page(pair, epoch, page).await?;
+        }
+        let awaited = self.release_bodies(pair).await?;
+        if !awaited.is_empty() {
+            self.link_in(epoch)?.returns.rest(pair, awaited);
+        }
+        self.send_held(pair, epoch).await
+    }
+
+    /// The link, unless yet another epoch has begun.
+    pub(super) fn link_in(
+        &self,
+        epoch: Option<u32>,
+    ) -> Result<parking_lot::MutexGuard<'_, Link>, Error> {
+        let link = Some(self.link.lock()).filter(|link| link.host.epoch == epoch);
+        link.ok_or_else(|| Error::Unavailable("the host has started a new epoch".into()))
+    }
+
+    async fn return_page(
+        &self,
+        (group, author): Pair,
+        epoch: Option<u32>,
+        mut page: Vec<Returning>,
+    ) -> Result<(), Error> {
+        let ids = page.iter().map(|it| it.id).collect();
+        self.look_up(group, author, ids, |link, found| {
+            let found: HashMap<_, _> = found.iter().map(|it| (it.id, it.verdict)).collect();
+            page.retain(|edit| {
+                // The rejection of an edit that was saved is of someone else's copy, and is overruled.
+                let stands = |it: &&Verdict| matches!(it, Verdict::Saved(_)) || edit.is_rejected;
+                let verdict = found.get(&edit.id).filter(stands);
+                verdict.inspect(|&&it| link.answered(group, author, edit.id, it.into()));
+                verdict.is_none()
+            });
+        })
+        .await?;
+        let parcels = self.db.read(move |db| {
+            let each = page
+                .iter()
+                .filter_map(|it| Parcel::load(db, it.id, epoch).transpose());
+            each.collect::<Result<Vec<_>, _>>()
+        });
+        let mut parcels = parcels.await?;
+        parcels.sort_by_key(Parcel::wave);
+        for wave in parcels.chunk_by(|a, b| a.wave() == b.wave()) {
+            self.send_wave(epoch, wave).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_wave(&self, epoch: Option<u32>, wave: &[Parcel]) -> Result<(), Error> {
+        let (mut sent, mut joins) = (Vec::new(), Vec::new());
+        {
+            let mut link = self.link_in(epoch)?;
+            for Parcel {
+                stored,
+                record,
+                grounds,
+            } in wave
+            {
+                // Without its attestation it would be judged as new, though its member was told no.
+                if matches!(stored.fate, Fate::Decided(_)) && grounds.is_none() {
+                    link.notes.push(Note::Returned(stored.id()));
+                    continue;
+                }
+                link.note_move(stored);
+                link.carry(stored, record.clone(), true, grounds.clone())?;
+                link.errands.unanswered.insert(stored.id());
+                sent.push(stored.id());
+                let is_join = matches!(stored.edit.action, Action::Join { .. });
+                joins.extend((is_join && stored.fate == Fate::Pending).then_some(stored.id()));
+            }
+        }
+        self.until(Instant::now() + PATIENCE, |link| {
+            while sent.pop_if(|id| link.has_answered(id)).is_some() {}
+            joins.retain(|id| link.moves.contains_key(id));
+            (sent.is_empty() && joins.is_empty()).then_some(())
+        })
+        .await;
+        self.unsaved.notify_one();
+        Ok(())
+    }
+
+    /// Releases the withheld bodies whose closings are back, and returns what the rest wait for.
+    async fn release_bodies(&self, (group, author): Pair) -> Result<Vec<EditId>, Error> {
+        let epoch = self.link.lock().host.epoch;
+        let awaited = self.db.read(move |db| readers::awaited(db, group, &author));
+        let (awaited, mut saved) = (awaited.await?, HashMap::new());
+        if awaited.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ids: Vec<_> = awaited.iter().flat_map(readers::Awaited::ids).collect();
+        for ids in ids.chunks(limits::CALL_ITEMS) {
+            let found = self.look_up(group, author, ids.to_vec(), |_, found| found);
+            saved.extend(found.await?.into_iter().filter_map(|it| match it.verdict {
+                Verdict::Saved(seq) => Some((it.id, seq)),
+                Verdict::Rejected(_) => None,
+            }));
+        }
+        // No newer epoch can reach the disk between this check and the write.
+        let _saving = self.saving.lock().await;
+        drop(self.link_in(epoch)?);
+        let missing = self.db.write(move |db| {
+            let each = awaited
+                .iter()
+                .map(|it| it.release(db, (group, author), &saved));
+            each.collect::<Result<Vec<_>, _>>()
+        });
+        Ok(missing.await?.concat())
+    }
+
+    /// Sends the edits that were held, oldest first, and holds no more.
+    async fn send_held(&self, pair: Pair, epoch: Option<u32>) -> Result<(), Error> {
+        loop {
+            let ids = {
+                let mut link = self.link_in(epoch)?;
+                let Some(of) = link.returns.pairs.get_mut(&pair) else {
+                    return Ok(());
+                };
+                of.held.take_if(|held| held.is_empty());
+                match &of.held {
+                    Some(held) => held.clone(),
+                    None => return Ok(()),
+                }
+            };
+            let loaded = self.db.read(move |db| {
+                let load = |id| {
+                    let is_own = !returning::holds(db, id)?;
+                    let stored = edits::get(db, id)?.filter(|it| is_own && !it.is_refused());
+                    Ok((
+                        id,
+                        stored
+                            .map(|it| it.record(db).map(|record| (it, record)))
+                            .transpose()?,
+                    ))
+                };
+                ids.into_iter().map(load).collect::<Result<Vec<_>, Error>>()
+            });
+            let (loaded, mut link) = (loaded.await?, self.link_in(epoch)?);
+            for (id, edit) in loaded {
+                let held = link
+                    .returns
+                    .pairs
+                    .get_mut(&pair)
+                    .and_then(|of| of.held.as_mut());
+                if let (Some(true), Some((stored, record))) = (held.map(|it| it.remove(&id)), edit)
+                {
+                    link.send_now(&stored, record, true)?;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The host's proofs of the verdicts on members' edits.
+
+use hearth_core::{Attestation, Did, EditId, GroupId, Signed, Verdict, cbor, limits};
+use rusqlite::Connection;
+
+use super::{damaged, did, execute, rows, settings};
+use crate::Error;
+
+/// Keeps an attestation for each edit that it covers, unless that edit has a better one. That an
+/// edit was saved is never given up for a rejection.
+pub(crate) fn put(db: &Connection, signed: &Signed<Attestation>) -> Result<(), Error> {
+    let Attestation { epoch, edits, .. } = signed.unverified()?;
+    let host = settings::host(db)?;
+    let is_current = Some(epoch) == host.epoch && signed.serial() >= host.serial;
+    let sql = "INSERT INTO attestations (signed) VALUES (?)";
+    execute(db, sql, [cbor::encode(signed)])?;
+    let number = db.last_insert_rowid();
+    for edit in edits {
+        let saved = matches!(edit.verdict, Verdict::Saved(_));
+        let sql = "INSERT INTO attested VALUES (?1, ?2, ?3, ?4, ?3, ?4) ON CONFLICT DO UPDATE SET
+            first = iif(?2 > saved OR ?4 <= first_epoch, ?3, first),
+            first_epoch = iif(?2 > saved OR ?4 <= first_epoch, ?4, first_epoch),
+            last = iif(?2 > saved OR ?4 >= last_epoch, ?3, last),
+            last_epoch = iif(?2 > saved OR ?4 >= last_epoch, ?4, last_epoch),
+            saved = ?2 WHERE ?2 >= saved";
+        execute(db, sql, (edit.id.0, saved, number, epoch))?;
+        if is_current {
+            let sql = "UPDATE edits SET checked = 1
+                       WHERE id = ? AND iif(?, seq, reason) IS NOT NULL AND NOT checked";
+            execute(db, sql, (edit.id.0, saved))?;
+        }
+    }
+    Ok(())
+}
+
+/// An edit's attestations, each with a number that names it on this server.
+pub(crate) fn of(db: &Connection, id: EditId) -> Result<Vec<(u64, Signed<Attestation>)>, Error> {
+    let sql = "SELECT number, signed FROM attested JOIN attestations ON number IN (first, last)
+               WHERE id = ?";
+    rows(db, sql, [id.0], |row| {
+        let signed = cbor::decode(&row.get::<_, Vec<u8>>(1)?).map_err(damaged)?;
+        Ok((row.get(0)?, signed))
+    })
+}
+
+/// Those of them that are from before `epoch`.
+pub(crate) fn before(
+    db: &Connection,
+    id: EditId,
+    epoch: Option<u32>,
+) -> Result<Vec<Signed<Attestation>>, Error> {
+    let all = of(db, id)?.into_iter().map(|(_, signed)| signed);
+    let is_older =
+        |it: &Signed<Attestation>| it.unverified().is_ok_and(|it| Some(it.epoch) < epoch);
+    Ok(all.filter(is_older).collect())
+}
+
+/// The members who have verdicts to ask about, or who have posted where closings are due, each with
+/// the group.
+pub(crate) fn due(db: &Connection) -> Result<Vec<(GroupId, Did)>, Error> {
+    let sql = "SELECT DISTINCT grp, author FROM edits INDEXED BY unchecked_edits
+                   WHERE NOT checked AND NOT pending
+               UNION SELECT grp, member FROM readers JOIN memberships USING (grp)
+                   WHERE due AND standing IS NOT NULL";
+    rows(db, sql, [], |row| {
+        Ok((GroupId(row.get(0)?), did(row, "author")?))
+    })
+}
+
+/// The newest verdicts of one member in one group that the host has yet to attest: a call's worth.
+pub(crate) fn unchecked(
+    db: &Connection,
+    group: GroupId,
+    author: &Did,
+) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT id FROM edits INDEXED BY unchecked_edits
+               WHERE NOT checked AND NOT pending AND author = ? AND grp = ?
+               ORDER BY place DESC LIMIT ?";
+    let params = (author.as_str(), group.0, limits::CALL_ITEMS);
+    rows(db, sql, params, |row| Ok(EditId(row.get(0)?)))
+}
+
+/// The host has been asked about these edits, and has said all that it will.
+pub(crate) fn check(db: &Connection, ids: &[EditId]) -> Result<(), Error> {
+    let sql = "UPDATE edits SET checked = 1 WHERE id = ? AND NOT checked AND NOT pending";
+    ids.iter()
+        .try_for_each(|id| execute(db, sql, [id.0]).map(drop))
+}
+
+/// Has every verdict attested again, for a new epoch or a new signing key, and drops the attestations
+/// that the last such round replaced.
+pub(crate) fn renew(db: &Connection) -> Result<(), Error> {
+    execute(db, "UPDATE edits SET checked = 0 WHERE checked", [])?;
+    let sql = "DELETE FROM attestations
+               WHERE number NOT IN (SELECT first FROM attested UNION SELECT last FROM attested)";
+    execute(db, sql, []).map(drop)
+}
+
+/// Whether an edit is attested to have been saved.
+pub(crate) fn says_saved(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM attested WHERE id = ? AND saved";
+    Ok(db.prepare_cached(sql)?.exists([id.0])?)
+}

@@ -1,0 +1,88 @@
+//! The edits that the host may have lost, and those that wait for one which it did lose.
+
+use hearth_core::{Did, EditId, GroupId, limits};
+use rusqlite::Connection;
+
+use super::edits::{self, Fate, LOST};
+use super::{did, execute, rows};
+use crate::Error;
+
+/// Whether an edit is still to be sent. One that waits in vain is not, once its member has sent it
+/// again as a new one, or dismissed it.
+const WANTED: &str = "(refusal IS NULL OR refusal = ?1 AND NOT dismissed)";
+
+/// An edit in [`page`].
+pub(crate) struct Returning {
+    pub(crate) place: u64,
+    pub(crate) id: EditId,
+    /// Whether it was rejected, and is not attested ever to have been saved.
+    pub(crate) is_rejected: bool,
+}
+
+/// A new epoch has begun, so any edit that has had a verdict may be gone. Those that took effect are
+/// pending again. The rejected ones stay so, but their verdicts are taken back to the host too, or a
+/// carrier's copy could be saved.
+pub(crate) fn reopen_all(db: &Connection) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO returns SELECT author, grp, place FROM edits
+               WHERE coalesce(seq, reason) IS NOT NULL OR id IN (SELECT id FROM attested)";
+    execute(db, sql, [])?;
+    edits::reopen(db)
+}
+
+/// Adds one edit.
+pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO returns SELECT author, grp, place FROM edits WHERE id = ?";
+    execute(db, sql, [id.0]).map(drop)
+}
+
+/// An edit has waited so long for a lost one that it no longer counts as pending.
+pub(crate) fn strand(db: &Connection, id: EditId) -> Result<(), Error> {
+    edits::settle(db, id, &Fate::Refused(LOST.into()))?;
+    add(db, id)
+}
+
+/// An edit has a verdict in this epoch, or can get none.
+pub(crate) fn remove(db: &Connection, id: EditId) -> Result<(), Error> {
+    let sql = "DELETE FROM returns WHERE place = (SELECT place FROM edits WHERE id = ?)";
+    execute(db, sql, [id.0]).map(drop)
+}
+
+/// Whether an edit is here.
+pub(crate) fn holds(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM edits JOIN returns USING (place) WHERE id = ?";
+    Ok(db.prepare_cached(sql)?.exists([id.0])?)
+}
+
+/// The members who have such edits or withheld bodies, each with the group.
+pub(crate) fn due(db: &Connection) -> Result<Vec<(GroupId, Did)>, Error> {
+    let sql = format!(
+        "SELECT returns.grp, returns.author FROM returns JOIN edits USING (place) WHERE {WANTED}
+         UNION SELECT grp, author FROM withheld WHERE NOT released"
+    );
+    rows(db, &sql, [LOST], |row| {
+        Ok((GroupId(row.get(0)?), did(row, "author")?))
+    })
+}
+
+/// A call's worth of one member's in one group, after the one at `place`.
+pub(crate) fn page(
+    db: &Connection,
+    group: GroupId,
+    author: &Did,
+    place: u64,
+) -> Result<Vec<Returning>, Error> {
+    let sql = format!(
+        "SELECT place, id, reason IS NOT NULL
+             AND NOT EXISTS (SELECT 1 FROM attested WHERE attested.id = edits.id AND saved)
+         FROM returns JOIN edits USING (place) WHERE {WANTED} AND returns.author = ? AND returns.grp = ? AND place > ?
+         ORDER BY place LIMIT ?"
+    );
+    let params = (LOST, author.as_str(), group.0, place, limits::CALL_ITEMS);
+    rows(db, &sql, params, |row| {
+        Ok(Returning {
+            place: row.get(0)?,
+            id: EditId(row.get(1)?),
+            is_rejected: row.get(2)?,
+        })
+    })
+}
