@@ -62,20 +62,31 @@ fn a_flush_that_fails_at_any_step_is_lost_whole_or_saved_whole() {
 
 #[test]
 fn a_crash_at_any_step_of_a_merge_loses_nothing() {
-    for steps in 0.. {
+    let stacked = |layers| {
         let mut model = Model::new(1);
         let mut node = Node::with(&model);
-        while node.files(".layer").len() < 4 {
+        while node.files(".layer").len() < layers {
             model.grow(1);
             node.catch_up(&model);
             node.freeze();
             node.machine.work().unwrap();
         }
+        (model, node)
+    };
+    // How many it takes for a merge to be due depends on their sizes.
+    let is_due = |&layers: &usize| {
+        let (_, node) = stacked(layers);
+        node.work().unwrap();
+        node.files(".layer").len() < layers
+    };
+    let layers = (4..).find(is_due).unwrap();
+    for steps in 0.. {
+        let (mut model, node) = stacked(layers);
         node.disk.fail_after(Some(steps));
         let merged = node.work().is_ok();
         let node = node.crash(steps);
         assert_eq!(node.applied, model.commands.len());
-        assert!([2, 5].contains(&node.disk.paths().len()));
+        assert!([2, layers + 1].contains(&node.disk.paths().len()));
         model.check(&node.machine);
         model.check_checkpoints(&node.machine);
         if merged {

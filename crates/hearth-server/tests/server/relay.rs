@@ -406,7 +406,7 @@ async fn a_member_writes_and_supplies_bodies_through_a_chain() {
     }
 
     let runs = owner.posts(group, 2);
-    let input = serde_json::to_string(&Submit { runs }).unwrap();
+    let input = serde_json::to_string(&Submit { runs, epoch: None }).unwrap();
     let (status, reply) = http(far.address(), "POST", "/xrpc/example.hearth.submit", &input).await;
     assert_eq!((status, reply["runs"].as_array().unwrap().len()), (200, 2));
 }

@@ -242,6 +242,7 @@ fn holds_bodies(message: &ServerMessage) -> bool {
         | Reply::GetVerdicts(_)
         | Reply::GetOwnPosts(_)
         | Reply::ListGroups(_)
+        | Reply::GetAttestations(_)
         | Reply::Problem(_) => false,
     }
 }
