@@ -2,11 +2,13 @@
 
 use std::net::SocketAddr;
 
+use futures_util::SinkExt;
 use hearth_core::wire::call::{BodyRef, GetBodies, GetPosts, GetView, Method};
 use hearth_core::wire::{Beat, Call, ClientMessage, PostStatus, Reply, Request, ServerMessage};
 use hearth_core::{Action, Cid, EditId, PostUri, Seq};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::sleep;
+use tokio_websockets::Message;
 
 use crate::bodies::{post_and_hold, want};
 use crate::calls::newest;
@@ -29,10 +31,17 @@ pub(crate) async fn narrow(address: SocketAddr) -> Client {
 }
 
 impl Client {
-    /// Makes a call, and does not wait for its reply.
-    pub(crate) async fn ask(&mut self, token: u64, call: Call) {
-        let pass = None;
-        (self.send(ClientMessage::Call(Request { token, call, pass }.into()))).await;
+    /// Makes calls in one write, so that all begin while the socket has room, and reads no reply.
+    pub(crate) async fn ask(&mut self, calls: impl IntoIterator<Item = Call>) {
+        for (token, call) in (0..).zip(calls) {
+            let pass = None;
+            let message = ClientMessage::Call(Request { token, call, pass }.into());
+            self.socket
+                .feed(Message::binary(message.encode()))
+                .await
+                .unwrap();
+        }
+        self.socket.flush().await.unwrap();
     }
 
     /// Retracts `posts`, and waits until the server at `address` has passed that on.
@@ -130,9 +139,7 @@ async fn replies_that_wait_for_a_stalled_reader_lose_their_retracted_bodies_and_
             GetPosts::into_call(newest(group)),
         ];
         let mut reader = narrow(address).await;
-        for (token, call) in (0..).zip(calls.iter().cycle().take(3 * EACH)) {
-            reader.ask(token, call.clone()).await;
-        }
+        reader.ask(calls.into_iter().cycle().take(3 * EACH)).await;
         sleep(QUIET).await;
 
         writer.retract(&owner, group, &posts[1..], address).await;

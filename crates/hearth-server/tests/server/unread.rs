@@ -45,7 +45,7 @@ async fn sockets_that_leave_replies_unread_are_closed_and_others_are_served() {
         for _ in 0..6 {
             for _ in 0..8 {
                 let mut client = narrow(address).await;
-                client.ask(0, page.clone().into_call()).await;
+                client.ask([page.clone().into_call()]).await;
                 stalled.push(client);
             }
             assert_served(address, &page).await;
