@@ -17,7 +17,7 @@ use crate::reader::{QUIET, Reader, after, connect};
 use crate::support::{Client, Group, Member};
 
 /// One of these fills a narrow socket.
-pub(crate) const LONG: [u8; 60_000] = [7; 60_000];
+pub(crate) static LONG: [u8; 60_000] = [7; 60_000];
 
 /// A connection whose socket holds little.
 pub(crate) async fn narrow_stream(address: SocketAddr) -> TcpStream {

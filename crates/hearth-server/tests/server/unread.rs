@@ -14,7 +14,7 @@ use crate::support::{Cluster, Group, eventually};
 /// What a node or relay keeps for all its clients.
 const LIMIT_BYTES: usize = 256 << 20;
 const PAGE_POSTS: usize = 120;
-const PAGE_BYTES: usize = PAGE_POSTS * LONG.len();
+const PAGE_BYTES: usize = PAGE_POSTS * size_of_val(&LONG);
 
 /// A node, and the call for a page of [`PAGE_BYTES`].
 async fn long_page() -> (Cluster, Group, GetPosts) {

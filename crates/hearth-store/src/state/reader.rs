@@ -27,6 +27,9 @@ use crate::log::block::Block;
 /// One read of the log ends with the block that takes it past this size.
 const READ_BYTES: usize = 2 << 20;
 
+/// A post's number, id and place.
+type Posted = (Seq, EditId, PostAt);
+
 /// Reads one group. One that was never founded has head 0 and empty pages.
 #[derive(Clone)]
 pub struct GroupReader {
@@ -181,7 +184,7 @@ impl GroupReader {
         &self,
         author: &Did,
         range: RangeInclusive<Seq>,
-    ) -> Result<(Seq, Vec<(Seq, EditId, PostAt)>), Error> {
+    ) -> Result<(Seq, Vec<Posted>), Error> {
         let (mut reached, mut posts) = (range.start().saturating_sub(1), Vec::new());
         self.blocks(&range, |stored, blocks| {
             for block in blocks {
