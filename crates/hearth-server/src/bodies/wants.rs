@@ -35,14 +35,16 @@ const LATE_STAY: Duration = Duration::from_secs(4);
 /// The most bytes of late answers that are kept for one connection.
 const LATE_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
 
-/// The genuine bodies in the answer to one `#want`. It fails if there will be none.
-pub(super) type Answer = Shared<oneshot::Receiver<Arc<[(BodyRef, Body)]>>>;
+/// The genuine bodies in the answer to one `#want`.
+type Supplied = Arc<[(BodyRef, Body)]>;
+/// It fails if the connection will give none.
+pub(super) type Answer = Shared<oneshot::Receiver<Supplied>>;
 
 struct Open {
     group: GroupId,
     wanted: Vec<Shown>,
     /// Taken once it is answered.
-    sender: Option<oneshot::Sender<Arc<[(BodyRef, Body)]>>>,
+    sender: Option<oneshot::Sender<Supplied>>,
     answer: Answer,
     asked: Instant,
     /// When its first asker stops waiting.

@@ -38,6 +38,8 @@ const COUNTED: u32 = 100;
 /// The most pages that a group's marks keep in its view, beside the channels' counts.
 const PAGES: usize = 512;
 
+type Channel = (GroupId, ChannelNo);
+
 /// What a member has not read.
 #[derive(Clone, Copy, Default)]
 pub(in crate::web) struct Unread {
@@ -59,8 +61,8 @@ struct State {
     unsaved: ReadMarks,
     saved_at: Option<Instant>,
     /// The open channel and its epoch, and its mark when it was opened if there was anything after that.
-    opened: Option<(((GroupId, ChannelNo), u32), Option<u32>)>,
-    watches: HashMap<(GroupId, ChannelNo), Watch>,
+    opened: Option<((Channel, u32), Option<u32>)>,
+    watches: HashMap<Channel, Watch>,
 }
 
 #[derive(Default)]
@@ -113,12 +115,7 @@ impl Reading {
     }
 
     /// A channel of `count` posts is open. Returns the first that was unread when it was opened.
-    pub(in crate::web) fn open(
-        &self,
-        channel: (GroupId, ChannelNo),
-        count: u32,
-        at_end: bool,
-    ) -> Option<u32> {
+    pub(in crate::web) fn open(&self, channel: Channel, count: u32, at_end: bool) -> Option<u32> {
         let mut link = self.home.link.lock();
         let view = link.view_for(channel.0, &self.did)?;
         let (epoch, state) = (view.epoch()?, &mut *self.state.lock());
@@ -163,7 +160,7 @@ impl Drop for Reading {
 }
 
 impl State {
-    fn set(&mut self, channel: (GroupId, ChannelNo), mark: ReadMark) {
+    fn set(&mut self, channel: Channel, mark: ReadMark) {
         self.marks.insert(channel, mark);
         self.unsaved.insert(channel, mark);
     }
@@ -173,7 +170,7 @@ impl State {
     fn mark(
         &mut self,
         view: &View,
-        key: (GroupId, ChannelNo),
+        key: Channel,
         count: u32,
         pages: &mut Vec<PageKey>,
     ) -> Option<u32> {
