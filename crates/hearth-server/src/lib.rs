@@ -16,6 +16,7 @@ mod epoch;
 mod feed;
 mod files;
 mod format;
+mod leap;
 mod loss;
 mod metrics;
 pub mod node;

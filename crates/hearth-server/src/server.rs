@@ -19,6 +19,7 @@ use crate::bodies::Bodies;
 use crate::cluster::{Guide, Steward};
 use crate::epoch::Epoch;
 use crate::feed::SendThreads;
+use crate::leap::LeapWatch;
 use crate::loss::Lookout;
 use crate::metrics::Tally;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
@@ -72,6 +73,7 @@ impl Service for Host {
             Box::new(self.admission.submitter()),
             Box::new(Session::new(caller.clone())),
             Box::new(self.lookout.clone()),
+            Box::new(LeapWatch::new(self.node.clone())),
             Box::new(holders.supplier(move |pass| caller.verify(pass).is_ok())),
         ]
     }

@@ -194,3 +194,42 @@ fn an_audit_holds_each_entry_to_the_rules_of_its_own_time() {
     host.rules = 2;
     assert!(audit(&mut host).contains("entry 8: the rules reject it (name_taken)"));
 }
+
+#[test]
+fn an_audit_lets_time_fall_only_by_a_whole_reset_as_the_rules_give_it() {
+    type Cheat = fn(&mut Vec<Entry>);
+    let cheats: [(u16, &str, Cheat); 5] = [
+        (2, "sound to 9", |_| {}),
+        (1, "entry 7: no reset of the time", |_| {}),
+        (2, "entry 7: it is older", |plan| plan.clear()),
+        (2, "entry 8: it cuts short", |plan| plan.truncate(1)),
+        (2, "entry 8: no reset of the time", |plan| {
+            if let Effect::Timeout { until, .. } = &mut plan[1].effect {
+                *until += 1;
+            }
+        }),
+    ];
+    for (rules, expected, cheat) in cheats {
+        const AHEAD_MS: u64 = 1 << 40;
+        let mut host = Host::under(rules);
+        let timeout = Action::Timeout {
+            member: device("bob").author,
+            until: AHEAD_MS + 60_000,
+            lasts: None,
+        };
+        host.write("owner", timeout);
+        host.ledger.entries[5].time_ms = AHEAD_MS;
+        let audit = host.ledger.pages.get_mut(&PageKey::Audit(0));
+        if let Some(Page::Audit(acts)) = audit {
+            acts.last_mut().unwrap().time_ms = AHEAD_MS;
+        }
+        let Ok(mut plan) = rules::reset::plan(&mut host.ledger, AHEAD_MS, 1006);
+        cheat(&mut plan);
+        for entry in plan {
+            let Ok(()) = rules::reset::enter(&mut host.ledger, entry);
+        }
+        host.post("ann", 0, "after");
+        let found = finding(&mut serve(&mut host, |_| {}), Depth::Audit);
+        assert!(found.contains(expected), "{found}");
+    }
+}

@@ -1,7 +1,7 @@
 //! The time by the cluster's clocks, for all that a wrong clock here must not spoil.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::SetOnce;
 
@@ -41,12 +41,45 @@ impl Clock {
     }
 
     pub(crate) fn now_ms(&self) -> u64 {
-        (self.steady_ms()).saturating_add_signed(self.started_ms.load(Relaxed))
+        self.steady_ms().saturating_add_signed(self.setting_ms())
+    }
+
+    /// A number that changes by as much as the time leaps.
+    pub(crate) fn setting_ms(&self) -> i64 {
+        self.started_ms.load(Relaxed)
     }
 
     /// A time that never jumps.
     pub(super) fn steady_ms(&self) -> u64 {
         self.started.elapsed().as_millis() as u64
+    }
+}
+
+/// Tells the operator when this machine's own clock turns wrong.
+#[derive(Default)]
+pub(super) struct Alarm {
+    wrong_since: Option<Instant>,
+    has_rung: bool,
+}
+
+impl Alarm {
+    /// Packets that waited out a freeze tell an old time, so a difference must last a while.
+    const PATIENCE: Duration = Duration::from_secs(3);
+
+    pub(super) fn check(&mut self, time_ms: u64) {
+        let off_ms = own_ms().abs_diff(time_ms);
+        if off_ms <= WRONG_MS {
+            *self = Self::default();
+            return;
+        }
+        let since = *self.wrong_since.get_or_insert_with(Instant::now);
+        if since.elapsed() >= Self::PATIENCE && !std::mem::replace(&mut self.has_rung, true) {
+            let off_s = off_ms / 1000;
+            tracing::warn!(
+                off_s,
+                "this machine's clock is wrong; using the other nodes'"
+            );
+        }
     }
 }
 

@@ -64,7 +64,7 @@ pub(super) struct Driver {
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
     pub(super) has_plan: bool,
-    pub(super) has_wrong_clock: bool,
+    pub(super) clock_alarm: clock::Alarm,
     pub(super) waiters: HashMap<Token, Waiter>,
     pub(super) next_token: Token,
     pub(super) handing_over: Option<oneshot::Sender<()>>,
@@ -165,15 +165,7 @@ impl Driver {
         }
         let time_ms = self.consensus.time_ms();
         self.node.clock.set(time_ms);
-        let off_ms = clock::own_ms().abs_diff(time_ms);
-        let was_wrong = std::mem::replace(&mut self.has_wrong_clock, off_ms > clock::WRONG_MS);
-        if self.has_wrong_clock && !was_wrong {
-            let off_s = off_ms / 1000;
-            tracing::warn!(
-                off_s,
-                "this machine's clock is wrong; using the other nodes'"
-            );
-        }
+        self.clock_alarm.check(time_ms);
     }
 
     fn token_for(&mut self, waiter: Waiter) -> Token {

@@ -176,7 +176,7 @@ impl Opened {
             strangers,
             has_plan: self.has_plan,
             waiters: Default::default(),
-            has_wrong_clock: false,
+            clock_alarm: Default::default(),
             next_token: 0,
             handing_over: None,
         };

@@ -108,6 +108,31 @@ fn a_leaders_wrong_clock_dates_nothing_and_stops_nothing() {
 }
 
 #[test]
+fn a_member_who_stays_connected_learns_that_the_hosts_clocks_were_put_right() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    for node in NODES {
+        dev.fit_clock(node, YEAR_S);
+        dev.restart(node);
+    }
+    assert!(date_a_post(&a, group) > 360);
+
+    NODES.iter().for_each(|node| dev.set_clock(node, 0));
+    eventually("the time is reset", || date_a_post(&a, group) == 0);
+    a.ok(&["invite", "create", group, "--lasts", "1h"]);
+    eventually("the invite is listed", || {
+        let invites = a.fresh(&["invite", "list", group]);
+        invites
+            .column("invites", "expires")
+            .iter()
+            .map(days_off)
+            .eq([0])
+    });
+}
+
+#[test]
 fn a_relay_with_a_wrong_clock_tells_the_hosts_time() {
     let mut dev = Dev::start();
     dev.fit_clock("node-1", YEAR_S);
