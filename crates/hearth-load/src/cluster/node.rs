@@ -157,6 +157,9 @@ impl Node {
             FaultKind::SlowDisk => available(&self.sync_dial).map(drop),
             FaultKind::Power => available(&self.volume).map(drop),
             FaultKind::Stop | FaultKind::Kill | FaultKind::Wipe | FaultKind::Pause => Ok(()),
+            FaultKind::Vanish | FaultKind::Crawl | FaultKind::Throttle => {
+                anyhow::bail!("it is not built")
+            }
         }
     }
 
@@ -168,6 +171,9 @@ impl Node {
             FaultKind::Pause => self.process.signal(Signal::STOP)?,
             FaultKind::Isolate => self.network()?.isolate(self.addresses.peer.ip()),
             FaultKind::SlowDisk => available(&self.sync_dial)?.set(sync_delay)?,
+            FaultKind::Vanish | FaultKind::Crawl | FaultKind::Throttle => {
+                anyhow::bail!("it is not built")
+            }
             FaultKind::Power => {
                 let volume = available(&self.volume)?;
                 volume.cut_power()?;

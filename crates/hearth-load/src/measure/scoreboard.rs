@@ -6,7 +6,7 @@ use super::tally::{Figure, Summary, Tally};
 use crate::clock::{self, Micros, NEVER, SECOND};
 use crate::workload::{BlockId, Check, Metric, Workload};
 
-const METRICS: [Metric; 7] = [
+const METRICS: [Metric; 12] = [
     Metric::VerdictMs,
     Metric::VisibleMs,
     Metric::HideMs,
@@ -14,6 +14,11 @@ const METRICS: [Metric; 7] = [
     Metric::PageMs,
     Metric::DrainMs,
     Metric::RssMib,
+    Metric::EntryBytes,
+    Metric::IdleBytesPerS,
+    Metric::NoticeMs,
+    Metric::EraseMs,
+    Metric::DialsPerS,
 ];
 
 /// A check beside what was measured.

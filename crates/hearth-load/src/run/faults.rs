@@ -197,6 +197,7 @@ fn choose(cluster: &Cluster, who: Who, group: GroupId) -> Result<Vec<usize>> {
     let part = match who {
         Who::Number(number) => return Ok(vec![number as usize - 1]),
         Who::Part(Part::All) => return Ok((0..cluster.nodes.len()).collect()),
+        Who::Part(Part::Relay) => anyhow::bail!("faults of a relay are not built"),
         Who::Part(part) => part,
     };
     let placement = cluster.placement(group)?;
@@ -216,6 +217,6 @@ fn choose(cluster: &Cluster, who: Who, group: GroupId) -> Result<Vec<usize>> {
             .chain(followers)
             .take(placement.replicas.len() / 2 + 1)
             .collect(),
-        Part::Leader | Part::All => vec![leader],
+        Part::Leader | Part::All | Part::Relay => vec![leader],
     })
 }

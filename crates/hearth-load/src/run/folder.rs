@@ -48,14 +48,9 @@ impl Folder {
     }
 
     /// The folder in `parent` for this history, which is emptied unless its last run ended cleanly.
-    pub(super) fn kept(
-        parent: &Path,
-        workload: &Workload,
-        spec: &Spec,
-        private: bool,
-    ) -> Result<Self> {
+    pub(super) fn kept(parent: &Path, workload: &Workload, spec: &Spec) -> Result<Self> {
         fs::create_dir_all(parent).with_context(|| format!("cannot make {}", parent.display()))?;
-        let path = parent.canonicalize()?.join(name(workload, spec, private));
+        let path = parent.canonicalize()?.join(name(workload, spec));
         let lock = File::create(path.with_extension("lock"))?;
         lock.try_lock()
             .with_context(|| format!("another run is using {}", path.display()))?;
@@ -88,7 +83,7 @@ impl Folder {
 }
 
 /// A name that changes with anything that a loaded history depends on.
-fn name(workload: &Workload, spec: &Spec, private: bool) -> String {
+fn name(workload: &Workload, spec: &Spec) -> String {
     let population = Population {
         offline_share: 0.0,
         offline_mean_s: 0.0,
@@ -96,7 +91,7 @@ fn name(workload: &Workload, spec: &Spec, private: bool) -> String {
         replica_rtt_ms: 0.0,
         ..workload.population.clone()
     };
-    let set_up = [private, spec.tls, spec.proxies.is_some(), spec.volumes];
+    let set_up = [spec.proxies.is_some(), spec.volumes];
     let recipe = format!("{population:?} {:?} {set_up:?}", workload.history);
     format!(
         "seed-{}-{:.8}",

@@ -12,6 +12,7 @@ mod meeting;
 mod options;
 mod outside;
 mod site;
+mod unbuilt;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -53,6 +54,8 @@ const WORLD_FILE: &str = "world";
 pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let mut workload = Workload::read(&options.file)?;
     workload.seed = options.seed.unwrap_or(workload.seed);
+    workload.population.tls |= options.tls;
+    workload.population.private |= options.private;
     let copies = if options.outside.scale {
         workload.scale.copies as usize
     } else {
@@ -140,9 +143,9 @@ impl<'a> Run<'a> {
             workload.population.group_servers,
             workload.machines,
         );
-        let mut spec = site::spec(&workload, options, &programs, &cores);
+        let mut spec = site::spec(&workload, &programs, &cores);
         let folder = match &options.keep {
-            Some(parent) => Folder::kept(parent, &workload, &spec, options.private)?,
+            Some(parent) => Folder::kept(parent, &workload, &spec)?,
             None => Folder::temporary()?,
         };
         spec.folder = folder.path.join(&spec.folder);
@@ -175,13 +178,14 @@ impl<'a> Run<'a> {
             seed: workload.seed,
             earlier_runs: folder.kept.as_ref().map_or(0, |kept| kept.runs),
             pinned: cores.pinned(),
-            private: options.private,
+            private: workload.population.private,
             tls: nodes.iter().all(|node| node.starts_with("wss:")),
             ..Report::default()
         };
         report
             .incomplete
             .extend(site::beyond_reach(&workload, options));
+        report.incomplete.extend(unbuilt::keys(&workload));
         Ok(Self {
             options,
             abandoned,
@@ -260,7 +264,7 @@ impl<'a> Run<'a> {
                 seed: workload.seed,
                 earlier_runs: self.report.earlier_runs,
                 population: workload.population.clone(),
-                private: self.options.private,
+                private: workload.population.private,
                 host,
                 nodes: self.nodes.clone(),
                 relays: self.relays.clone(),

@@ -50,12 +50,7 @@ impl Programs {
 }
 
 /// The cluster that a workload needs on one machine. Its folder is relative to the run's.
-pub(super) fn spec(
-    workload: &Workload,
-    options: &Options,
-    programs: &Programs,
-    cores: &Cores,
-) -> Spec {
+pub(super) fn spec(workload: &Workload, programs: &Programs, cores: &Cores) -> Spec {
     let needs = |kind| workload.fault.iter().any(|fault| fault.kind == kind);
     let round_trip = Duration::from_secs_f64(workload.population.replica_rtt_ms / 1000.0);
     Spec {
@@ -65,7 +60,7 @@ pub(super) fn spec(
         replicas: workload.population.replicas,
         node_cores: cores.nodes.clone(),
         relay_cores: cores.relays.clone(),
-        tls: options.tls,
+        tls: workload.population.tls,
         proxies: (needs(FaultKind::Isolate) || !round_trip.is_zero()).then_some(round_trip),
         volumes: needs(FaultKind::Power),
         sync_dials: needs(FaultKind::SlowDisk),
@@ -87,6 +82,10 @@ pub(super) fn beyond_reach(workload: &Workload, options: &Options) -> Vec<String
     }
     if nodes > 0 && !workload.fault.is_empty() {
         unmet.push("faults were not injected: the cluster is not the tool's own".into());
+    }
+    let mut urls = options.outside.nodes.iter().chain(&options.outside.relays);
+    if people.tls && urls.any(|url| !url.starts_with("wss:")) {
+        unmet.push("tls was not used: the cluster has a ws:// address".into());
     }
     if nodes > 0 && people.replica_rtt_ms > 0.0 {
         unmet.push("replica_rtt_ms was not added: the cluster is not the tool's own".into());

@@ -102,6 +102,26 @@ pub struct Population {
     /// The share of members who forbid caching.
     #[serde(default)]
     pub uncached_share: f64,
+    /// Whether client links have TLS.
+    #[serde(default)]
+    pub tls: bool,
+    /// Whether the groups are private.
+    #[serde(default)]
+    pub private: bool,
+    /// When personal servers are connected.
+    #[serde(default)]
+    pub homes: Homes,
+}
+
+/// When personal servers are connected.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Homes {
+    /// While they have work, or can expect some.
+    #[default]
+    OnDemand,
+    /// While they are online, keeping up with every group of their members.
+    Connected,
 }
 
 /// How one machine's cores are divided.
@@ -169,6 +189,8 @@ pub struct Readers {
     /// How each reader gets its first view.
     #[serde(default)]
     pub mode: Mode,
+    /// How many channels each reader has open, if not all.
+    pub channels: Option<u32>,
     /// The window in which readers start.
     #[serde(default)]
     pub start_s: [f64; 2],
@@ -237,9 +259,14 @@ pub struct Fault {
     /// The group whose replicas `who` means, by rank.
     #[serde(default = "first")]
     pub group: u32,
-    /// What `slow_disk` adds to each sync.
+    /// What `slow_disk` adds to each sync, or how much of each 500 ms a `crawl` takes away.
     pub ms: Option<f64>,
+    /// The speed that `throttle` leaves, each way.
+    pub mbit_s: Option<f64>,
 }
+
+/// A `crawl` pauses its process once in this many milliseconds.
+pub const CRAWL_PERIOD_MS: f64 = 500.0;
 
 fn first() -> u32 {
     1
@@ -263,13 +290,19 @@ pub enum FaultKind {
     Isolate,
     /// Delays its syncs.
     SlowDisk,
+    /// Silences all its links, and leaves dials to it unanswered.
+    Vanish,
+    /// Freezes it for a part of every 500 ms.
+    Crawl,
+    /// Limits what all its links carry together.
+    Throttle,
 }
 
 /// The nodes that a fault strikes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(
     untagged,
-    expecting = r#"expected "leader", "follower", "majority", "all" or a number"#
+    expecting = r#"expected "leader", "follower", "majority", "all", "relay" or a number"#
 )]
 pub enum Who {
     /// Nodes named by their part in a group.
@@ -290,6 +323,8 @@ pub enum Part {
     Majority,
     /// Every node.
     All,
+    /// The relay with the most readers.
+    Relay,
 }
 
 /// A limit on one percentile of one metric.
@@ -331,6 +366,23 @@ pub enum Metric {
     DrainMs,
     /// A node's peak memory.
     RssMib,
+    /// The bytes that a reader's socket received, over the entries that it applied.
+    EntryBytes,
+    /// The bytes that a connected personal server received, over its time online.
+    IdleBytesPerS,
+    /// From a post's acknowledgment until a connected personal server counts it as unread.
+    NoticeMs,
+    /// From a retraction's acknowledgment until such a server holds none of its body.
+    EraseMs,
+    /// The connections that all clients began in one second.
+    DialsPerS,
+}
+
+impl Metric {
+    /// Whether it belongs to the whole run, and so to no block.
+    pub fn is_of_whole_run(self) -> bool {
+        matches!(self, Self::RssMib | Self::IdleBytesPerS | Self::DialsPerS)
+    }
 }
 
 impl fmt::Display for Metric {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Check, Fault, FaultKind, Metric, Operations, Population, Ranks, Readers, Size};
-use super::{Storm, Traffic, Who, Workload};
+use super::{CRAWL_PERIOD_MS, Check, Fault, FaultKind, Homes, Metric, Operations, Part};
+use super::{Population, Ranks, Readers, Size, Storm, Traffic, Who, Workload};
 
 /// No time, rate, size or skew may pass this, so that arithmetic on it cannot overflow.
 const LARGEST: f64 = 1e10;
@@ -49,7 +49,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
         readers(block, people).with_context(|| format!("in [[readers]] {:?}", block.name))?;
     }
     for block in &workload.fault {
-        fault(block, people).with_context(|| format!("in the [[fault]] at {} s", block.at_s))?;
+        fault(block, workload).with_context(|| format!("in the [[fault]] at {} s", block.at_s))?;
     }
     for block in &workload.check {
         check(block, workload).with_context(|| format!("in a [[check]] of {}", block.metric))?;
@@ -152,6 +152,7 @@ fn readers(readers: &Readers, people: &Population) -> Result<()> {
     some_ranks("groups", readers.groups, people.groups)?;
     number("group_skew", readers.group_skew)?;
     window("start_s", readers.start_s)?;
+    (readers.channels).map_or(Ok(()), |open| positive("channels", open.into()))?;
     readers
         .stay_s
         .map_or(Ok(()), |stay| positive("stay_s", stay))?;
@@ -165,7 +166,8 @@ fn readers(readers: &Readers, people: &Population) -> Result<()> {
     Ok(())
 }
 
-fn fault(fault: &Fault, people: &Population) -> Result<()> {
+fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
+    let people = &workload.population;
     number("at_s", fault.at_s)?;
     number("for_s", fault.for_s)?;
     let (groups, nodes) = (people.groups, people.group_servers);
@@ -179,10 +181,22 @@ fn fault(fault: &Fault, people: &Population) -> Result<()> {
             "a server's number must be from 1 to {nodes}"
         );
     }
+    ensure!(
+        fault.who != Who::Part(Part::Relay) || workload.machines.relays > 0,
+        "who is a relay, and [machines] has no relays"
+    );
+    match (fault.kind, fault.mbit_s) {
+        (FaultKind::Throttle, Some(speed)) => positive("mbit_s", speed)?,
+        (FaultKind::Throttle, None) => bail!("throttle needs mbit_s"),
+        (_, Some(_)) => bail!("only throttle takes mbit_s"),
+        (_, None) => {}
+    }
     match (fault.kind, fault.ms) {
         (FaultKind::SlowDisk, Some(ms)) => number("ms", ms),
-        (FaultKind::SlowDisk, None) => bail!("slow_disk needs ms"),
-        (_, Some(_)) => bail!("only slow_disk takes ms"),
+        (FaultKind::Crawl, Some(ms)) if (0.0..=CRAWL_PERIOD_MS).contains(&ms) => Ok(()),
+        (FaultKind::Crawl, Some(ms)) => bail!("ms must be from 0 to {CRAWL_PERIOD_MS}, not {ms}"),
+        (FaultKind::SlowDisk | FaultKind::Crawl, None) => bail!("{} needs ms", fault.kind),
+        (_, Some(_)) => bail!("only slow_disk and crawl take ms"),
         (_, None) => Ok(()),
     }
 }
@@ -193,11 +207,19 @@ fn check(check: &Check, workload: &Workload) -> Result<()> {
     check
         .during_s
         .map_or(Ok(()), |during| window("during_s", during))?;
-    match (check.metric, &check.of) {
-        (Metric::RssMib, None) => Ok(()),
-        (Metric::RssMib, Some(_)) => bail!("rss_mib takes no `of`"),
-        (_, None) => bail!("`of` must name a block"),
-        (_, Some(name)) => match workload.block_id(name) {
+    let is_of_homes = matches!(
+        check.metric,
+        Metric::IdleBytesPerS | Metric::NoticeMs | Metric::EraseMs
+    );
+    ensure!(
+        !is_of_homes || workload.population.homes == Homes::Connected,
+        r#"it needs homes = "connected""#
+    );
+    match (check.metric.is_of_whole_run(), &check.of) {
+        (true, None) => Ok(()),
+        (true, Some(_)) => bail!("{} takes no `of`", check.metric),
+        (false, None) => bail!("`of` must name a block"),
+        (false, Some(name)) => match workload.block_id(name) {
             Some(_) => Ok(()),
             None => bail!("no block is named {name:?}"),
         },
