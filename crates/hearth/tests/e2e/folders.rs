@@ -13,7 +13,7 @@ use crate::harness::{Dev, Fields, eventually};
 fn volume(path: &Path, size_bytes: u64) -> Option<Volume> {
     if !(cfg!(target_os = "linux") && rustix::process::geteuid().is_root()) {
         // Written past the test harness, which would hide it.
-        writeln!(stderr(), "SKIPPED a test on an ext4 image: not root").unwrap();
+        writeln!(stderr(), "SKIPPED a test on an ext4 image: not root").ok();
         return None;
     }
     Some(Volume::open(path, size_bytes).unwrap())
