@@ -48,6 +48,7 @@
 
 mod client;
 mod config;
+pub mod counts;
 mod event;
 mod follow;
 mod link;

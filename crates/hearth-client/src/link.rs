@@ -13,6 +13,8 @@ use std::collections::VecDeque;
 use hearth_core::wire::{Beat, ClientMessage};
 use rand::{Rng, rngs::SmallRng};
 
+use crate::count;
+
 /// Quiet time before a ping, while an answer is due.
 const PING_BUSY_MS: u64 = 300;
 /// Quiet time before a ping, while only backlog is unanswered. In a storm that is thousands of
@@ -179,6 +181,7 @@ impl Link {
     pub(crate) fn advise(&mut self, now_ms: u64, server: usize) {
         if now_ms >= self.next_advice_ms && self.server().is_some_and(|now| now != server) {
             self.drop_advice();
+            count!("dials.advised");
             self.advised = Some(self.dial(now_ms, server));
             self.next_advice_ms = now_ms + ADVICE_MS;
         }
@@ -213,15 +216,20 @@ impl Link {
         let attempt = advised.or_else(|| {
             let place = self.attempts.iter().position(|it| it.socket == socket)?;
             if now_ms < self.suspect_ms() {
+                count!("dials_wasted.old_server_spoke", self.attempts.len());
                 self.drop_attempts();
                 return None;
             }
             Some(self.attempts.remove(place))
         })?;
+        count!("connections");
+        count!("dials_wasted.another_won", self.attempts.len());
         self.drop_attempts();
         self.drop_advice();
         if let Some(old) = self.current.take() {
             self.outputs.push_back(Output::Close { socket: old.socket });
+            count!("connections_ended.moved");
+            old.count_if_brief(now_ms);
             self.strikes = (self.strikes + strike).min(STRIKES_MAX);
         }
         (self.next_server, self.next_dial_ms) = (attempt.server + 1, now_ms);
@@ -249,8 +257,11 @@ impl Link {
             return false;
         }
         if let Some(place) = self.attempts.iter().position(|it| it.socket == socket) {
+            count!("dials_wasted.failed");
             self.attempts.remove(place);
         } else if let Some(old) = self.current.take_if(|it| it.socket == socket) {
+            count!("connections_ended.lost");
+            old.count_if_brief(now_ms);
             if now_ms - old.began_ms >= SETTLED_MS {
                 self.failures = 0;
             }
@@ -267,6 +278,9 @@ impl Link {
             _ => rng.random_range(0..=NEXT_SERVER_MS),
         };
         self.failures += 1;
+        if now_ms + pause_ms < self.next_dial_ms {
+            count!("dial_pauses_cut_short");
+        }
         self.next_dial_ms = now_ms + pause_ms;
         self.current.is_none()
     }
@@ -343,6 +357,9 @@ impl Link {
             }
         }
         if now_ms < self.suspect_ms() {
+            if !self.attempts.is_empty() {
+                count!("dials_wasted.old_server_spoke", self.attempts.len());
+            }
             return self.drop_attempts();
         }
         while let Some(oldest) = self.attempts.first()
@@ -353,6 +370,7 @@ impl Link {
         if self.next_dial_ms <= now_ms
             && let Some(server) = self.candidate()
         {
+            self.count_dial();
             let attempt = self.dial(now_ms, server);
             self.attempts.push(attempt);
             // Neighbours in a long list may share a zone, and so fail together.
@@ -417,6 +435,17 @@ impl Link {
         })
     }
 
+    fn count_dial(&self) {
+        match &self.current {
+            _ if !self.attempts.is_empty() => count!("dials.beside_a_slow_dial"),
+            None if self.failures == 0 => count!("dials.first"),
+            None => count!("dials.after_a_failure"),
+            Some(it) if it.faulty || it.cut_off => count!("dials.faulty"),
+            Some(it) if it.pinged_ms.is_some() => count!("dials.silent"),
+            Some(_) => count!("dials.stalled"),
+        }
+    }
+
     fn dial(&mut self, now_ms: u64, server: usize) -> Attempt {
         self.sockets += 1;
         let socket = Socket(self.sockets);
@@ -442,6 +471,12 @@ impl Link {
 }
 
 impl Current {
+    fn count_if_brief(&self, now_ms: u64) {
+        if now_ms - self.began_ms < SETTLED_MS {
+            count!("connections_brief");
+        }
+    }
+
     fn ping_ms(&self) -> Option<u64> {
         let quiet_ms = match self.owed {
             Owed::Nothing => PING_IDLE_MS,

@@ -5,11 +5,16 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use axum::http::header;
+use axum::response::IntoResponse;
 use hearth_core::Answer;
 use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
+use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Observer;
@@ -20,6 +25,26 @@ pub(crate) static REJECTED: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub(crate) static LIVE_WAIT: LazyLock<LiveWait> = LazyLock::new(LiveWait::new);
 /// One job on the write-ahead log, in seconds.
 pub(crate) static LOG_WRITE: LazyLock<Histogram> = LazyLock::new(seconds);
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What nodes and relays both have: the [counts](hearth_client::counts) of this process's work.
+pub(crate) fn registry() -> Registry {
+    let work = Family::<[(&str, &str); 1], Counter>::default();
+    for (name, count) in hearth_client::counts::all() {
+        work.get_or_create(&[("what", name)]).inc_by(count);
+    }
+    let mut registry = Registry::with_prefix("hearth");
+    registry.register("work", "Work done, by kind and cause", work);
+    registry
+}
+
+/// The text that Prometheus scrapes.
+pub(crate) fn page(registry: &Registry) -> impl IntoResponse + use<> {
+    let mut text = String::new();
+    encode(&mut text, registry).expect("a string takes any text");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}
 
 /// From half a millisecond to 16 seconds.
 fn seconds() -> Histogram {

@@ -7,7 +7,7 @@ use super::Client;
 use crate::follow::Outline;
 use crate::link::Owed;
 use crate::session::Asker;
-use crate::{Event, Output, Socket};
+use crate::{Event, Output, Socket, count};
 
 impl Client {
     /// Sets the time, in milliseconds on a clock that counts time asleep. Do so before any other
@@ -221,6 +221,7 @@ impl Client {
         while let Some((&token, (at_ms, _))) = self.session.calls.first_key_value()
             && *at_ms <= now_ms
         {
+            count!("calls_unanswered");
             let problem = ProblemCode::Unavailable.because("no server answered in time; try again");
             self.reply(token, Reply::Problem(problem));
         }

@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 
 use hearth_core::{Invalid, Seq, limits};
 
+use crate::count;
+
 /// How long after an answered probe the next is sent, at most. It also bounds how long a reader
 /// stays with a server that has lost its majority.
 pub(super) const PROBE_MS: u64 = 3_000;
@@ -48,6 +50,10 @@ impl Freshness {
     }
 
     pub(super) fn probed(&mut self, now_ms: u64, token: u64, seq: Seq) {
+        match self.unanswered() {
+            0 => count!("probes.first"),
+            _ => count!("probes.repeated"),
+        }
         if self.probes.len() == PROBES {
             self.probes.remove(PROBES / 2);
         }

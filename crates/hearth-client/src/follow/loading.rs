@@ -14,7 +14,7 @@ use hearth_core::{Invalid, Page, PageKey, Seq, limits};
 
 use super::Follower;
 use crate::session::Session;
-use crate::{Event, Reload};
+use crate::{Event, Reload, count};
 
 /// Pages in one call.
 const CALL_PAGES: usize = 48;
@@ -40,6 +40,12 @@ struct Asked {
     purpose: Purpose,
     /// The pages that must come.
     keys: Vec<PageKey>,
+}
+
+impl Asked {
+    fn is_for_view(&self) -> bool {
+        matches!(self.purpose, Purpose::Place(_))
+    }
 }
 
 #[derive(Default)]
@@ -93,6 +99,9 @@ impl Loading {
 
     /// The call that is out will get no reply.
     pub(super) fn restart(&mut self) {
+        if self.call.as_ref().is_some_and(Asked::is_for_view) {
+            count!("views_wasted.connection_ended");
+        }
         (self.call, self.again_ms) = (None, 0);
     }
 }
@@ -156,6 +165,7 @@ impl Follower {
         let (mut bodies, mut at_head) = (0, self.loading.checkpoint < self.view.pages.floor());
         match purpose {
             Purpose::Place(_) => {
+                count!("views_asked");
                 let opened = self.options.newest.iter().copied();
                 newest.extend(
                     opened
@@ -239,6 +249,7 @@ impl Follower {
     pub(super) fn loaded(&mut self, session: &mut Session, reply: Reply) {
         let asked = self.loading.call.take().expect("a call is out");
         if let Reply::Problem(problem) = reply {
+            count!("views_wasted.refused_or_late", asked.is_for_view().into());
             return self.refused(session, problem);
         }
         if let Err(invalid) = self.take_pages(session, &asked, reply) {
@@ -317,10 +328,12 @@ impl Follower {
                 return Err(Invalid::Shape("the server is in an epoch that has ended"));
             }
             _ if why == Reload::Behind && is_near => {
+                count!("views_wasted.not_needed");
                 self.loading.reload = None;
                 return Ok(());
             }
             _ if seq < self.view.seq => {
+                count!("views_wasted.behind");
                 self.loading.again_ms = session.now_ms + BEHIND_MS;
                 self.unavailable |= !self.options.frames;
                 return Ok(());
@@ -353,8 +366,10 @@ impl Follower {
             }
         }
         if reply.stale && !self.options.frames {
+            count!("views_wasted.stale");
             self.pause(session, true);
         } else {
+            count!("views_taken");
             session.link.progressed(session.now_ms);
         }
         session.events.push_back(Event::Reset { group, seq, why });

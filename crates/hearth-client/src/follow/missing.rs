@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{Cid, EditId, PostUri};
 
+use crate::count;
+
 /// The pause after the first miss, which may be a body that is still on its way.
 const FIRST_PAUSE_MS: u64 = 250;
 /// How often the pause doubles. Two seconds lets a post fill in within five of its holder's return.
@@ -82,6 +84,7 @@ impl Missing {
         let wanted = self.by_post.get(&uri.post).map(|wanted| wanted.body);
         let fits = wanted.is_some_and(|body| body.uri == uri && body.cid == Cid::of(bytes));
         if fits {
+            count!("bodies_taken");
             self.forget(&uri.post);
         }
         fits
@@ -103,8 +106,13 @@ impl Missing {
             let wanted = self.by_post.get_mut(&post).expect("what is due is listed");
             wanted.due_ms = None;
             if wanted.wanted_ms + WANTED_MS <= now_ms || is_crowded && wanted.misses >= MISSES {
+                count!("bodies_given_up");
                 self.forget(&post);
             } else {
+                match wanted.misses {
+                    0 => count!("bodies_asked.first"),
+                    _ => count!("bodies_asked.again"),
+                }
                 refs.push(wanted.body);
             }
         }

@@ -226,13 +226,20 @@ impl AsyncRead for Watched {
     }
 }
 
+fn count_sent(write: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+    if let Poll::Ready(Ok(bytes)) = write {
+        crate::count!("bytes_sent.to_servers", bytes);
+    }
+    write
+}
+
 impl AsyncWrite for Watched {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        count_sent(Pin::new(&mut self.stream).poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -241,7 +248,7 @@ impl AsyncWrite for Watched {
         parts: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         if self.stream.is_write_vectored() {
-            return Pin::new(&mut self.stream).poll_write_vectored(cx, parts);
+            return count_sent(Pin::new(&mut self.stream).poll_write_vectored(cx, parts));
         }
         // Otherwise a frame's header and its payload would each be a packet.
         let parts: Vec<&[u8]> = parts.iter().map(|part| &**part).collect();

@@ -9,9 +9,9 @@ use hearth_core::{Answer, EditId, Retry, Wait, limits};
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
 use super::{LIVE_MS, Outbox, QueueId};
-use crate::Event;
 use crate::link::Owed;
 use crate::uplink::Urgency;
+use crate::{Event, count};
 
 /// A message takes no further run once it has this many bytes, so urgent ones never wait long.
 pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
@@ -39,11 +39,22 @@ pub(crate) fn run_bytes(run: &Submission) -> usize {
     run.run.len() + run.bodies.iter().map(|it| it.bytes.len()).sum::<usize>()
 }
 
+fn count_retry(why: Wait, has_body: bool) {
+    match why {
+        Wait::Busy => count!("edit_retries.busy"),
+        Wait::NoMajority => count!("edit_retries.no_majority"),
+        Wait::Waiting | Wait::UnknownGroup => count!("edit_retries.waiting"),
+        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit => count!("edit_retries.limited"),
+    }
+    count!("bodies_to_upload_again", has_body.into());
+}
+
 impl Outbox {
     /// A connection began. A live chain that has waited long becomes backlog, so that the member's
     /// next edit starts a new one.
     pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
         (self.offline_ms, self.credit) = (None, credit as usize);
+        count!("edit_retries.new_connection", self.unanswered.iter().sum());
         self.flights.clear();
         self.supplies.clear();
         (self.unanswered, self.live_flights, self.cut_off) = ([0; 5], 0, false);
@@ -112,6 +123,7 @@ impl Outbox {
             && oldest.sent_ms + RESEND_MS <= now_ms
         {
             let flight = self.land(token);
+            count!("edit_retries.unanswered", flight.ordinals.len());
             self.cut_off = true;
             if let Some(lane) = self.lanes.get_mut(&flight.queue.0) {
                 let queue = lane.queue(flight.queue.1);
@@ -169,6 +181,8 @@ impl Outbox {
                 self.live_flights += usize::from(!run.backlog);
                 self.unanswered[kind as usize] += ordinals.len();
                 self.sent += ordinals.len() as u64;
+                count!("edits_sent", ordinals.len());
+                count!("bodies_uploaded", run.bodies.len());
                 let flight = Flight {
                     queue: (number, kind),
                     ordinals,
@@ -243,7 +257,8 @@ impl Outbox {
                 Some(answer) => answers.push((edit.draft.id, answer)),
                 None => refused.push(edit.draft.id),
             }
-            if let Some(Answer::Retry(_)) = answer {
+            if let Some(Answer::Retry(retry)) = answer {
+                count_retry(retry.why, edit.body.is_some());
                 edit.state = State::Parked;
             } else {
                 (edit.state, edit.body) = (State::Done, None);
@@ -256,6 +271,8 @@ impl Outbox {
             }
         }
 
+        let is_verdict = |(_, answer): &&(_, Answer)| !matches!(answer, Answer::Retry(_));
+        count!("verdicts", answers.iter().filter(is_verdict).count());
         self.cut_off = false;
         let mut previous = None;
         for &(id, answer) in &answers {

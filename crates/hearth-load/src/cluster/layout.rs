@@ -22,6 +22,9 @@ const PORTS: std::ops::Range<u16> = 10_000..32_000;
 pub(super) struct Layout {
     pub(super) nodes: Vec<Addresses>,
     pub(super) relays: Vec<SocketAddr>,
+    /// Where each relay serves its metrics.
+    #[serde(skip)]
+    pub(super) relay_metrics: Vec<SocketAddr>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -43,11 +46,11 @@ impl Layout {
         // Relays have no state, so their number may change from run to run.
         let ip = layout.nodes[0].client.ip();
         let mut ports = Ports(layout.nodes.iter().flat_map(Addresses::all).collect());
-        layout.relays = spec
-            .relay_cores
-            .iter()
-            .map(|_| ports.free(ip))
-            .collect::<Result<_>>()?;
+        layout.relays.clear();
+        for _ in &spec.relay_cores {
+            layout.relays.push(ports.free(ip)?);
+            layout.relay_metrics.push(ports.free(ip)?);
+        }
         Ok(layout)
     }
 

@@ -157,6 +157,7 @@ impl Cluster {
                     "--credentials",
                 ])
                 .arg(&credentials);
+            command.arg(format!("--metrics={}", self.layout.relay_metrics[place]));
             command.args(upstreams.iter().map(|url| format!("--upstream={url}")));
             if spec.tls {
                 command
@@ -201,6 +202,12 @@ impl Cluster {
             std::thread::sleep(POLL);
         }
         Ok(())
+    }
+
+    /// Each node and then each relay, and where it serves its metrics.
+    pub(crate) fn servers(&self) -> impl Iterator<Item = (&Process, SocketAddr)> {
+        let nodes = self.nodes.iter().map(|node| (&node.process, node.admin()));
+        nodes.chain(self.relays.iter().zip(self.layout.relay_metrics.clone()))
     }
 
     /// Where clients reach the nodes.

@@ -155,6 +155,11 @@ impl Process {
         self.child.is_some()
     }
 
+    /// The id of this life.
+    pub(crate) fn pid(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
     /// CPU time over all lives, and the highest peak of memory in any.
     pub fn usage(&mut self) -> Usage {
         if let Some(usage) = self.child.as_ref().and_then(|child| Usage::of(child.id())) {

@@ -3,16 +3,34 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream, Tcp};
+use tokio_util::io::InspectReader;
 
 use super::shape::{Throttle, shape};
 
 /// Each worker dials from this many loopback addresses, since one has too few ports.
 const SOURCES: u32 = 64;
+
+/// The bytes that one client's sockets have received, TLS and handshakes included.
+#[derive(Clone, Default)]
+pub(super) struct Meter(Arc<AtomicU64>);
+
+impl Meter {
+    /// Those since the last call.
+    pub(super) fn take(&self) -> u64 {
+        self.0.swap(0, Relaxed)
+    }
+
+    fn on(self, stream: impl Stream + 'static) -> Box<dyn Stream> {
+        let note = move |bytes: &[u8]| _ = self.0.fetch_add(bytes.len() as u64, Relaxed);
+        Box::new(InspectReader::new(stream, note))
+    }
+}
 
 /// The servers that one kind of client may use.
 #[derive(Clone)]
@@ -53,6 +71,7 @@ impl Servers {
         client: u32,
         round_trip: Duration,
         throttle: Option<Throttle>,
+        meter: Meter,
     ) -> Network {
         let source = Ipv4Addr::new(
             127,
@@ -65,6 +84,7 @@ impl Servers {
             source,
             round_trip,
             throttle,
+            meter,
         }))
     }
 }
@@ -74,6 +94,7 @@ struct Dialer {
     source: Option<IpAddr>,
     round_trip: Duration,
     throttle: Option<Throttle>,
+    meter: Meter,
 }
 
 impl Dial for Dialer {
@@ -83,6 +104,7 @@ impl Dial for Dialer {
                 source,
                 round_trip,
                 throttle,
+                meter,
             },
             address,
         ) = (self.clone(), address.clone());
@@ -93,8 +115,8 @@ impl Dial for Dialer {
             }
             let socket = Tcp { source }.connect(&address).await?;
             Ok(match round_trip.is_zero() && throttle.is_none() {
-                true => Box::new(socket) as Box<dyn Stream>,
-                false => Box::new(shape(socket, round_trip / 2, throttle)),
+                true => meter.on(socket),
+                false => meter.on(shape(socket, round_trip / 2, throttle)),
             })
         })
     }

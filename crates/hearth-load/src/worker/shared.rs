@@ -11,7 +11,7 @@ use rand::Rng;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::dial::Servers;
+use super::dial::{Meter, Servers};
 use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
@@ -80,6 +80,11 @@ impl Shared {
 
     /// A client that is not connected yet.
     pub(super) fn connection(&self, caller: Caller) -> Connection {
+        self.metered_connection(caller, Meter::default())
+    }
+
+    /// The same, with a meter on its sockets.
+    pub(super) fn metered_connection(&self, caller: Caller, meter: Meter) -> Connection {
         let Briefing {
             worker,
             seed,
@@ -108,7 +113,7 @@ impl Shared {
                 throttle,
             ),
         };
-        let network = servers.shaped(worker, rng.random(), round_trip, throttle);
+        let network = servers.shaped(worker, rng.random(), round_trip, throttle, meter);
         Connection::new(
             network,
             Config {

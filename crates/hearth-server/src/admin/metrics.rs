@@ -1,18 +1,13 @@
 //! `/metrics`, in the text format that Prometheus scrapes.
 
 use axum::extract::State;
-use axum::http::header;
 use axum::response::IntoResponse;
 use hearth_replica::ShardId;
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::registry::Registry;
 
 use super::Admin;
 use crate::metrics::{LIVE_WAIT, LOG_WRITE, REJECTED, SAVED};
-
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     let (node, load) = (&admin.node, admin.admission.load());
@@ -84,7 +79,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
             &*LOG_WRITE,
         ),
     ];
-    let mut registry = Registry::with_prefix("hearth");
+    let mut registry = crate::metrics::registry();
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
@@ -99,7 +94,5 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     for (name, help, histogram) in histograms {
         registry.register(name, help, histogram.clone());
     }
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string takes any text");
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+    crate::metrics::page(&registry)
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use hearth_client::count;
 use hearth_core::Wait;
 use hearth_core::wire::Outcome;
 use hearth_replica::{NodeId, ShardId};
@@ -177,9 +178,11 @@ impl<'a> Forwarder<'a> {
         let openings = node.peers().openings();
         if std::mem::replace(&mut self.openings, openings) != openings {
             // A link that broke and came back has lost what was on it.
-            self.batches
-                .values_mut()
-                .for_each(|batch| batch.sent_to = None);
+            for batch in self.batches.values_mut() {
+                if batch.sent_to.take().is_some() {
+                    count!("proposal_retries.link_reopened", batch.edits);
+                }
+            }
         }
         self.leaderless
             .retain(|shard, _| node.route(*shard).leader.is_none());
@@ -209,6 +212,10 @@ impl<'a> Forwarder<'a> {
                 self.answer(id, courier, &[], |_| retry(Wait::Busy, DISK_FULL_DELAY_MS))
             }
             Fate::NotLeader | Fate::Busy => {
+                match fate {
+                    Fate::Busy => count!("proposal_retries.leader_busy", batch.edits),
+                    _ => count!("proposal_retries.not_leader", batch.edits),
+                }
                 (batch.sent_to, batch.was_busy) = (None, matches!(fate, Fate::Busy));
                 self.held.insert(batch.shard);
             }
@@ -228,9 +235,11 @@ impl<'a> Forwarder<'a> {
             let is_lost = leader.is_none()
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
             if is_lost || age > ANSWER_WAIT {
+                count!("proposals_given_up", batch.edits);
                 given_up.push((id, batch.excuse(is_lost)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard)) {
                 if batch.sent_to.replace(leader) != Some(leader) {
+                    count!("edits_proposed", batch.edits);
                     let runs = batch.tickets.iter();
                     let runs = runs.map(|ticket| ticket.submission.run.clone()).collect();
                     parcels.entry(leader).or_default().push(Proposal {

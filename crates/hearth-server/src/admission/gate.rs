@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use hearth_client::count;
 use hearth_core::wire::Outcome;
 use hearth_core::{GroupId, OpenRun, Run, Wait};
 use hearth_replica::ShardId;
@@ -164,6 +165,7 @@ impl<'a> Gate<'a> {
                 expired.extend(self.lobby.expire(limit));
             }
             for ticket in expired {
+                count!("edits_turned_away.waited_too_long", ticket.size.edits);
                 self.courier.answer(ticket, busy());
             }
         }
@@ -183,6 +185,10 @@ impl<'a> Gate<'a> {
                 && let Some(tickets) = self.lobby.admit()
             {
                 self.courier.note_turn(&tickets[0], now);
+                match is_open_in(&self.shards, &rooms, tickets[0].group) {
+                    true => count!("backlog_turns.with_room"),
+                    false => count!("backlog_turns.shard_full"),
+                }
                 tickets.into_iter().for_each(|ticket| self.enqueue(ticket));
             }
             let is_open = |group| is_open_in(&self.shards, &rooms, group);
@@ -218,8 +224,10 @@ impl<'a> Gate<'a> {
         } else if ticket.class != Class::Backlog || ticket.short {
             return Some(ticket);
         } else if ticket.sender.is_gone() {
+            count!("edits_turned_away.sender_gone", ticket.size.edits);
             busy()
         } else if let Err(wait) = pacer.take(ticket.group, ticket.size.edits, now) {
+            count!("edits_turned_away.paced", ticket.size.edits);
             retry(Wait::Busy, wait.as_millis() as u32)
         } else {
             ticket.paced = true;

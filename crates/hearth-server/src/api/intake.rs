@@ -184,6 +184,13 @@ impl AsyncRead for Metered {
     }
 }
 
+fn count_sent(write: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+    if let Poll::Ready(Ok(bytes)) = write {
+        hearth_client::count!("bytes_sent.to_clients", bytes);
+    }
+    write
+}
+
 impl AsyncWrite for Metered {
     fn poll_write(
         mut self: Pin<&mut Self>,
@@ -191,7 +198,7 @@ impl AsyncWrite for Metered {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let write = Pin::new(&mut self.tcp).poll_write(cx, bytes);
-        self.place.account.watch(write, cx.waker())
+        self.place.account.watch(count_sent(write), cx.waker())
     }
 
     fn poll_write_vectored(
@@ -200,7 +207,7 @@ impl AsyncWrite for Metered {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let write = Pin::new(&mut self.tcp).poll_write_vectored(cx, parts);
-        self.place.account.watch(write, cx.waker())
+        self.place.account.watch(count_sent(write), cx.waker())
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -38,6 +38,7 @@ impl Plain {
         let size_bytes = filed.header.len() + payload.len();
         // If this fails, writing the rest in the usual way either works or says why not.
         let sent_bytes = send_file(&self.tcp.tcp, filed, size_bytes).unwrap_or(0);
+        hearth_client::count!("bytes_sent.to_clients", sent_bytes);
         if sent_bytes < size_bytes {
             let mut rest = filed.header.clone().chain(payload.clone());
             rest.advance(sent_bytes);

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use hearth_client::count;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Cid, GroupId};
 use hearth_replica::{NodeId, ShardId};
@@ -133,6 +134,8 @@ impl Bodies {
             heard.boxed()
         };
         let mut replies: FuturesUnordered<_> = peers.linked().into_iter().map(remote).collect();
+        count!("bodies_sought", ask.wanted.len());
+        count!("bodies_asked_of_nodes", ask.wanted.len() * replies.len());
         let me = self.node.id();
         let here = self.ask_owners(me, ask.shard, ask.group, &ask.wanted, owner_wait);
         replies.push(here.boxed());
@@ -142,6 +145,7 @@ impl Bodies {
             found.extend(genuine(&ask.wanted, bodies));
         }
         drop(replies);
+        count!("bodies_found", found.len());
 
         let cacheable = ask.wanted.iter().filter_map(|shown| {
             let body = found.get(&shown.reference).filter(|body| !body.uncached)?;

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
+use hearth_client::count;
 use hearth_replica::consensus::MAX_PACKET_BYTES;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
@@ -44,6 +45,7 @@ impl Outlet {
         {
             let (parcels, size_bytes) = &mut *self.queue.lock();
             if *size_bytes >= QUEUE_BYTES || parcel.len() > PARCEL_BYTES {
+                count!("parcels_refused");
                 return false;
             }
             *size_bytes += parcel.len();
@@ -69,6 +71,7 @@ impl Outlet {
         stream: impl AsyncRead + AsyncWrite,
         deliver: impl Fn(Bytes),
     ) -> io::Error {
+        count!("node_links_opened");
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             Err(error) = self.write(writer) => error,
@@ -83,7 +86,8 @@ impl Outlet {
             if timeout(KEEP_ALIVE, self.filled.notified()).await.is_err() {
                 writer.write_u32_le(0).await?;
             }
-            let (parcels, _) = std::mem::take(&mut *self.queue.lock());
+            let (parcels, size_bytes) = std::mem::take(&mut *self.queue.lock());
+            count!("bytes_sent.to_nodes", size_bytes);
             for parcel in parcels {
                 writer.write_u32_le(parcel.len() as u32).await?;
                 writer.write_all(&parcel).await?;

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use foldhash::HashSet;
+use hearth_client::count;
 use hearth_core::wire::call::{GetMembers, Method};
 use hearth_core::wire::{Call, CatchUp, Pass, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId, Hash, PublicKey, Seq, cbor};
@@ -189,10 +190,13 @@ impl Caller {
         }
         self.check_route(&group)?;
         let needs_access = call.needs_access();
+        let is_view = matches!(call, Call::GetView(_));
+        count!("view_calls", is_view.into());
         let mut reply = self.reads.source.call(call, &asker, line).await?;
         // A relay that has just started hears of revocations only now.
         self.check_credentials()?;
         if !asked.is_recent() {
+            count!("replies_marked_stale");
             reply.mark_stale();
         }
         // A relay judges its own connections.
@@ -201,6 +205,13 @@ impl Caller {
             && needs_access
         {
             self.admit(group, pass.key, reply.is_stale()).await?;
+        }
+        // What a relay passes on is counted there.
+        match &reply {
+            _ if self.is_vouched() => count!("views_sent_to_servers", is_view.into()),
+            Reply::GetView(_) => count!("views_sent"),
+            Reply::GetBodies(reply) => count!("bodies_sent", reply.bodies.len()),
+            _ => {}
         }
         Ok(reply)
     }

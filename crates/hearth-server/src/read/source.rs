@@ -146,6 +146,10 @@ async fn ask_in_turn<T, F: Future<Output = Result<T, Problem>>>(
 ) -> Result<T, Problem> {
     let mut failure = None;
     for upstream in upstreams {
+        match failure {
+            None => hearth_client::count!("upstream_calls.first"),
+            Some(_) => hearth_client::count!("upstream_calls.next_upstream"),
+        }
         match ask(upstream.clone()).await {
             Err(problem) if problem.error == ProblemCode::Unavailable => failure = Some(problem),
             answer => return answer,

@@ -115,6 +115,7 @@ pub(crate) async fn patiently<T>(
     wait: impl Future<Output = Result<T, Problem>>,
 ) -> Result<T, Problem> {
     let busy = |_| {
+        hearth_client::count!("reads_waited_too_long");
         ProblemCode::Unavailable.because("this server has too much to read; try again in a while")
     };
     timeout(LONGEST_WAIT, wait).await.map_err(busy)?

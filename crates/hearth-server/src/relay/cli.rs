@@ -5,16 +5,18 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use axum::Router;
+use axum::routing::get;
 use clap::{Args, Subcommand};
 use hearth_client::{Address, Network};
 use hearth_replica::catalog::Order;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Relay, RelayConfig, RelayCredentials};
-use crate::admin;
 use crate::cli::{self, TlsArgs};
 use crate::orders::operator::OrderArgs;
 use crate::overrides::LimitArgs;
+use crate::{admin, api, metrics};
 
 /// Takes the load of many readers off the group servers.
 #[derive(Debug, Args)]
@@ -63,6 +65,9 @@ struct RunArgs {
     /// Allows ws:// upstreams on other machines. Anyone on the way can then read every group.
     #[arg(long)]
     plain_upstream: bool,
+    /// Serves /metrics for Prometheus at this loopback address.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     tls: TlsArgs,
     #[command(flatten)]
@@ -88,7 +93,7 @@ impl RelayArgs {
                 let done = format!("The credentials with the key {key} are revoked.");
                 record.give(&record.node.client()?, Order::RevokeRelay(key), &done)
             }
-            Command::Run(args) => run(args.config()?),
+            Command::Run(args) => run(args.metrics, args.config()?),
         }
     }
 }
@@ -119,13 +124,25 @@ impl RunArgs {
     }
 }
 
-fn run(config: RelayConfig) -> Result<()> {
+fn serve_metrics(address: SocketAddr) -> Result<()> {
+    ensure!(
+        address.ip().is_loopback(),
+        "a relay's metrics have no password, so --metrics must be a loopback address"
+    );
+    let page = async || metrics::page(&metrics::registry());
+    let router = Router::new().route("/metrics", get(page));
+    tokio::spawn(axum::serve(api::bind(address)?, router).into_future());
+    Ok(())
+}
+
+fn run(metrics: Option<SocketAddr>, config: RelayConfig) -> Result<()> {
     cli::raise_descriptor_limit();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         tracing::info!(key = %config.credentials.key(), "using credentials");
+        metrics.map(serve_metrics).transpose()?;
         let relay = Relay::start(config)?;
         let address = relay.address();
         // Output that is full, closed or unread must not stop the relay.

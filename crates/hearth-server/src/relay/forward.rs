@@ -212,6 +212,7 @@ impl Pipe {
     }
 
     fn lost(&self) -> Problem {
+        hearth_client::count!("upstream_pipes_lost");
         self.upstream.fault();
         ProblemCode::Unavailable.because(
             "the relay lost its group server; connect again, and send whatever has no answer",

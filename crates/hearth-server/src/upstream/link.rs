@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
-use hearth_client::WebSocket;
+use hearth_client::{WebSocket, count};
 use hearth_core::wire::{
     Audience, Beat, Call, CatchUp, ClientMessage, Follow, Locate, Pass, Probe, Problem,
     ProblemCode, Reply, Request, ServerMessage, Unfollow,
@@ -111,6 +111,7 @@ impl Link {
         let answer = self.ask(probe, wait).await;
         let mut waiting = self.waiting.lock();
         let Some(ServerMessage::Head(head)) = answer else {
+            count!("upstream_probes_given_up");
             waiting.groups.remove(&group);
             return None;
         };
@@ -242,6 +243,7 @@ async fn run(
         outcome = write => outcome,
         outcome = read => outcome,
     };
+    count!("upstream_links_ended");
     tracing::debug!(?outcome, "an upstream connection ended");
     // In this order, whoever registers too late to be dropped here fails to send.
     queue.close();

@@ -109,6 +109,7 @@ impl Upstream {
 
     /// A new connection, and the greeting that came on it.
     pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
+        hearth_client::count!("upstream_dials");
         let dialled = timeout(DIAL_WAIT, self.dial()).await;
         *self.greeted.lock() = match &dialled {
             Ok(Ok((_, hello))) => Some(hello.node),
