@@ -40,7 +40,7 @@ class Facts:
             for edit in self.edits.values()
             if edit.action == "revoke_key"
             for fact in edit.sets
-        }
+        } | set(record.revoked)
         self.returned = set(record.ending.outboxes) - self.revoked
         self.history = sorted(
             (edit for edit in self.edits.values() if edit.id in self.first),

@@ -325,6 +325,7 @@ class Play:
         phrase = (await old.ask("show-phrase"))["phrase"]
         made, old.revoked = time(), True
         rows = (await new.ask("revoke-device", key=old.key, phrase=phrase))["edits"]
+        self.record.revoked.append(old.name)
         sets: State = {f"revoked/{old.name}": True}
         edits = [
             Edit(row["id"], row["group"], new.member, new.name, "revoke_key", made, [], sets)

@@ -111,6 +111,8 @@ class Record:
     groups: dict[str, str] = field(default_factory=dict)
     """The name of each group."""
     edits: dict[str, Edit] = field(default_factory=dict)
+    revoked: list[str] = field(default_factory=list)
+    """The devices that were revoked. Each group that their member joins later is told too."""
     claims: list[Claim] = field(default_factory=list)
     logs: list[dict[str, list[Entry]]] = field(default_factory=lambda: [{}])
     """By era and group."""
@@ -136,6 +138,7 @@ class Record:
             kept["members"],
             kept["groups"],
             {id: Edit(**row) for id, row in kept["edits"].items()},
+            kept["revoked"],
             [Claim(**row) for row in kept["claims"]],
             [{g: [Entry(**row) for row in log] for g, log in era.items()} for era in kept["logs"]],
             [Sight(**row) for row in kept["sights"]],

@@ -32,6 +32,11 @@ impl Client {
         }
     }
 
+    /// The epoch that was last [set](Client::set_epoch).
+    pub(crate) fn known_epoch(&self) -> Option<u32> {
+        self.session.outbox.epoch
+    }
+
     /// Whose pass a group is followed with.
     pub fn reader(&self, group: GroupId) -> Option<&Device> {
         self.followers.get(&group)?.member()

@@ -151,7 +151,7 @@ impl<S: Site> Access<'_, S> {
         Ok(Batch {
             answered,
             items,
-            epoch: None,
+            epoch: batch.epoch,
         })
     }
 

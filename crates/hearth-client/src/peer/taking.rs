@@ -121,10 +121,15 @@ impl<L: Line> Session<L> {
             if !site.with(|_, cargo| cargo.has_room(&from, urgent)) {
                 break;
             }
-            let (mut edits, _) = self.fetch(Some(group), &mut ids, false).await?;
+            let (mut edits, epoch) = self.fetch(Some(group), &mut ids, false).await?;
             edits.retain(|edit| edit.group == group);
-            let (taken, refused) =
-                site.with(|client, cargo| cargo.take(client, group, from, edits));
+            let (taken, refused) = site.with(|client, cargo| {
+                // A giver who has yet to hear of a loss cannot tell which bodies to withhold.
+                if Some(epoch.unwrap_or(1)) < client.known_epoch() {
+                    edits.iter_mut().for_each(|edit| edit.item.body = None);
+                }
+                cargo.take(client, group, from, edits)
+            });
             self.tally.taken += taken;
             left += refused;
             if taken == 0 && refused > 0 {

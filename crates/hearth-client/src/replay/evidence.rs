@@ -1,7 +1,7 @@
 //! Finding the signed edit behind each entry.
 
 use foldhash::{HashMap, HashSet};
-use hearth_core::{Blob, Claim, Edit, EditId, Entry, GroupId, Invalid, OpenRun, Run};
+use hearth_core::{Blob, Claim, Edit, EditId, Entry, GroupId, Invalid, OpenRun, Precedent, Run};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
@@ -49,7 +49,10 @@ pub(super) fn signed_edits(
                 ..*run
             },
             edits: vec![(entry.id, edit)],
-            precedent: precedents.get(&entry.id).copied(),
+            precedent: precedents.get(&entry.id).map(|&precedent| Precedent {
+                is_barred: entry.is_void(),
+                ..precedent
+            }),
         })
     };
     let of_entry = |entry: &Entry| (!entry.is_reset()).then(|| signed_edit(entry)).transpose();

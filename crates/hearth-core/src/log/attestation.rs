@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
-use crate::{EditId, GroupId, Signable, Verdict};
+use crate::{EditId, GroupId, Seq, Signable, Verdict};
 
 /// The verdicts on some of one author's edits. Shown with an edit's signed run in a later epoch, it
 /// gets the edit the same kind of verdict again.
@@ -49,8 +49,16 @@ pub struct Precedent {
     pub verdict: Verdict,
     /// Its entry's time then.
     pub time: u64,
-    /// Its entry's time in the earliest epoch.
+    /// The earliest epoch in which it was saved.
+    pub first_epoch: u32,
+    /// Its number then, or 0 if it never was.
+    pub first_seq: Seq,
+    /// Its entry's time then.
     pub first_time: u64,
+    /// Whether it is a post that its author has barred. An audit says so of a void one, since it
+    /// cannot see a bar that has no entry.
+    #[serde(skip)]
+    pub is_barred: bool,
 }
 
 impl Precedent {
@@ -63,12 +71,18 @@ impl Precedent {
             Some((matches!(row.verdict, Verdict::Saved(_)), it.epoch, row))
         });
         let (_, epoch, latest) = rows.clone().max_by_key(|it| (it.0, it.1))?;
-        let (_, _, first) = rows.min_by_key(|it| (!it.0, it.1))?;
+        let (_, first_epoch, first) = rows.min_by_key(|it| (!it.0, it.1))?;
         Some(Self {
             epoch,
             verdict: latest.verdict,
             time: latest.time_ms,
+            first_epoch,
+            first_seq: match first.verdict {
+                Verdict::Saved(seq) => seq,
+                Verdict::Rejected(_) => 0,
+            },
             first_time: first.time_ms,
+            is_barred: false,
         })
     }
 }

@@ -116,17 +116,18 @@ impl<L: Ledger> Case<'_, L> {
         })
     }
 
-    /// The mark of a post that must be neither retracted nor hidden.
+    /// The mark of a post that must be neither retracted nor hidden. An edit that is taken back
+    /// after a loss found it shown, and counts once it is shown again.
     pub(super) fn shown_mark(&mut self, at: PostAt, owner: MemberNo) -> Ruling<Option<&Mark>, L> {
-        let mut ban = None;
-        if !self.core()?.hidden.is_empty() {
+        let (mut ban, may_be_hidden) = (None, self.returned_ms.is_some());
+        if !self.core()?.hidden.is_empty() && !may_be_hidden {
             let owner = self.member(owner)?.did;
             ban = self.core()?.hides(&owner);
         }
         let mark = self.mark(at)?;
         if let Some(mark) = mark {
             unless(mark.retracted, Reason::Retracted)?;
-            unless(mark.hidden, Reason::Hidden)?;
+            unless(mark.hidden.filter(|_| !may_be_hidden), Reason::Hidden)?;
         }
         unless(ban, Reason::Hidden)?;
         Ok(mark)

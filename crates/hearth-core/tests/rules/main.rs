@@ -2,10 +2,13 @@
 
 mod invites;
 mod late_edits;
+mod losses;
 mod managing;
 mod moderating;
 mod names;
+mod random_losses;
 mod reactions;
 mod resetting;
+mod returning;
 mod stage;
 mod waiting;

@@ -8,7 +8,7 @@ use hearth_core::*;
 #[derive(Clone)]
 pub(crate) struct Written {
     pub(crate) id: EditId,
-    run: Blob,
+    pub(crate) run: Blob,
 }
 
 pub(crate) struct Stage {
@@ -174,7 +174,7 @@ impl Stage {
     }
 
     pub(crate) fn send(&mut self, written: &Written) -> Answer {
-        let run = Run::open(&written.run).unwrap();
+        let run = Run::open_admitted(&written.run).unwrap();
         run.verify().unwrap();
         let Ok(answers) = admit(
             &mut self.ledger,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, EditId, Grounds, GroupId, Retry, Wait};
+use hearth_core::{Action, Did, EditId, Grounds, GroupId, Retry, Wait};
 use tokio::time::{Instant, sleep};
 
 use super::{Link, Note};
@@ -41,15 +41,20 @@ impl Link {
         awaited.filter(|_| awaited == stored.edit.after && !is_named)
     }
 
-    /// Whether an edit is no reason to hold up the one after it. A join is, and so is an edit that
-    /// is on its way or is itself about to be unchained.
-    fn is_stuck(&self, before: Option<&Stored>) -> bool {
+    /// Whether an edit is no reason to hold up the one after it. A join is, unless to another try at
+    /// joining, and so is an edit that is on its way or is itself about to be unchained.
+    fn is_stuck(&self, before: Option<&Stored>, next: &Stored) -> bool {
+        let joins = matches!(
+            next.edit.action,
+            Action::Join { .. } | Action::RequestJoin {}
+        );
         before.is_none_or(|before| match before.fate {
-            _ if before.moves_to().is_some() && !matches!(before.fate, Fate::Decided(_)) => false,
+            Fate::Decided(_) => true,
+            _ if before.moves_to().is_some() && !joins => false,
             Fate::Pending => {
                 self.waits.0.contains_key(&before.id()) && self.only_follows(before).is_none()
             }
-            _ => true,
+            Fate::Refused(_) => true,
         })
     }
 
@@ -71,7 +76,7 @@ impl Link {
             .filter(|it| it.key.public() == stored.key);
         if let Some(device) = signer
             && self.only_follows(&stored).is_some()
-            && self.is_stuck(before.as_ref())
+            && self.is_stuck(before.as_ref(), &stored)
         {
             let grounds = Grounds::unchain(device, id);
             self.cancel(group, &author, id);

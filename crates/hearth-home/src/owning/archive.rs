@@ -267,7 +267,7 @@ impl Checked {
             }
             if edit.store(db)? {
                 let stored = &mut edit.stored;
-                if stored.withheld || is_private && seq.is_some() {
+                if stored.withheld || is_private && (is_outdated || seq.is_some()) {
                     let seq = seq.filter(|_| !stored.withheld);
                     stored.withheld |= is_outdated;
                     readers::withhold(db, stored, seq, stored.withheld)?;

@@ -49,14 +49,13 @@ impl<L: Ledger> Case<'_, L> {
             return Err(Reason::Abandoned.by(bar.cause).into());
         }
         if matches!(edit.action, Action::Post { .. })
-            && let Some(bar) = self.tombstone(Barred::Post(self.id))?
+            && (precedent.is_barred || self.tombstone(Barred::Post(self.id))?.is_some())
         {
-            // An audit cannot see a bar that has no entry, so it could not follow a void one.
-            return Ok(bar.cause.map(|_| void(self.id)).ok_or(Reason::Retracted)?);
+            return Ok(void(self.id));
         }
         let rank = Rank {
-            epoch: precedent.epoch,
-            seq,
+            first: (precedent.first_epoch, precedent.first_seq),
+            latest: (precedent.epoch, seq),
             time_ms: precedent.time,
         };
         self.returned_ms = Some(self.now_ms);

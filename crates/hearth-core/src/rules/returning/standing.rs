@@ -39,10 +39,46 @@ impl<L: Ledger> Case<'_, L> {
         let hidden = self.core()?.hides(&did).is_some();
         let order = strictness(Some(to), hiding).cmp(&strictness(*from, hidden));
         self.must_prevail(Subject::Standing(did), rank, order)?;
+        if let Some(outdone) = self.outdone_by_a_role(did, *member, *from, rank)? {
+            return Ok(outdone);
+        }
         // Whoever joins again has no roles, even if their removal is still to return.
         let is_so = (*from, hidden) == (Some(to), hiding) && self.member(*member)?.roles.is_empty();
         ensure(!is_so, Reason::NoChange)?;
         Ok(effect)
+    }
+
+    /// A role that was given later shows that its holder was a member again by then. All that is left
+    /// of the edit is that it took their earlier roles. No entry can take several and leave another,
+    /// so then they lose them all.
+    fn outdone_by_a_role(
+        &mut self,
+        did: Did,
+        member: MemberNo,
+        from: Option<Standing>,
+        rank: Rank,
+    ) -> Ruling<Option<Effect>, L> {
+        if from != Some(Standing::Active) {
+            return Ok(None);
+        }
+        let held = self.member(member)?.roles.clone();
+        let mut earlier = Vec::new();
+        for &role in &held {
+            let subject = Subject::Holding(self.core()?.roles[usize::from(role)].id, did);
+            let is_earlier = self.trail(&subject)?.place_of(rank) != Place::Before;
+            earlier.extend(is_earlier.then_some(role));
+        }
+        match earlier[..] {
+            _ if earlier == held => Ok(None),
+            [] => Err(Reason::Conflict.into()),
+            [role] => Ok(Some(Effect::AssignRole {
+                member,
+                role,
+                on: false,
+                ends: Vec::new(),
+            })),
+            _ => self.stand(&did, Standing::Active, None).map(Some),
+        }
     }
 
     /// The number of `did`, whom the edit found active. It waits for their joining, and is void if

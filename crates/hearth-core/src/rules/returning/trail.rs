@@ -13,14 +13,25 @@ use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
 use crate::{Action, Did, Edit, EditId, Reason, Seq, text};
 
-/// Where an edit stood in the log that was lost.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize_tuple, Deserialize_tuple,
-)]
+/// Where an edit stood in the logs that were lost.
+#[derive(Clone, Copy, Debug, Serialize_tuple, Deserialize_tuple)]
 pub(super) struct Rank {
-    pub(super) epoch: u32,
-    pub(super) seq: Seq,
+    /// Its epoch and number when it was first saved.
+    pub(super) first: (u32, Seq),
+    /// The same, when it last had an effect.
+    pub(super) latest: (u32, Seq),
+    /// Its entry's time then.
     pub(super) time_ms: u64,
+}
+
+impl Rank {
+    /// The order of two edits, if some log held both. Edits return in any order, so the first log
+    /// outweighs a later one.
+    fn order(&self, other: &Self) -> Option<Ordering> {
+        let logs = [(self.first, other.first), (self.latest, other.latest)];
+        let shared = logs.into_iter().find(|(ours, theirs)| ours.0 == theirs.0);
+        shared.map(|(ours, theirs)| ours.1.cmp(&theirs.1))
+    }
 }
 
 /// Something that edits can set, and set back.
@@ -49,7 +60,7 @@ pub(super) enum Subject {
 pub(super) struct Trail {
     /// When the last of them entered this log.
     placed_ms: u64,
-    /// The latest of those that were taken back.
+    /// The one that prevails among those that were taken back.
     returned: Option<Rank>,
     /// Whether the one that prevails was decided by the usual rules.
     anew: bool,
@@ -71,10 +82,10 @@ pub(super) enum Place {
 
 impl Trail {
     pub(super) fn place_of(&self, rank: Rank) -> Place {
-        let peer = self.returned.filter(|it| it.epoch == rank.epoch);
-        if peer.is_some_and(|peer| peer.seq > rank.seq) {
+        let order = self.returned.and_then(|it| rank.order(&it));
+        if order == Some(Ordering::Less) {
             Place::Before
-        } else if self.placed_ms <= rank.time_ms || peer.is_some() && !self.anew {
+        } else if self.placed_ms <= rank.time_ms || order.is_some() && !self.anew {
             // What was placed by then is in the part of the log that both epochs share.
             Place::After
         } else {
@@ -158,13 +169,16 @@ impl<L: Ledger> Case<'_, L> {
             Place::Before => return Ok(false),
             Place::After => true,
             Place::Beside => {
-                let is_newer = !old.anew && old.returned < Some(rank);
+                let is_newer = !old.anew && old.returned.is_none_or(|it| it.latest < rank.latest);
                 strictness.is_gt() || strictness.is_eq() && is_newer
             }
         };
         let new = Trail {
             placed_ms: self.returned_ms.unwrap_or(self.now_ms),
-            returned: old.returned.max(Some(rank)),
+            returned: old
+                .returned
+                .filter(|_| !prevails && !old.anew)
+                .or(Some(rank)),
             anew: old.anew && !prevails,
         };
         subject.put(self.ledger, &new);

@@ -1,0 +1,188 @@
+//! A group whose host keeps losing the end of its log, and members who keep their attestations.
+
+use std::ops::{Deref, DerefMut};
+
+use hearth_core::format::admitted::Trust;
+use hearth_core::page::Member;
+use hearth_core::rules::{Ledger, MemoryLedger, Terms, admit};
+use hearth_core::*;
+
+use crate::stage::{Stage, Written, did, key};
+
+/// An edit with the attestations that its author has.
+#[derive(Clone)]
+pub(crate) struct Kept {
+    pub(crate) written: Written,
+    pub(crate) attestations: Vec<Signed<Attestation>>,
+}
+
+pub(crate) struct Host {
+    stage: Stage,
+    epoch: u32,
+    backup: MemoryLedger,
+    /// The run behind each entry since the backup, as it was admitted.
+    evidence: Vec<Blob>,
+}
+
+impl Deref for Host {
+    type Target = Stage;
+
+    fn deref(&self) -> &Stage {
+        &self.stage
+    }
+}
+
+impl DerefMut for Host {
+    fn deref_mut(&mut self) -> &mut Stage {
+        &mut self.stage
+    }
+}
+
+impl Host {
+    /// The usual stage, backed up.
+    pub(crate) fn new() -> Self {
+        let stage = Stage::new();
+        Self {
+            backup: stage.ledger.clone(),
+            stage,
+            epoch: 1,
+            evidence: Vec::new(),
+        }
+    }
+
+    pub(crate) fn back_up(&mut self) {
+        self.backup = self.ledger.clone();
+        self.evidence.clear();
+    }
+
+    pub(crate) fn restore(&mut self) {
+        self.stage.ledger = self.backup.clone();
+        self.evidence.clear();
+        self.epoch += 1;
+        self.now_ms += 1000;
+    }
+
+    pub(crate) fn trust(&self) -> Trust {
+        Trust {
+            host: key("host").public(),
+            epoch: self.epoch,
+            least_serial: 0,
+        }
+    }
+
+    /// Writes an edit by a right clock, and does not send it.
+    pub(crate) fn draft(&mut self, name: &str, action: Action) -> Kept {
+        self.now_ms += 10;
+        let created_us = self.now_ms * 1000;
+        Kept {
+            written: self.write_at(name, created_us, None, action),
+            attestations: Vec::new(),
+        }
+    }
+
+    /// Writes an edit and sends it; it must be saved.
+    #[track_caller]
+    pub(crate) fn keep(&mut self, name: &str, action: Action) -> Kept {
+        let mut kept = self.draft(name, action);
+        self.take_back(&mut kept);
+        kept
+    }
+
+    /// Writes an edit and sends it, whatever comes of that.
+    pub(crate) fn attempt(&mut self, name: &str, action: Action) -> Answer {
+        let mut kept = self.draft(name, action);
+        self.submit(&mut kept)
+    }
+
+    /// Sends an edit as anyone could who has its run.
+    pub(crate) fn replay(&mut self, kept: &Kept) -> Answer {
+        self.deliver(&kept.written)
+    }
+
+    /// Sends an edit with its attestations, and keeps that of the new verdict.
+    pub(crate) fn submit(&mut self, kept: &mut Kept) -> Answer {
+        let Written { id, run } = &kept.written;
+        let grounds = Grounds::Attested(kept.attestations.clone());
+        let run = grounds.apply(run, &Run::open(run).unwrap(), self.trust());
+        let (id, run) = (*id, run.unwrap().unwrap());
+        let answer = self.deliver(&Written { id, run });
+        let (verdict, time_ms) = match answer {
+            Answer::Saved(seq) if !self.entry(seq).is_void() => {
+                (Verdict::Saved(seq), self.entry(seq).time_ms)
+            }
+            Answer::Rejected(rejection) => (Verdict::Rejected(rejection), 0),
+            _ => return answer,
+        };
+        let attestation = Attestation {
+            v: FORMAT_VERSION,
+            group: self.group.unwrap(),
+            epoch: self.epoch,
+            edits: vec![Attested {
+                id,
+                verdict,
+                time_ms,
+            }],
+        };
+        kept.attestations.truncate(1);
+        (kept.attestations).push(Signed::new(&attestation, &key("host")));
+        answer
+    }
+
+    /// The same; it must be saved. Returns whether it had an effect.
+    #[track_caller]
+    pub(crate) fn take_back(&mut self, kept: &mut Kept) -> bool {
+        match self.submit(kept) {
+            Answer::Saved(seq) => !self.entry(seq).is_void(),
+            other => panic!("not saved: {other:?}"),
+        }
+    }
+
+    fn deliver(&mut self, written: &Written) -> Answer {
+        self.now_ms += 10;
+        let (head, answer) = (self.head(), self.send(written));
+        let is_new = self.head() > head;
+        self.evidence.extend(is_new.then(|| written.run.clone()));
+        answer
+    }
+
+    pub(crate) fn entry(&self, seq: Seq) -> &Entry {
+        &self.ledger.entries[seq as usize - 1]
+    }
+
+    pub(crate) fn member(&mut self, name: &str) -> Option<Member> {
+        let Ok(author) = self.ledger.author(&did(name));
+        let number = author.member?;
+        let Ok(page) = self.ledger.page(PageKey::member(number));
+        page.member(number).cloned()
+    }
+
+    pub(crate) fn standing(&mut self, name: &str) -> Option<Standing> {
+        self.member(name).map(|member| member.standing)
+    }
+
+    /// An audit sees only the saved edits, and must come to the same entries.
+    pub(crate) fn audit(&self) {
+        let mut ledger = self.backup.clone();
+        for run in &self.evidence {
+            let terms = Terms::at(self.entry(ledger.head() + 1).time_ms);
+            let mut run = Run::open_admitted(run).unwrap();
+            run.edits[0].1.after = None;
+            let is_void = self.entry(ledger.head() + 1).is_void();
+            run.precedent
+                .iter_mut()
+                .for_each(|it| it.is_barred = is_void);
+            let Ok(answers) = admit(&mut ledger, &run, terms);
+            assert_eq!(answers, [Answer::Saved(ledger.head())]);
+        }
+        assert_eq!(ledger.entries, self.ledger.entries);
+    }
+}
+
+/// A host that is dropped has been audited.
+impl Drop for Host {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.audit();
+        }
+    }
+}
