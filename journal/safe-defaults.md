@@ -72,7 +72,7 @@ misread, and each refusal named a cause, though of relay credentials only that t
 | A ban that hides leaves the bodies in nodes' caches. | They are never served, the cache is bounded, and lifting the ban needs them. Finding them would take a walk of the whole log. `purge` and retraction erase. |
 | Carriers take a post without its files. | The owner keeps them, and one post could take a third of a peer's quota. |
 | A program that takes a stopped personal server's port can read a session's token. | Plain HTTP on loopback cannot tell a browser who answers. Ending sessions at each restart would not help against a script that stays in the tab. |
-| A revoked relay can use the passes that it was shown, on connections that it opens within their ten minutes. | A pass is good at every node so that a reader can fail over. Binding it to a connection is another protocol. |
+| A revoked relay can use the passes that it was shown, on connections that it opens within their ten minutes. | A pass is good at every node so that a reader can fail over. Binding it to a connection is another protocol. [A revocation now ends all passes](revoked-readers.md). |
 | A restore forgets the suspensions, purges and relay revocations since the backup. | Nobody but the operator has them. It is a step in the manual. |
 | `/status` and `/metrics` need no token on loopback. | They hold no member's data, and now no whole id. |
 | `records`, `outbox` and the resending in a new epoch hold all their rows in memory. | They hold no attachments, but grow with a member's history. |

@@ -12,7 +12,7 @@ import { confirmLeavingIf } from "./tray.js";
 
 /**
  * @typedef {{ id: string, group: string, status: "saved" | "pending" | "rejected", message: string | null }} Edit
- * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], code?: string, link?: string }} Output
+ * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], refused?: string[], code?: string, link?: string }} Output
  */
 
 /** How long to wait for a verdict, before saying that there is none yet. */
@@ -109,7 +109,10 @@ async function act(source) {
     const verdict = await verdictOn(made.flatMap((it) => it.output.edits ?? []));
     isRejected = verdict?.status === "rejected";
     if (isRejected) return toast(`Rejected. ${verdict?.message}`, "rejected");
-    if (output.unsearched?.length) toast("Some groups were not searched. Run it again.", "pending");
+    if (output.refused?.length)
+      toast("The host does not know you or this device in some groups.", "rejected");
+    else if (output.unsearched?.length)
+      toast("Some groups were not searched. Run it again.", "pending");
     else if (verdict?.status === "pending") toast(`Pending. ${verdict.message}`, "pending");
     else if (verdict && quiet === undefined) toast("Saved", "saved");
     if (then) go(then + (verdict?.group ?? ""));
