@@ -17,7 +17,6 @@ use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::cluster::{Guide, Steward};
-use crate::epoch::Epoch;
 use crate::feed::SendThreads;
 use crate::leap::LeapWatch;
 use crate::loss::Lookout;
@@ -52,7 +51,6 @@ struct Host {
     bodies: Arc<Bodies>,
     reads: Arc<Reads>,
     lookout: Lookout,
-    epoch: Epoch,
 }
 
 impl Service for Host {
@@ -68,7 +66,7 @@ impl Service for Host {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
         let holders = &self.bodies.holders;
         vec![
-            self.epoch.part(),
+            self.reads.epoch().part(),
             Box::new(Guide::new(self.node.clone())),
             Box::new(self.admission.submitter()),
             Box::new(Session::new(caller.clone())),
@@ -115,7 +113,7 @@ impl Running {
         let send_threads = SendThreads::start()?;
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
-        let (lookout, epoch) = (Lookout::start(&node), Epoch::of(&node));
+        let lookout = Lookout::start(&node);
         crate::signing::start(&node);
         crate::orders::start(&node);
         let backup_lag = crate::backup::serve(&node);
@@ -126,6 +124,7 @@ impl Running {
             Source::Node(replicas),
             &send_threads,
         );
+        reads.epoch().follow(&node);
         let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
         let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);
         let admin = Admin {
@@ -162,7 +161,6 @@ impl Running {
             bodies,
             reads,
             lookout,
-            epoch,
         });
         runtime.spawn(admin_listener.serve(admin));
         let served = host.clone();

@@ -236,6 +236,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
 
     /// Gives `true` if the socket has room and the parts may have more.
     fn write(&mut self, cx: &mut Context) -> Result<bool, End> {
+        for part in &mut self.parts {
+            if let Poll::Ready(problem) = part.poll_end(cx) {
+                return Err(End::Refused(problem));
+            }
+        }
         if !self.flush(cx)? {
             return Ok(false);
         }

@@ -18,7 +18,7 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 pub(crate) use certificate::sound_certificate;
-use hearth_core::wire::{ClientMessage, Hello};
+use hearth_core::wire::{ClientMessage, Hello, Problem};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, serve_stream, socket_for};
 pub use outflow::Account;
@@ -65,6 +65,11 @@ pub trait Part: Send {
 
     /// The socket, which was full until now, has taken all that was queued.
     fn resume(&mut self) {}
+
+    /// Why the connection must end, once it must. Nothing more of any part's is sent.
+    fn poll_end(&mut self, _: &mut Context) -> Poll<Problem> {
+        Poll::Pending
+    }
 
     /// Whether the other end has shown that it is one of the operator's relays.
     fn is_relay(&self) -> bool {

@@ -40,6 +40,7 @@ pub(crate) use self::pace::Progress;
 use self::past::Past;
 use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
+use crate::epoch::Lease;
 use crate::node::Observer;
 use crate::read::{Confirmed, Reads, Rounds};
 
@@ -84,8 +85,12 @@ impl Feeds {
     /// Counts one more reader of `group`, and starts its feed if it has none.
     fn join(&self, group: GroupId, reads: &Arc<Reads>, is_server: bool) -> Seat {
         let mut open = self.open.write();
+        if open.get(&group).is_some_and(|feed| feed.lease.is_over()) {
+            open.remove(&group);
+        }
         let feed = open.entry(group).or_insert_with(|| {
-            let feed = Arc::new(Feed::new(group, reads.runtime.clone()));
+            let lease = reads.epoch().lease();
+            let feed = Arc::new(Feed::new(group, lease, reads.runtime.clone()));
             reads.runtime.spawn(pump::run(feed.clone(), reads.clone()));
             feed
         });
@@ -100,13 +105,19 @@ impl Feeds {
             return false;
         }
         let mut open = self.open.write();
-        feed.readers.load(Relaxed) == 0 && open.remove(&feed.group).is_some()
+        let is_unread = feed.readers.load(Relaxed) == 0;
+        if is_unread {
+            feed.leave(&mut open);
+        }
+        is_unread
     }
 }
 
 /// One group's stream of frames.
 pub(crate) struct Feed {
     group: GroupId,
+    /// Nothing that it holds may be sent in a later epoch than it began in.
+    lease: Lease,
     /// Only the pump writes this.
     state: RwLock<State>,
     past: Past,
@@ -145,9 +156,10 @@ struct Contents {
 }
 
 impl Feed {
-    fn new(group: GroupId, runtime: Handle) -> Self {
+    fn new(group: GroupId, lease: Lease, runtime: Handle) -> Self {
         Self {
             group,
+            lease,
             state: RwLock::new(State::Opening),
             past: Past::default(),
             confirmed: Seq::MAX.into(),
@@ -161,6 +173,13 @@ impl Feed {
             checkpoint_due: AtomicBool::new(true),
             supplier: watch::Sender::new(None),
             probes: Rounds::new(runtime),
+        }
+    }
+
+    /// Takes itself out of the open feeds, unless one of a later epoch has taken its place.
+    fn leave(&self, open: &mut HashMap<GroupId, Arc<Feed>>) {
+        if (open.get(&self.group)).is_some_and(|feed| std::ptr::eq(&**feed, self)) {
+            open.remove(&self.group);
         }
     }
 
@@ -273,7 +292,7 @@ mod tests {
     #[tokio::test]
     async fn an_audience_that_is_spread_over_many_servers_is_a_crowd() {
         let readers_with = |servers| {
-            let feed = Feed::new(GroupId([1; 20]), Handle::current());
+            let feed = Feed::new(GroupId([1; 20]), crate::epoch::Epoch::default().lease(), Handle::current());
             feed.readers.store(servers, Relaxed);
             feed.servers.store(servers, Relaxed);
             feed.audience().readers

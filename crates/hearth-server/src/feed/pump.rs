@@ -87,13 +87,15 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         }
         std::future::pending().await
     };
-    tokio::select! {
-        () = unread => {}
-        () = confirming => {}
-        Err(problem) = pump.supply() => {
-            feeds.open.write().remove(&feed.group);
-            pump.set(State::Closed(problem));
-        }
+    let problem = tokio::select! {
+        () = unread => None,
+        () = confirming => None,
+        problem = feed.lease.clone().end() => Some(problem),
+        Err(problem) = pump.supply() => Some(problem),
+    };
+    if let Some(problem) = problem {
+        feed.leave(&mut feeds.open.write());
+        pump.set(State::Closed(problem));
     }
     feed.supplier.send_replace(None);
     feeds.buffered_bytes.fetch_sub(pump.counted_bytes, Relaxed);

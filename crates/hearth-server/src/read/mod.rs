@@ -37,6 +37,7 @@ pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
 pub(crate) use self::turns::{Line, Turns, patiently};
 use crate::api::{Part, Service};
+use crate::epoch::Epoch;
 use crate::feed::{Feeds, SendThreads};
 
 /// All that a process needs to serve readers.
@@ -50,6 +51,10 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
+    pub(crate) fn epoch(&self) -> &Epoch {
+        &self.passes.epoch
+    }
+
     /// It must be called inside the runtime that is to serve.
     pub(crate) fn new(passes: Passes, source: Source, threads: &SendThreads) -> Arc<Self> {
         Arc::new(Self {

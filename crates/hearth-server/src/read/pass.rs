@@ -17,6 +17,7 @@ use hearth_core::{Blob, Device, Did, Hash, PublicKey, SecretKey, Warrant, cbor};
 use parking_lot::RwLock;
 
 use crate::credentials::Secret;
+use crate::epoch::Epoch;
 use crate::node::Node;
 use crate::node::clock::{self, Clock};
 
@@ -50,6 +51,8 @@ pub(crate) struct Passes {
     /// A relay's key, which the host's key granted. A node has no grant: its link shows who it is.
     operator: Device,
     orders: Orders,
+    /// A relay hears it in its upstreams' greetings, and so before anything else that they say.
+    pub(crate) epoch: Epoch,
 }
 
 /// Where the operator's latest word on keys comes from.
@@ -90,6 +93,7 @@ impl Passes {
             host,
             secret: hmac::Key::new(hmac::HMAC_SHA256, &secret.0),
             operator,
+            epoch: Epoch::default(),
             orders: Orders::Relay(Arc::default()),
         }
     }
@@ -106,6 +110,7 @@ impl Passes {
             "it belongs to another host than these credentials do"
         );
         if let Orders::Relay(heard) = &self.orders {
+            self.epoch.hear(hello.epoch.unwrap_or(0));
             let warrant = hello.warrant.filter(|it| it.verify(self.host).is_ok());
             let heard = &mut *heard.write();
             heard.warrant = heard

@@ -24,7 +24,6 @@ use hearth_core::{Wait, limits};
 use tokio::time::{Sleep, sleep, timeout};
 use tokio_websockets::Message;
 
-use super::lookout::Lookout;
 use crate::api::xrpc::{Failure, input};
 use crate::api::{Outgoing, Part};
 use crate::read::Caller;
@@ -45,7 +44,6 @@ type Upstreams = Arc<Routes>;
 pub(super) struct Forwarder {
     caller: Arc<Caller>,
     upstreams: Upstreams,
-    lookout: Arc<Lookout>,
     stage: Stage,
     unsent: Vec<Vec<u8>>,
     /// Bytes in `unsent`, or not yet flushed.
@@ -61,11 +59,10 @@ enum Stage {
 }
 
 impl Forwarder {
-    pub(super) fn new(caller: Arc<Caller>, upstreams: Upstreams, lookout: Arc<Lookout>) -> Self {
+    pub(super) fn new(caller: Arc<Caller>, upstreams: Upstreams) -> Self {
         Self {
             caller,
             upstreams,
-            lookout,
             stage: Stage::Idle,
             unsent: Vec::new(),
             unsent_bytes: 0,
@@ -81,10 +78,7 @@ impl Forwarder {
                 Stage::Idle => return Poll::Pending,
                 Stage::Failed(problem) => return Poll::Ready(Err(problem.clone())),
                 Stage::Connecting(pipe) => {
-                    let pipe = ready!(pipe.poll_unpin(cx))?;
-                    // Before the client is asked for any body.
-                    self.lookout.hear(pipe.epoch);
-                    self.stage = Stage::Open(pipe.into());
+                    self.stage = Stage::Open(ready!(pipe.poll_unpin(cx))?.into());
                 }
                 Stage::Open(pipe) => {
                     self.unsent.drain(..).try_for_each(|it| pipe.queue(it))?;
@@ -145,7 +139,6 @@ impl Part for Forwarder {
 struct Pipe {
     upstream: Arc<Upstream>,
     socket: WebSocket,
-    epoch: Option<u32>,
     /// Runs from when something is sent until anything is heard.
     silence: Option<Pin<Box<Sleep>>>,
 }
@@ -156,11 +149,10 @@ impl Pipe {
         for upstream in upstreams.to_any() {
             match upstream.connect().await {
                 Err(problem) => failure = Some(problem),
-                Ok((socket, operator, epoch)) => {
+                Ok((socket, operator)) => {
                     let mut pipe = Self {
                         upstream,
                         socket,
-                        epoch,
                         silence: None,
                     };
                     pipe.queue(ClientMessage::Vouch(operator.into()).encode())?;

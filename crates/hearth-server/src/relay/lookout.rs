@@ -4,7 +4,6 @@
 //! upstream. And it has no epoch of its own, so it keeps greeting an upstream to learn that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,7 +15,6 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::api::{Outgoing, Part};
-use crate::epoch::Epoch;
 use crate::upstream::{Lane, Routes, Upstream};
 
 /// How often the epoch is asked for.
@@ -27,14 +25,10 @@ const GATHER: Duration = Duration::from_millis(50);
 /// A frame's key, epoch and last number. A replaced key must not crowd out the one in use.
 type Reach = (u32, u32, Seq);
 
-/// What a relay knows of the host's epoch, and has been shown by its readers.
+/// What a relay has been shown by its readers.
 pub(super) struct Lookout {
     host: PublicKey,
     upstreams: Arc<Routes>,
-    /// Zero until it is known.
-    epoch: AtomicU32,
-    /// Ends the connections that were greeted in an older one.
-    pub(super) notice: Epoch,
     /// Genuine headers that wait to go upstream.
     unsent: Mutex<HashMap<GroupId, (Reach, Signed<FrameHeader>)>>,
     shown: Notify,
@@ -46,8 +40,6 @@ impl Lookout {
         let lookout = Arc::new(Self {
             host,
             upstreams,
-            epoch: AtomicU32::new(0),
-            notice: Epoch::default(),
             unsent: Mutex::default(),
             shown: Notify::new(),
         });
@@ -59,25 +51,13 @@ impl Lookout {
         lookout
     }
 
-    pub(super) fn epoch(&self) -> Option<u32> {
-        Some(self.epoch.load(Relaxed)).filter(|&epoch| epoch > 0)
-    }
-
-    /// An upstream has stated this epoch.
-    pub(super) fn hear(&self, epoch: Option<u32>) {
-        self.epoch.fetch_max(epoch.unwrap_or(0), Relaxed);
-        self.notice.hear(epoch.unwrap_or(0));
-    }
-
     fn best_upstream(&self) -> Arc<Upstream> {
         self.upstreams.to_any().swap_remove(0)
     }
 
     async fn keep_greeting(self: Arc<Self>) {
         loop {
-            if let Ok((_, hello)) = self.best_upstream().greet().await {
-                self.hear(hello.epoch);
-            }
+            self.best_upstream().greet().await.ok();
             sleep(GREETING_PERIOD).await;
         }
     }

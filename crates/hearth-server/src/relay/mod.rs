@@ -123,16 +123,16 @@ struct Front {
 impl Service for Front {
     fn hello(&self) -> Hello {
         Hello {
-            epoch: self.lookout.epoch(),
+            epoch: self.reads.epoch().get(),
             ..self.reads.hello(FIRST_CREDIT)
         }
     }
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
-        let forwarder = Forwarder::new(caller.clone(), self.routes.clone(), self.lookout.clone());
+        let forwarder = Forwarder::new(caller.clone(), self.routes.clone());
         vec![
-            self.lookout.notice.part(),
+            self.reads.epoch().part(),
             Box::new(forwarder),
             Box::new(Session::new(caller)),
             Box::new(self.lookout.clone()),

@@ -101,10 +101,10 @@ impl Upstream {
         self.greeted.lock().is_some()
     }
 
-    /// A connection of the caller's own, the operator's pass for it, and the epoch that it stated.
-    pub(crate) async fn connect(&self) -> Result<(WebSocket, Pass, Option<u32>), Problem> {
+    /// A connection of the caller's own, and the operator's pass for it.
+    pub(crate) async fn connect(&self) -> Result<(WebSocket, Pass), Problem> {
         let (socket, hello) = self.greet().await?;
-        Ok((socket, self.passes.answer(hello.challenge), hello.epoch))
+        Ok((socket, self.passes.answer(hello.challenge)))
     }
 
     /// A new connection, and the greeting that came on it.
@@ -148,7 +148,7 @@ impl Upstream {
             _ => {}
         }
         let link = self.connect().await;
-        let link = link.map(|(socket, operator, _)| Link::start(socket, operator));
+        let link = link.map(|(socket, operator)| Link::start(socket, operator));
         *slot = match &link {
             Ok(link) => Slot::Linked(link.clone()),
             Err(problem) => Slot::Failed(Instant::now(), problem.clone()),
