@@ -18,8 +18,10 @@ use super::Admission;
 use super::ticket::{Class, Sender, Size, Ticket, busy};
 use crate::api::{Outgoing, Part};
 
-/// The connection is not read while this many answers wait for a client that does not take them.
-const UNSENT_ANSWERS: usize = 16_384;
+/// The connection is not read while this much of answers waits for a client that does not take them.
+const UNSENT_BYTES: usize = 4 << 20;
+/// About what a run's answer takes, apart from those of its edits.
+const ANSWER_BYTES: usize = 256;
 /// The most runs that one message answers.
 const MESSAGE_ANSWERS: usize = 4096;
 /// A backlog of up to this many edits is short.
@@ -178,7 +180,20 @@ impl Part for Submitter {
     }
 
     fn is_full(&self) -> bool {
-        self.sender.mailbox.lock().answers.len() >= UNSENT_ANSWERS
+        self.held_bytes() >= UNSENT_BYTES
+    }
+
+    fn held_bytes(&self) -> usize {
+        let size_bytes = |answered: &Answered| match &answered.outcome {
+            // A proof is counted as being as long as the answers that it proves.
+            Outcome::Answers(answers) if answered.proof.is_some() => {
+                2 * (ANSWER_BYTES + size_of_val(&answers[..]))
+            }
+            Outcome::Answers(answers) => ANSWER_BYTES + size_of_val(&answers[..]),
+            _ => ANSWER_BYTES,
+        };
+        let mailbox = self.sender.mailbox.lock();
+        mailbox.answers.iter().map(size_bytes).sum()
     }
 }
 

@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 
 use hearth_core::wire::call::{GetPosts, Method};
+use hearth_core::wire::{ClientMessage, Submission, Submit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::calls::newest;
 use crate::feeds::founded;
-use crate::reader::connect;
+use crate::reader::{QUIET, connect};
 use crate::stalls::{LONG, narrow, narrow_stream};
 use crate::support::{Cluster, Group, eventually};
 
@@ -85,4 +87,32 @@ async fn unread_http_replies_are_bounded_too() {
         held_bytes += if rest.ends_with(b"}") { rest.len() } else { 0 };
     }
     assert!((1..=LIMIT_BYTES).contains(&held_bytes), "{held_bytes}");
+}
+
+#[tokio::test]
+async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() {
+    let cluster = Cluster::start(1).await;
+    let mut client = narrow(cluster.address(1)).await;
+    let junk = Submission {
+        token: 0,
+        run: vec![0].into(),
+        bodies: Vec::new(),
+        backlog: false,
+        grounds: None,
+    };
+    let submit = Submit {
+        runs: vec![junk; 10_000],
+        epoch: None,
+    };
+    let flood = async {
+        loop {
+            client.send(ClientMessage::Submit(submit.clone())).await;
+        }
+    };
+    timeout(QUIET, flood).await.ok();
+    let held = async || {
+        let status = cluster.admin(1, "/status").await;
+        (status["connections"]["unsentBytes"].as_u64()).filter(|bytes| *bytes >= 4 << 20)
+    };
+    assert!(eventually("the answers are counted", held).await < 8 << 20);
 }
