@@ -51,6 +51,7 @@ mod config;
 pub mod counts;
 mod event;
 mod follow;
+pub mod home;
 mod link;
 mod net;
 mod outbox;

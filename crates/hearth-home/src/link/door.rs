@@ -15,41 +15,11 @@
 //! A member who lives alone needs no admission. All that is in their views was given to them.
 
 use hearth_client::View;
+use hearth_client::home::Inquiry;
 use hearth_core::wire::call::MemberView;
-use hearth_core::{Device, Did, GroupId, Place, Standing};
+use hearth_core::{Device, Did, GroupId, Place};
 
 use super::{Link, News, Note, Seat};
-
-/// What the host has said of one member's right to read one group.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Admission {
-    /// Where it last admitted them, unless they have been shut out since.
-    given: Option<Place>,
-    /// The last entry that shut them out. An answer from before it may still be on its way.
-    ended: Option<Place>,
-    /// Where it last answered, whatever it said.
-    answered: Option<Place>,
-}
-
-impl Admission {
-    /// One that was stored.
-    pub(super) fn stored(given: Option<Place>) -> Self {
-        Self {
-            given,
-            ..Self::default()
-        }
-    }
-}
-
-impl Seat {
-    fn seems_inside(&self) -> bool {
-        self.standing == Some(Standing::Active) && !self.refused
-    }
-
-    fn is_admitted(&self, view: &View) -> bool {
-        self.seems_inside() && view.is_unbroken_since(self.admission.given)
-    }
-}
 
 impl Link {
     /// The group's view, if there is one and `member` may see it.
@@ -63,11 +33,7 @@ impl Link {
     /// Whether a member seems to be in a private group, and only the host's word is missing.
     pub(crate) fn awaits_admission(&mut self, group: GroupId, member: &Did) -> bool {
         let seat = self.seat(group, member).copied().unwrap_or_default();
-        let Some(view) = self.client().view(group) else {
-            return false;
-        };
-        let private = view.core().is_some_and(|core| !core.profile.public);
-        private && seat.seems_inside() && !seat.is_admitted(view)
+        (self.client().view(group)).is_some_and(|view| seat.awaits_admission(view))
     }
 
     /// The devices of all the members who do.
@@ -78,15 +44,10 @@ impl Link {
         members.iter().filter_map(device).collect()
     }
 
-    /// The view's epoch, if the host may know something of a member's standing that the view missed.
-    pub(crate) fn standing_in_doubt(&mut self, group: GroupId, member: &Did) -> Option<u32> {
-        let seat = *self.seat(group, member)?;
-        let view = self.client().view(group)?;
-        let known = match seat.standing {
-            Some(Standing::Active) => seat.is_admitted(view),
-            _ => !seat.refused && view.is_unbroken_since(seat.admission.answered),
-        };
-        view.epoch().filter(|_| !known)
+    /// What to ask, if the host may know something of a member's standing that the view missed.
+    pub(crate) fn inquiry(&mut self, group: GroupId, device: &Device) -> Option<Inquiry> {
+        let seat = *self.seat(group, &device.author)?;
+        Inquiry::begin(&seat, self.client().view(group)?, device)
     }
 
     /// Takes the host's confirmed answer, as of `place`, to a member who asked for their own row.

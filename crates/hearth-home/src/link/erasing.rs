@@ -33,11 +33,8 @@ impl Link {
 
     /// Whether any retraction of a member's posts from the entry `oldest` on is sure to be known.
     pub(crate) fn is_swept(&mut self, group: GroupId, member: &Did, oldest: Seq) -> bool {
-        let swept = self.seat(group, member).and_then(|seat| seat.swept);
-        let both = swept.zip(self.client().view(group));
-        both.is_some_and(|(swept, view)| {
-            swept.after < oldest.max(1) && view.is_unbroken_since(Some(swept.through))
-        })
+        let seat = self.seat(group, member).copied().unwrap_or_default();
+        seat.is_swept(self.client().view(group), oldest)
     }
 
     /// Asks for a sweep, unless that is so.

@@ -4,12 +4,12 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use hearth_client::home::{Duties, standing_after};
 use hearth_client::peer::Cargo;
 use hearth_client::{Applied, Client, Event};
 use hearth_core::wire::Want;
 use hearth_core::{
-    Answer, Did, EditId, Effect, GroupId, Place, PostUri, Reason, Rejection, Seq, Standing,
-    Verdict, Wait, limits,
+    Answer, Did, EditId, Effect, GroupId, Place, PostUri, Seq, Standing, Verdict, Wait, limits,
 };
 use tokio::time::Instant;
 
@@ -87,7 +87,10 @@ impl Home {
         let (mut next, mut chores) = (Some(first), Vec::new());
         while let Some(event) = next {
             link.cargo.observe(link.connection.client(), &event);
+            let duties = Duties::of(link.connection.peek(), &event, |did| link.is_home_of(did));
+            link.learn_epoch(duties.epoch);
             chores.extend(link.handle(event));
+            chores.extend(link.attend(duties));
             next = link.client().poll_event();
         }
         link.cargo.drive(link.connection.client());
@@ -126,6 +129,18 @@ impl Home {
 }
 
 impl Link {
+    fn attend(&mut self, duties: Duties) -> Option<Chore> {
+        if let Some(group) = duties.doubt {
+            self.doubt_all_records(group);
+        }
+        if let Some(group) = duties.warm {
+            self.warm(group);
+        }
+        let (group, only) = duties.inquire?;
+        let is_needed = only.is_none_or(|member| self.awaits_admission(group, &member));
+        is_needed.then_some(Chore::CheckStandings(group, only))
+    }
+
     fn handle(&mut self, event: Event) -> Option<Chore> {
         match event {
             Event::Want(want) => return Some(Chore::Supply(want)),
@@ -155,9 +170,6 @@ impl Link {
                 for (id, answer) in answers {
                     self.answered(group, author, id, answer);
                 }
-                if self.awaits_admission(group, &author) {
-                    return Some(Chore::CheckStandings(group, Some(author)));
-                }
             }
             Event::Attested { group, proof } => self.proved(group, *proof),
             Event::Refused {
@@ -180,17 +192,13 @@ impl Link {
                 last,
                 entries,
                 ..
-            } => return self.advanced(group, last, entries),
+            } => self.advanced(group, last, entries),
             Event::Reset { group, seq, .. } => {
                 self.files.forget(group);
-                let epoch = self.client().view(group)?.epoch();
-                self.learn_epoch(epoch);
+                self.client().view(group)?;
                 self.note_readers(group, None);
                 self.returns.stir(group, None);
                 self.followed(group)?.reset(seq);
-                self.doubt_all_records(group);
-                self.warm(group);
-                return Some(Chore::CheckStandings(group, None));
             }
             Event::Erase { group, .. } => {
                 let followed = self.followed(group)?;
@@ -198,16 +206,12 @@ impl Link {
             }
             Event::Loaded { group } | Event::Bodies { group, .. } => {
                 self.followed(group)?.unsaved = true;
-                self.warm(group);
             }
             Event::Fresh { group, .. } => {
-                let epoch = self.client().view(group)?.epoch();
-                self.learn_epoch(epoch);
+                self.client().view(group)?;
                 let followed = self.followed(group)?;
                 followed.problem = None;
                 followed.tell(News::Changed);
-                self.doubt_all_records(group);
-                return Some(Chore::CheckStandings(group, None));
             }
             Event::Stale { group } => self.followed(group)?.tell(News::Changed),
             Event::Current { group, ticket } => self.followed(group)?.current = ticket,
@@ -233,8 +237,6 @@ impl Link {
             self.host.skew_ms = skew_ms;
             self.notes.push(Note::Host(self.host.clone()));
         }
-        let epoch = self.client().epoch();
-        self.learn_epoch(epoch);
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
@@ -258,28 +260,14 @@ impl Link {
             self.doubt_records(group, author, seq);
         }
         self.notes.push(Note::Settled(id, Fate::Decided(verdict)));
-        let (standing, since) = match (verdict, self.moves.remove(&id)) {
-            (Verdict::Saved(seq), Some(to)) => (to, seq),
-            (
-                Verdict::Rejected(Rejection {
-                    reason,
-                    cause: Some(seq),
-                }),
-                to,
-            ) => match (reason, to) {
-                (Reason::Banned, _) => (Standing::Banned, seq),
-                // A request changes nothing for one who has asked, and for one who is in.
-                (Reason::NoChange, Some(to)) if to != Standing::Requested => (to, seq),
-                _ => return,
-            },
-            _ => return,
-        };
-        self.learn_standing(group, author, standing, since);
+        if let Some((standing, since)) = standing_after(verdict, self.moves.remove(&id)) {
+            self.learn_standing(group, author, standing, since);
+        }
     }
 
-    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) -> Option<Chore> {
+    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
-        let (epoch, mut door_moved) = (epoch.unwrap_or_default(), false);
+        let epoch = epoch.unwrap_or_default();
         self.note_readers(group, Some(&entries));
         self.returns.stir(group, Some(&entries));
         for Applied { entry, .. } in &entries {
@@ -292,12 +280,10 @@ impl Link {
             match entry.effect {
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {
                     self.learn_standing(group, did, to, seq);
-                    match to {
-                        Standing::Active => door_moved = true,
-                        _ => self.shut_out_at(group, did, Place { epoch, seq }),
+                    if to != Standing::Active {
+                        self.shut_out_at(group, did, Place { epoch, seq });
                     }
                 }
-                Effect::Found { .. } | Effect::Profile { .. } => door_moved = true,
                 Effect::Retract { post, .. } if self.is_home_of(&author) => {
                     let uri = PostUri {
                         owner: author,
@@ -329,7 +315,5 @@ impl Link {
             });
             followed.tell(News::Entries(entries.into(), last, Instant::now()));
         }
-        self.warm(group);
-        door_moved.then_some(Chore::CheckStandings(group, None))
     }
 }

@@ -1,58 +1,28 @@
-//! One subscription for each group, whatever the number of members here who read it.
+//! Each group's [`Subscription`], with what the disk and the listeners must hear of it.
 //!
-//! A private group is followed with the pass of one member here. When the host refuses that pass
-//! another's is tried, and when none is left the view is erased, with every body in it. Since the
-//! view is shared, the [door](super::door) decides who is shown it.
+//! When no member's pass is taken any more the view is erased, with every body in it. Since the view
+//! is shared, the [door](super::door) decides who is shown it.
 
-use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 
-use hearth_client::peer::warm_members;
-use hearth_client::{Following, Start, View};
-use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{ChannelNo, Did, GroupId, Place, Seq, Standing};
+use hearth_client::View;
+use hearth_client::home::{Admission, Room, Seat, Subscription};
+use hearth_core::wire::Problem;
+use hearth_core::{Did, GroupId, Place, Seq, Standing};
 use tokio::sync::broadcast;
 
-use super::door::Admission;
 use super::news::Audience;
 use super::{Link, News, Note};
 use crate::api::Withdrawals;
 use crate::store::groups::Membership;
-use crate::store::sweeps::Swept;
 
 /// Bytes of bodies that a view holds.
-pub(crate) const VIEW_BODY_BYTES: usize = 8 << 20;
-/// Pages that a view holds. Up to 1,024 of them are small ones, of display names.
-const VIEW_PAGES: usize = 2048;
-/// Bytes of the newest frames that a view holds for peers.
-const VIEW_FRAME_BYTES: usize = 512 << 10;
-/// How many channels' newest posts are fetched unasked, so that they can be read offline.
-const WARM_CHANNELS: usize = 16;
-/// How many posts of each.
-const WARM_POSTS: u32 = 50;
-
-/// One member's tie to a group.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Seat {
-    pub(crate) standing: Option<Standing>,
-    /// The entry that set the standing.
-    pub(crate) since: Seq,
-    pub(super) admission: Admission,
-    /// What the last sweep of their records covered.
-    pub(super) swept: Option<Swept>,
-    /// Whether the host refused this member's pass.
-    pub(crate) refused: bool,
-    /// Whether it is on disk. One that is not lasts only for a read that may yet fail.
-    pub(crate) kept: bool,
-}
+pub(crate) const VIEW_BODY_BYTES: usize = Room::HOME.body_bytes;
 
 /// A group that members here have to do with.
 #[derive(Default)]
 pub(crate) struct Followed {
-    pub(crate) seats: BTreeMap<Did, Seat>,
-    /// Whose pass the subscription uses. There is a subscription exactly if this is set.
-    reader: Option<Did>,
-    /// Why the host does not send the group.
-    pub(crate) problem: Option<Problem>,
+    subscription: Subscription,
     /// The highest ticket that the view is known to be current for.
     pub(crate) current: u64,
     /// Whether the view differs from the one on disk.
@@ -61,9 +31,21 @@ pub(crate) struct Followed {
     pub(super) reshaped: bool,
     /// Whether it has dropped a body that must leave the disk.
     pub(super) withdrawn: bool,
-    /// Whether the newest posts are still being fetched.
-    pub(super) warming: bool,
     audience: Option<Audience>,
+}
+
+impl Deref for Followed {
+    type Target = Subscription;
+
+    fn deref(&self) -> &Subscription {
+        &self.subscription
+    }
+}
+
+impl DerefMut for Followed {
+    fn deref_mut(&mut self) -> &mut Subscription {
+        &mut self.subscription
+    }
 }
 
 impl Followed {
@@ -87,18 +69,8 @@ impl Followed {
     pub(super) fn reset(&mut self, seq: Seq) {
         self.audience.iter_mut().for_each(|it| it.jumped(seq));
         (self.unsaved, self.reshaped, self.withdrawn) = (true, true, true);
-        (self.warming, self.problem) = (true, None);
+        self.began_anew();
         self.tell(News::Changed);
-    }
-
-    /// The member whose pass is most likely to be taken: the present reader, if none is likelier.
-    fn best_reader(&self) -> Option<Did> {
-        let willing = self.seats.iter().filter(|(_, seat)| !seat.refused);
-        let best = willing.max_by_key(|(did, seat)| {
-            let active = seat.standing == Some(Standing::Active);
-            (active, self.reader == Some(**did))
-        });
-        best.map(|(did, _)| *did)
     }
 }
 
@@ -159,7 +131,10 @@ impl Link {
     /// Takes up a membership from the disk.
     pub(crate) fn restore(&mut self, membership: Membership, admitted: Option<Place>) {
         let seat = Seat {
-            admission: Admission::stored(admitted),
+            admission: Admission {
+                given: admitted,
+                ..Admission::default()
+            },
             standing: membership.standing,
             since: membership.since,
             kept: true,
@@ -232,11 +207,7 @@ impl Link {
         }));
         let followed = self.groups.get_mut(&group).expect("the seat is in it");
         followed.tell(News::Changed);
-        let reading = followed
-            .reader
-            .and_then(|reader| followed.seats.get(&reader));
-        let sound = reading.is_some_and(|seat| seat.standing == Some(Standing::Active));
-        if followed.problem.is_some() || !sound && followed.best_reader() != followed.reader {
+        if followed.needs_another_try() {
             self.follow(group, None);
         }
     }
@@ -244,7 +215,7 @@ impl Link {
     /// Asks the host to confirm the view as of now, for a member who wants to read it. It is
     /// confirmed once [`Followed::current`] reaches the ticket returned.
     pub(crate) fn ask(&mut self, group: GroupId, member: Did) -> u64 {
-        let followed = self.groups.entry(group).or_default();
+        let followed = &mut self.groups.entry(group).or_default().subscription;
         let seat = followed.seats.entry(member).or_default();
         if followed.reader.is_none() || followed.problem.is_some() {
             seat.refused = false;
@@ -262,30 +233,15 @@ impl Link {
             .get_mut(&group)
             .expect("only a known group is followed");
         let client = self.connection.client();
-        let best = followed.best_reader();
-        let subscribed = std::mem::replace(&mut followed.reader, best).is_some();
-        let Some(reader) = best else {
+        let device_of = |reader: &Did| self.devices.get(reader).cloned();
+        if !followed.follow(client, group, saved, Room::HOME, device_of) {
             self.cargo.forget(group);
             self.files.forget(group);
             if client.unfollow(group).is_some_and(|view| view.seq() > 0) {
                 self.notes.push(Note::ViewLost(group));
             }
-            return followed.tell(News::Changed);
-        };
-        followed.problem = None;
-        let member = self.devices.get(&reader).cloned();
-        if subscribed {
-            return client.set_member(group, member);
+            followed.tell(News::Changed);
         }
-        let following = Following {
-            start: saved.map_or(Start::Head, |view| Start::Saved(Box::new(view))),
-            member,
-            max_pages: VIEW_PAGES,
-            max_body_bytes: VIEW_BODY_BYTES,
-            max_frame_bytes: VIEW_FRAME_BYTES,
-            ..Following::default()
-        };
-        client.follow(group, following);
     }
 
     /// Begins with a view from another of a member's servers, if there is still none here.
@@ -314,12 +270,9 @@ impl Link {
 
     /// The host does not send a group.
     pub(super) fn ended(&mut self, group: GroupId, problem: Problem) {
-        let Some(reader) = self.groups.get(&group).map(|it| it.reader) else {
+        let Some(refused) = self.groups.get(&group).map(|it| it.refused_by(&problem)) else {
             return;
         };
-        let refused = reader.filter(|_| problem.error == ProblemCode::Forbidden);
-        // The refusal may be of the pass that was used before this reader's.
-        let refused = refused.map(|reader| problem.asker.as_ref().map_or(reader, |it| it.did));
         if let Some(member) = refused {
             self.hear_refusal(group, member, &problem);
         }
@@ -359,23 +312,8 @@ impl Link {
 
     /// Goes on fetching the newest posts of a view that has just begun.
     pub(super) fn warm(&mut self, group: GroupId) {
-        let Some(followed) = self
-            .groups
-            .get_mut(&group)
-            .filter(|followed| followed.warming)
-        else {
-            return;
-        };
-        let client = self.connection.client();
-        let channels = client
-            .view(group)
-            .and_then(View::core)
-            .map(|core| core.channels.len());
-        let Some(channels) = channels else { return };
-        followed.warming = !warm_members(client, group);
-        for channel in 0..channels.min(WARM_CHANNELS) {
-            let window = client.posts(group, channel as ChannelNo, None, WARM_POSTS);
-            followed.warming |= window.is_none();
+        if let Some(followed) = self.groups.get_mut(&group) {
+            followed.warm(self.connection.client(), group);
         }
     }
 }

@@ -20,6 +20,7 @@ mod stranded;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+pub(crate) use hearth_client::home::Seat;
 use hearth_client::peer::{Cargo, Quota};
 use hearth_client::{Client, Config, Connection, Network, Queued};
 use hearth_core::wire::call::{Body, Method};
@@ -32,7 +33,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::erasing::Sweeps;
 use self::errands::Errands;
-pub(crate) use self::following::{Followed, Seat, VIEW_BODY_BYTES};
+pub(crate) use self::following::{Followed, VIEW_BODY_BYTES};
 pub(crate) use self::news::News;
 use self::returning::Returns;
 pub(crate) use self::saving::Note;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use hearth_client::View;
+use hearth_client::home::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause};
 use hearth_core::wire::ProblemCode;
 use hearth_core::{Did, GroupId, PostUri};
 use tokio::time::Instant;
@@ -13,20 +13,16 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::home::Home;
 use crate::link::{Link, Note};
-use crate::store::sweeps::{self, Swept};
+use crate::store::sweeps;
 use crate::views::CONFIRM_PATIENCE;
 
-const SWEEPS_AT_ONCE: usize = 4;
-/// The pause after each round. It doubles while rounds fail.
-const PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// How often the records are swept of a group that has no view to tell of retractions.
 const UNSEEN_PERIOD: Duration = Duration::from_secs(600);
 
 impl Home {
     /// Runs the sweeps that are due, for ever.
     pub(crate) async fn keep_sweeping(self: Arc<Self>) {
-        let (mut pause, mut review) = (PAUSE, Instant::now() + UNSEEN_PERIOD);
+        let (mut pause, mut review) = (SWEEP_PAUSE, Instant::now() + UNSEEN_PERIOD);
         loop {
             let take = |link: &mut Link| {
                 link.sweeps.running = link.trouble().is_none() && !link.sweeps.due.is_empty();
@@ -39,10 +35,7 @@ impl Home {
                 Some((group, did))
             });
             let failed: Vec<_> = sweeps.buffer_unordered(SWEEPS_AT_ONCE).collect().await;
-            pause = match failed.iter().any(Option::is_some) {
-                true => LONGEST_PAUSE.min(pause * 2),
-                false => PAUSE,
-            };
+            pause = next_sweep_pause(pause, failed.iter().any(Option::is_some));
             {
                 let mut link = self.link.lock();
                 link.sweeps.running = false;
@@ -75,31 +68,29 @@ impl Home {
         let Some(oldest) = oldest.await? else {
             return Ok(());
         };
-        let mut through = {
+        let sweep = {
             let mut link = self.link.lock();
-            if link.is_swept(group, &owner, oldest) {
-                return Ok(());
-            }
-            link.client().view(group).and_then(View::place)
+            let seat = link.seat(group, &owner).copied().unwrap_or_default();
+            Sweep::begin(&seat, link.client().view(group), oldest)
+        };
+        let Some(mut sweep) = sweep else {
+            return Ok(());
         };
         let member = self.member(Some(owner.as_str())).await?;
-        let after = oldest.saturating_sub(1);
-        let mut cursor = Some(after);
-        while let Some(from) = cursor {
+        while let Some(from) = sweep.cursor() {
             let list = match self.own_posts(&member, group, from).await {
                 Ok(list) => list,
                 Err(problem) if problem.error == ProblemCode::NotFound => return Ok(()),
                 Err(problem) => return Err(Error::Unavailable(problem.message)),
             };
-            through.take_if(|place| place.epoch != list.epoch);
-            cursor = list.more.then_some(list.last);
+            sweep.hear(&list);
             let mut link = self.link.lock();
             for post in list.posts.iter().filter(|it| it.retracted).map(|it| it.id) {
                 link.note(Note::Retracted(group, PostUri { owner, post }));
             }
         }
-        if let Some(through) = through {
-            (self.link.lock()).note_sweep(group, owner, Swept { after, through });
+        if let Some(swept) = sweep.swept() {
+            (self.link.lock()).note_sweep(group, owner, swept);
         }
         self.save(false).await
     }

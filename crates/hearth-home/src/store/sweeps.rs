@@ -1,19 +1,11 @@
 //! How far members' records have been held against the retractions that their host knows of.
 
+pub(crate) use hearth_client::home::Swept;
 use hearth_core::{Did, GroupId, Place, Seq};
 use rusqlite::Connection;
 
 use super::{did, execute, rows};
 use crate::Error;
-
-/// What one sweep covered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Swept {
-    /// It covered the member's posts after this entry.
-    pub(crate) after: Seq,
-    /// It found every retraction of them up to this one.
-    pub(crate) through: Place,
-}
 
 /// The last sweep of each member in each group.
 pub(crate) fn all(db: &Connection) -> Result<Vec<(GroupId, Did, Swept)>, Error> {

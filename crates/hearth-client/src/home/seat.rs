@@ -1,0 +1,73 @@
+//! What a personal server knows of one member's tie to one group.
+
+use hearth_core::{Place, Reason, Rejection, Seq, Standing, Verdict};
+
+use super::Swept;
+use crate::View;
+
+/// One member's tie to a group.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Seat {
+    /// Where they stand, if that is known.
+    pub standing: Option<Standing>,
+    /// The entry that set the standing.
+    pub since: Seq,
+    /// What the host has said of their right to read the group.
+    pub admission: Admission,
+    /// What the last sweep of their records covered.
+    pub swept: Option<Swept>,
+    /// Whether the host refused this member's pass.
+    pub refused: bool,
+    /// Whether it is there for good. One that is not lasts only for a read that may yet fail.
+    pub kept: bool,
+}
+
+/// What the host has said of one member's right to read one group.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Admission {
+    /// Where it last admitted them, unless they have been shut out since.
+    pub given: Option<Place>,
+    /// The last entry that shut them out. An answer from before it may still be on its way.
+    pub ended: Option<Place>,
+    /// Where it last answered, whatever it said.
+    pub answered: Option<Place>,
+}
+
+impl Seat {
+    /// Whether the member is in the group, as far as is known.
+    pub fn seems_inside(&self) -> bool {
+        self.standing == Some(Standing::Active) && !self.refused
+    }
+
+    /// Whether the host has confirmed that, and the view has applied every entry since.
+    pub fn is_admitted(&self, view: &View) -> bool {
+        self.seems_inside() && view.is_unbroken_since(self.admission.given)
+    }
+
+    /// Whether the member seems to be in a private group, and only the host's word is missing.
+    pub fn awaits_admission(&self, view: &View) -> bool {
+        let private = view.core().is_some_and(|core| !core.profile.public);
+        private && self.seems_inside() && !self.is_admitted(view)
+    }
+
+    /// Whether any retraction of the member's posts from the entry `oldest` on is sure to be known.
+    pub fn is_swept(&self, view: Option<&View>, oldest: Seq) -> bool {
+        self.swept.zip(view).is_some_and(|(swept, view)| {
+            swept.after < oldest.max(1) && view.is_unbroken_since(Some(swept.through))
+        })
+    }
+}
+
+/// Where a verdict shows its author to stand, and since which entry. `moves_to` is the standing
+/// that the edit asked for.
+pub fn standing_after(verdict: Verdict, moves_to: Option<Standing>) -> Option<(Standing, Seq)> {
+    match verdict {
+        Verdict::Saved(seq) => Some((moves_to?, seq)),
+        Verdict::Rejected(Rejection { reason, cause }) => match (reason, moves_to) {
+            (Reason::Banned, _) => Some((Standing::Banned, cause?)),
+            // A request changes nothing for one who has asked, and for one who is in.
+            (Reason::NoChange, Some(to)) if to != Standing::Requested => Some((to, cause?)),
+            _ => None,
+        },
+    }
+}

@@ -1,0 +1,70 @@
+//! Asking the host which of a member's posts are retracted, where a view cannot tell: before it
+//! began, in a jump, or while the member could not read the group.
+
+use std::time::Duration;
+
+use hearth_core::wire::call::PostList;
+use hearth_core::{Place, Seq};
+
+use super::Seat;
+use crate::View;
+
+/// How many sweeps one server has under way at once.
+pub const SWEEPS_AT_ONCE: usize = 4;
+/// The pause after each round of the sweeps that are due.
+pub const SWEEP_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+/// The pause after a round. It doubles while rounds fail.
+pub fn next_sweep_pause(last: Duration, failed: bool) -> Duration {
+    match failed {
+        true => LONGEST_PAUSE.min(last * 2),
+        false => SWEEP_PAUSE,
+    }
+}
+
+/// What one sweep covered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Swept {
+    /// It covered the member's posts after this entry.
+    pub after: Seq,
+    /// It found every retraction of them up to this one.
+    pub through: Place,
+}
+
+/// One member's sweep of one group.
+#[derive(Clone, Copy, Debug)]
+pub struct Sweep {
+    after: Seq,
+    through: Option<Place>,
+    cursor: Option<Seq>,
+}
+
+impl Sweep {
+    /// Begins one for a member whose oldest post is the entry `oldest`, unless none is needed.
+    pub fn begin(seat: &Seat, view: Option<&View>, oldest: Seq) -> Option<Self> {
+        let after = oldest.saturating_sub(1);
+        (!seat.is_swept(view, oldest)).then(|| Self {
+            after,
+            through: view.and_then(View::place),
+            cursor: Some(after),
+        })
+    }
+
+    /// The cursor of the next `getOwnPosts` call, until the sweep is over.
+    pub fn cursor(&self) -> Option<Seq> {
+        self.cursor
+    }
+
+    /// Takes that call's list.
+    pub fn hear(&mut self, list: &PostList) {
+        self.through.take_if(|place| place.epoch != list.epoch);
+        self.cursor = list.more.then_some(list.last);
+    }
+
+    /// What it has covered by its end, if a view will tell of later retractions.
+    pub fn swept(&self) -> Option<Swept> {
+        let (after, through) = (self.after, self.through?);
+        Some(Swept { after, through })
+    }
+}
