@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attestation, Blob, Claim, Device, EditId, Hash, Invalid, OpenRun, Precedent, PublicKey, Run,
-    Signature, Signed, cbor,
+    Signature, Signed, Verdict, cbor,
 };
 
 /// The first byte of a wrapped run, which is an array of two. A run is a map.
@@ -78,23 +78,30 @@ impl Grounds {
         };
         Invalid::within("an edit's attestations", all.len(), Self::ATTESTATIONS)?;
         let mut genuine = Vec::new();
-        for signed in all.iter().filter(|it| it.serial() >= trust.least_serial) {
+        for signed in all {
             let size_bytes = signed.bytes.len();
             Invalid::within(
                 "an attestation's bytes",
                 size_bytes,
                 Self::ATTESTATION_BYTES,
             )?;
-            genuine.push(signed.verify(trust.host)?);
+            if signed.serial() >= trust.least_serial {
+                genuine.push(signed.verify(trust.host)?);
+            }
         }
         if genuine.iter().any(|it| it.epoch >= trust.epoch) {
             return Ok(None);
         }
         // A founding needs no precedent: nothing can stand in its way.
-        let precedent = open
-            .run
-            .group
-            .and_then(|it| Precedent::of(it, id, &genuine));
+        let precedent_in = |said: &[_]| Precedent::of(open.run.group?, id, said);
+        let precedent = precedent_in(&genuine);
+        // Its author was told no, and must not find it saved because a key was replaced.
+        let claimed = || Vec::from_iter(all.iter().flat_map(Signed::unverified));
+        if precedent.is_none()
+            && precedent_in(&claimed()).is_some_and(|it| matches!(it.verdict, Verdict::Rejected(_)))
+        {
+            return Err(Invalid::Mismatch("the key that attested a rejection"));
+        }
         Ok(Some(precedent.map_or_else(
             || encoded.clone(),
             |precedent| wrap(encoded, Some(precedent)),

@@ -10,5 +10,6 @@ mod random_losses;
 mod reactions;
 mod resetting;
 mod returning;
+mod returning_late;
 mod stage;
 mod waiting;

@@ -52,6 +52,8 @@ struct Return {
     rests: u32,
     /// The edits whose saving calls for a round at once.
     awaited: HashSet<EditId>,
+    /// Whether something waits for an edit whose id is not known, such as someone's joining.
+    awaits_unknown: bool,
 }
 
 /// An edit that is about to be sent again.
@@ -90,9 +92,10 @@ impl Returns {
         held.map(|held| held.insert(id)).is_some()
     }
 
-    /// Plans another round, for something that waits.
-    pub(super) fn rest(&mut self, pair: Pair, awaited: impl IntoIterator<Item = EditId>) {
+    /// Plans another round, for something that waits: for these edits, or with none for an unknown one.
+    pub(super) fn rest(&mut self, pair: Pair, awaited: &[EditId]) {
         let of = self.pairs.entry(pair).or_default();
+        of.awaits_unknown |= awaited.is_empty();
         of.awaited.extend(awaited);
         if of.due.is_none() {
             of.due = Some(Instant::now() + (REST * (1 << of.rests.min(10))).min(LONGEST_REST));
@@ -105,7 +108,14 @@ impl Returns {
         let soon = Instant::now() + REST / 4;
         for (_, of) in self.pairs.iter_mut().filter(|(pair, _)| pair.0 == group) {
             let helps = |Applied { entry, .. }: &Applied| {
-                of.awaited.contains(&entry.id) || matches!(entry.effect, Effect::Standing { .. })
+                let gives_a_right = matches!(
+                    entry.effect,
+                    Effect::Standing { .. }
+                        | Effect::AssignRole { .. }
+                        | Effect::Role { .. }
+                        | Effect::Owner { .. }
+                );
+                of.awaited.contains(&entry.id) || of.awaits_unknown && gives_a_right
             };
             if entries.is_none_or(|all| all.iter().any(helps)) {
                 of.due = Some(of.due.map_or(soon, |due| due.min(soon)));
@@ -246,7 +256,7 @@ impl Home {
         }
         let awaited = self.release_bodies(pair).await?;
         if !awaited.is_empty() {
-            self.link_in(epoch)?.returns.rest(pair, awaited);
+            self.link_in(epoch)?.returns.rest(pair, &awaited);
         }
         self.send_held(pair, epoch).await
     }
@@ -393,5 +403,45 @@ impl Home {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Entry, PublicKey, Standing};
+
+    use super::*;
+
+    #[test]
+    fn a_join_hurries_only_those_who_may_wait_for_one() {
+        let group = GroupId([1; 20]);
+        let [withholder, moderator, joiner] = [1, 2, 3].map(|it| Did::of(&PublicKey([it; 32])));
+        let mut returns = Returns::default();
+        returns.rest((group, withholder), &[EditId([1; 28])]);
+        returns.rest((group, moderator), &[]);
+        let rested = Instant::now() + LONGEST_REST;
+        returns
+            .pairs
+            .values_mut()
+            .for_each(|of| of.due = Some(rested));
+        let entry = Entry {
+            seq: 9,
+            time_ms: 0,
+            id: EditId([2; 28]),
+            author: joiner,
+            effect: Effect::Standing {
+                member: 3,
+                did: joiner,
+                from: None,
+                to: Standing::Active,
+                invite: None,
+                hides: false,
+                hides_reactions: false,
+                ends: Vec::new(),
+            },
+        };
+        returns.stir(group, Some(&[Applied { entry, body: None }]));
+        let is_hurried = |did| returns.pairs[&(group, did)].due < Some(rested);
+        assert_eq!([withholder, moderator].map(is_hurried), [false, true]);
     }
 }

@@ -85,7 +85,7 @@ impl Link {
         }
         if stored.fate != Fate::Pending || since.elapsed() > PATIENCE {
             self.cancel(group, &author, id);
-            self.returns.rest((group, author), retry.edit);
+            self.returns.rest((group, author), retry.edit.as_slice());
             self.notes
                 .extend((stored.fate == Fate::Pending).then_some(Note::Stranded(id)));
         }

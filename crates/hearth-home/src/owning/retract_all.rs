@@ -131,7 +131,9 @@ impl Home {
                 match stored.edit.action {
                     // An earlier search has seen to it.
                     Action::Post { .. } if stored.seq().is_some_and(|seq| seq <= traces.began) => {}
-                    Action::Post { .. } if stored.stands() => _ = traces.posts.insert(stored.id()),
+                    Action::Post { .. } if stored.stands() || stored.is_stranded() => {
+                        traces.posts.insert(stored.id());
+                    }
                     // A rejected post is in no group, so only its record is to be erased.
                     Action::Post { .. } => _ = traces.retracted.insert(stored.id()),
                     Action::Retract { post } if !stored.is_disowned() => {

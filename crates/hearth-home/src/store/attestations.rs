@@ -9,8 +9,13 @@ use crate::Error;
 /// Keeps an attestation for each edit that it covers, unless that edit has a better one. That an
 /// edit was saved is never given up for a rejection.
 pub(crate) fn put(db: &Connection, signed: &Signed<Attestation>) -> Result<(), Error> {
-    let Attestation { epoch, edits, .. } = signed.unverified()?;
     let host = settings::host(db)?;
+    // A false one would replace the true one, and the host would then refuse the edit.
+    let said = (host.key).map_or_else(|| signed.unverified(), |key| signed.verify(key));
+    let Ok(Attestation { epoch, edits, .. }) = said else {
+        tracing::warn!("an attestation is not the host's, and is dropped");
+        return Ok(());
+    };
     let is_current = Some(epoch) == host.epoch && signed.serial() >= host.serial;
     let sql = "INSERT INTO attestations (signed) VALUES (?)";
     execute(db, sql, [cbor::encode(signed)])?;
@@ -100,4 +105,45 @@ pub(crate) fn renew(db: &Connection) -> Result<(), Error> {
 pub(crate) fn says_saved(db: &Connection, id: EditId) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM attested WHERE id = ? AND saved";
     Ok(db.prepare_cached(sql)?.exists([id.0])?)
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Attested, FORMAT_VERSION, SecretKey};
+
+    use super::*;
+    use crate::store::Database;
+    use crate::store::settings::Host;
+
+    #[tokio::test]
+    async fn a_false_attestation_neither_replaces_the_true_one_nor_stops_the_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let db = Database::open(&folder.path().join("home.db")).unwrap();
+        let [host, forger] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
+        let id = EditId([1; 28]);
+        let said = Attestation {
+            v: FORMAT_VERSION,
+            group: GroupId([1; 20]),
+            epoch: 1,
+            edits: vec![Attested {
+                id,
+                verdict: Verdict::Saved(7),
+                time_ms: 1,
+            }],
+        };
+        let [genuine, forged] = [&host, &forger].map(|key| Signed::new(&said, key));
+        let mut garbled = genuine.clone();
+        garbled.bytes = vec![0xff].into();
+        let all = [genuine.clone(), forged, garbled];
+        let host = Host {
+            key: Some(host.public()),
+            ..Host::default()
+        };
+        let kept = db.write(move |db| {
+            settings::set_host(db, &host)?;
+            all.iter().try_for_each(|it| put(db, it))?;
+            before(db, id, Some(2))
+        });
+        assert_eq!(kept.await, Ok(vec![genuine]));
+    }
 }

@@ -160,6 +160,11 @@ impl Stored {
         matches!(self.fate, Fate::Refused(_))
     }
 
+    /// Whether it has waited in vain for a lost edit, and will be saved if that returns.
+    pub(crate) fn is_stranded(&self) -> bool {
+        matches!(&self.fate, Fate::Refused(message) if message == LOST)
+    }
+
     /// Whether it failed for who signed it, so that another device's would not have.
     pub(crate) fn is_disowned(&self) -> bool {
         match &self.fate {

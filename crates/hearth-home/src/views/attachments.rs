@@ -91,10 +91,12 @@ impl Home {
         };
         self.until(self.fetch_deadline(visit), settled).await;
         let (post, body) = current(visit, &mut self.link.lock(), at, uri)?;
-        let own = self
-            .db
-            .read(move |db| records::get(db, group, &post))
-            .await?;
+        // What is withheld from the group is withheld from its author's housemates too.
+        let get = match uri.owner == visit.member.did {
+            true => records::get,
+            false => records::get_shown,
+        };
+        let own = self.db.read(move |db| get(db, group, &post)).await?;
         let body = own.map(|own| own.bytes).or(body).ok_or_else(unavailable)?;
         Ok((post, Record::read(&body)))
     }

@@ -11,8 +11,8 @@ use crate::rules::decide::{Case, Names, Ruling, ensure, unless};
 use crate::rules::posts::as_post;
 use crate::rules::{Ledger, Made};
 use crate::{
-    Action, ChannelNo, Content, EditId, Effect, MemberNo, PageKey, Permission, PostAt, Profile,
-    Reason, RoleNo, RoleSpec, Standing, limits, text,
+    Action, ChannelNo, Content, EditId, Effect, MemberNo, PageKey, PostAt, Profile, Reason, RoleNo,
+    RoleSpec, Standing, limits, text,
 };
 
 impl<L: Ledger> Case<'_, L> {
@@ -119,10 +119,17 @@ impl<L: Ledger> Case<'_, L> {
                 until,
                 lasts,
             } => {
-                let (member, until) = (self.still_active(&did, rank)?, self.end(until, lasts));
+                // It outlasts leaving and joining again. Only becoming the owner lifts it.
+                let Some(member) = self.number_of(&did)? else {
+                    return wait();
+                };
+                let is_lifted = self.core()?.owner == member
+                    && self.trail(&Subject::Owner)?.place_of(rank) != Place::After;
+                ensure(!is_lifted, Reason::Conflict)?;
+                let until = self.end(until, lasts);
                 let old = self.member(member)?.timeout.map_or(0, |it| it.until_ms);
                 self.must_prevail(Subject::Timeout(did), rank, until.cmp(&old))?;
-                self.timeout(actor, &did, until)
+                Ok(Effect::Timeout { member, until })
             }
             Action::HandOver { member } => {
                 let is_past = self.trail(&Subject::Owner)?.place_of(rank) == Place::Before;
@@ -170,14 +177,8 @@ impl<L: Ledger> Case<'_, L> {
                 expires,
                 lasts,
             } => {
-                // It ends with its maker's right to invite, which may have ended already.
-                let standing = self.trail(&Subject::Standing(author))?.place_of(rank);
-                let is_backed =
-                    standing == Place::After && self.power(actor, Permission::Invite)?.1;
-                ensure(
-                    is_backed && self.spent(self.id)? < uses,
-                    Reason::InviteInvalid,
-                )?;
+                ensure(self.spent(self.id)? < uses, Reason::InviteInvalid)?;
+                self.still_invites(actor, rank)?;
                 self.create_invite(actor, key, uses, self.end(expires, lasts))
             }
             Action::RevokeInvite { invite } => {

@@ -2,10 +2,11 @@
 
 use serde::Serialize;
 
-use super::trail::{Rank, Subject};
+use super::trail::{Place, Rank, Subject};
+use super::wait;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
-use crate::{EditId, Effect, Reason, Standing};
+use crate::{EditId, Effect, MemberNo, Permission, Reason, Standing};
 
 /// Names the uses of an invite that returning edits have shown, and that the core does not count.
 #[derive(Serialize)]
@@ -27,6 +28,40 @@ impl<L: Ledger> Case<'_, L> {
             _ => self.spend(id, 1)?,
         }
         joined
+    }
+
+    /// An invite ends with its maker's right to invite, and does not return with that right. So the
+    /// maker must have the right by something that has not changed since. If they lack it though
+    /// nothing has changed, what gave it to them is still to return.
+    pub(super) fn still_invites(&mut self, maker: MemberNo, rank: Rank) -> Ruling<(), L> {
+        let (did, held) = (self.signer.did, self.member(maker)?.roles.clone());
+        ensure(
+            self.is_as_then(Subject::Standing(did), rank)?,
+            Reason::InviteInvalid,
+        )?;
+        let core = self.core()?;
+        let (is_owner, roles) = (core.owner == maker, core.roles.clone());
+        let mut is_unchanged = self.is_as_then(Subject::Owner, rank)?;
+        if is_owner && is_unchanged {
+            return Ok(());
+        }
+        for (number, role) in (0..).zip(roles) {
+            let (holds, is_kept) = (
+                held.contains(&number),
+                self.is_as_then(Subject::Holding(role.id, did), rank)?,
+            );
+            if holds && is_kept && role.spec.permissions.contains(&Permission::Invite) {
+                return Ok(());
+            }
+            is_unchanged &=
+                is_kept && (!holds || self.is_as_then(Subject::Version(role.id), rank)?);
+        }
+        ensure(is_unchanged, Reason::InviteInvalid)?;
+        wait()
+    }
+
+    fn is_as_then(&mut self, subject: Subject, rank: Rank) -> Ruling<bool, L> {
+        Ok(self.trail(&subject)?.place_of(rank) == Place::After)
     }
 
     /// Takes uses from an invite, which need not be back yet.

@@ -1,0 +1,64 @@
+//! Posts that a loss has left without their readers, or without what they answer.
+
+use std::fs;
+
+use crate::disasters::{restore, start_restored};
+use crate::harness::{Dev, Fields, NODES, eventually};
+
+fn back_up(dev: &Dev) {
+    let backup = dev.dir().join("backup");
+    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
+}
+
+/// Restores that backup while the member on `home-a` is away.
+fn lose_the_rest(dev: &mut Dev) {
+    dev.kill("home-a");
+    NODES.iter().for_each(|node| dev.kill(node));
+    let (backup, key) = ("backup", "authority/host.key");
+    assert_eq!(restore(dev, &dev.dir().join(backup), &dev.dir().join(key)), "");
+    NODES.iter().for_each(|node| start_restored(dev, node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+}
+
+#[test]
+fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
+    let mut dev = Dev::start();
+    let (owner, first) = dev.members();
+    let (author, banned) = (first.housemate("author"), first.housemate("banned"));
+    let group = &owner.found_private_with(&[&author, &banned]);
+    back_up(&dev);
+    owner.ok(&["ban", group, &banned.did()]);
+    let path = |name: &str| format!("{}/{name}", dev.dir().display());
+    let (file, copy, leak) = (path("file"), path("copy"), path("leak"));
+    fs::write(&file, "the minutes").unwrap();
+    let post = author.ok(&["post", group, "general", "see this", "--attach", &file]);
+    lose_the_rest(&mut dev);
+
+    eventually("it is back", || author.edit(&post)["why"] == "withheld");
+    eventually("the housemate is in again", || {
+        banned.run(&["read", group]).code == 0
+    });
+    assert_eq!(banned.texts(group), ["(unavailable)"]);
+    let uri = &post.text("uri");
+    author.ok(&["save", uri, &copy, "--group", group]);
+    assert_eq!(fs::read(copy).unwrap(), b"the minutes");
+    banned.fails(&["save", uri, &leak, "--group", group]);
+}
+
+#[test]
+fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    back_up(&dev);
+    let question = a.post(group, "who?");
+    let reply = b.ok(&["post", group, "general", "me", "--reply-to", &question]);
+    lose_the_rest(&mut dev);
+
+    eventually("it is stranded", || b.edit(&reply)["reason"] == "lost");
+    let retractions = b.ok(&["retract-all", group]);
+    assert_eq!(retractions.column("edits", "status"), ["saved"]);
+    dev.restart("home-a");
+    eventually("it is back", || b.edit(&reply)["status"] == "saved");
+    assert_eq!(a.texts(group), ["who?"]);
+}
