@@ -292,7 +292,11 @@ mod tests {
     #[tokio::test]
     async fn an_audience_that_is_spread_over_many_servers_is_a_crowd() {
         let readers_with = |servers| {
-            let feed = Feed::new(GroupId([1; 20]), crate::epoch::Epoch::default().lease(), Handle::current());
+            let feed = Feed::new(
+                GroupId([1; 20]),
+                crate::epoch::Epoch::default().lease(),
+                Handle::current(),
+            );
             feed.readers.store(servers, Relaxed);
             feed.servers.store(servers, Relaxed);
             feed.audience().readers

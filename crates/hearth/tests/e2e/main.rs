@@ -35,6 +35,7 @@ mod processes;
 mod published;
 mod reads;
 mod resending;
+mod returning;
 mod running;
 mod scale;
 mod status_page;

@@ -1,0 +1,229 @@
+//! Members returning one by one to a host that has lost their edits.
+
+use std::fs;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use hearth_client::Network;
+use hearth_core::wire::{ClientMessage, Follow};
+use serde_json::Value;
+
+use crate::disasters::{restore, start_restored};
+use crate::harness::{Cli, Dev, Fields, NODES, eventually};
+
+impl Dev {
+    fn back_up_host(&self) {
+        let backup = self.dir().join("backup");
+        self.order("node-1", &["backup", backup.to_str().unwrap()]);
+    }
+
+    fn lose_all_since_the_backup(&mut self) {
+        NODES.iter().for_each(|node| self.kill(node));
+        let (backup, key) = ["backup", "authority/host.key"]
+            .map(|it| self.dir().join(it))
+            .into();
+        assert_eq!(restore(self, &backup, &key), "");
+        for node in NODES {
+            fs::remove_dir_all(&self.process(node).dir).unwrap();
+            start_restored(self, node);
+        }
+        NODES.iter().for_each(|node| self.until_ready(node));
+    }
+
+    #[track_caller]
+    fn until_noticed(&self, home: &str) {
+        let log = self.dir().join(format!("logs/{home}.log"));
+        eventually("the server hears of the epoch", || {
+            fs::read_to_string(&log)
+                .unwrap()
+                .contains("saved edits are sent again")
+        });
+    }
+}
+
+#[track_caller]
+fn until(member: &Cli, edit: &Value, key: &str, value: &str) {
+    eventually(&format!("its {key} is {value}"), || {
+        member.edit(edit)[key] == value
+    });
+}
+
+/// Every byte that a server sends at once to a stranger who follows a group from its start.
+fn overheard(server: &str, group: &str) -> Vec<u8> {
+    let follow = ClientMessage::Follow(Follow {
+        group: group.parse().unwrap(),
+        after: 0,
+        channels: None,
+        bodies: true,
+        pass: None,
+    });
+    let listen = async {
+        let (address, mut heard) = (format!("ws://{server}").parse().unwrap(), Vec::new());
+        let mut socket = Network::new(Vec::new()).open(&address).await.unwrap();
+        socket
+            .send(tokio_websockets::Message::binary(follow.encode()))
+            .await
+            .unwrap();
+        let pause = Duration::from_millis(300);
+        while let Ok(Some(Ok(message))) = tokio::time::timeout(pause, socket.next()).await {
+            heard.extend_from_slice(message.as_payload());
+        }
+        heard
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(listen)
+}
+
+#[test]
+fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let relay = dev.add_relay("relay", &dev.process("node-1").address);
+    dev.reroute("home-b", relay.address.parse().unwrap());
+    let group = &owner.found_with(&[&member]);
+    dev.back_up_host();
+    owner.ok(&["group", "set", group, "--public", "false"]);
+    let post = member.ok(&["post", group, "general", "between us"]);
+    assert_eq!(member.texts(group), ["between us"]);
+    dev.kill("home-a");
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+
+    // The relay's feed still held the post, and the restored group lets anyone follow.
+    let mut heard = Vec::new();
+    eventually("a stranger is sent the log", || {
+        heard.extend(overheard(&relay.address, group));
+        heard.windows(6).any(|it| it == b"#frame")
+    });
+    assert!(!heard.windows(10).any(|it| it == b"between us"));
+
+    dev.restart("home-b");
+    until(&member, &post, "why", "withheld");
+    let stranger = dev.add_home("stranger");
+    assert_eq!(stranger.texts(group), ["(unavailable)"]);
+    assert_eq!(member.records(group), ["between us"]);
+
+    dev.restart("home-a");
+    eventually("the members read it", || {
+        owner.texts(group) == ["between us"]
+    });
+    assert_eq!(member.edit(&post)["why"], Value::Null);
+    eventually("the stranger is shut out", || {
+        stranger.run(&["read", group]).code == 1
+    });
+    assert!(dev.files_holding("stranger", "between us").is_empty());
+    assert_eq!(owner.ok(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_carrier_takes_no_text_from_an_author_who_has_yet_to_hear_of_the_loss() {
+    let mut dev = Dev::start();
+    let (owner, carrier) = dev.members();
+    let group = &owner.found_with(&[&carrier]);
+    dev.back_up_host();
+    owner.ok(&["group", "set", group, "--public", "false"]);
+    owner.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    owner.queue(&["post", group, "general", "between us"]);
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    assert_eq!(owner.add_peer(&carrier)["given"], 1);
+    eventually("it is saved", || carrier.texts(group) == ["(unavailable)"]);
+    assert!(dev.files_holding("home-b", "between us").is_empty());
+    dev.go_online("home-a");
+    eventually("the members read it", || {
+        carrier.texts(group) == ["between us"]
+    });
+}
+
+#[test]
+fn only_an_edit_that_names_a_lost_one_waits_and_it_returns_when_that_does() {
+    let mut dev = Dev::start();
+    let (owner, absent) = dev.members();
+    let group = &owner.found_with(&[&absent]);
+    dev.back_up_host();
+    let spam = &absent.post(group, "spam");
+    let (hide, spammer) = (owner.ok(&["hide", spam]), absent.did());
+    dev.kill("home-b");
+    dev.go_offline("home-a");
+    let reply = owner.queue(&["post", group, "general", "a reply", "--reply-to", spam]);
+    let unrelated = owner.queue(&["post", group, "general", "unrelated"]);
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+
+    assert_eq!(owner.verdict(&unrelated)["status"], "saved");
+    owner.ok(&["ban", group, &spammer]);
+    for edit in [&hide, &reply] {
+        assert_eq!(owner.edit(edit)["why"], "waiting");
+    }
+    assert_eq!(owner.verdict(&hide)["reason"], "lost");
+    assert_eq!(owner.verdict(&reply)["reason"], "lost");
+
+    dev.kill("home-a");
+    dev.restart("home-a");
+    dev.restart("home-b");
+    [&hide, &reply]
+        .iter()
+        .for_each(|edit| until(&owner, edit, "status", "saved"));
+    assert_eq!(owner.texts(group), ["unrelated", "(hidden)", "a reply"]);
+    assert_eq!(owner.ok(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn an_idle_server_behind_a_relay_hears_of_the_epoch_and_its_rejection_stands() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let relay = dev.add_relay("relay", &dev.process("node-1").address);
+    let carrier = dev.add_home("carrier");
+    let group = &owner.found_private_with(&[&member, &carrier]);
+    let regret = &member.post(group, "a regret");
+    dev.back_up_host();
+    dev.go_offline("carrier");
+    dev.go_offline("home-b");
+    let late = member.queue(&["post", group, "general", "too late"]);
+    member.meet_once(&carrier);
+    dev.kill("carrier");
+    owner.ok(&["remove", group, &member.did()]);
+    dev.reroute("home-b", relay.address.parse().unwrap());
+    assert_eq!(member.verdict(&late)["reason"], "not_member");
+    let retraction = member.ok(&["retract", regret]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    dev.until_noticed("home-b");
+    until(&member, &retraction, "status", "saved");
+    dev.restart_offline("carrier");
+    dev.go_online("carrier");
+    eventually("nothing is left to carry", || carrier.carrying() == 0);
+    assert_eq!(carrier.texts(group), ["(retracted)"]);
+    assert_eq!(member.edit(&late)["reason"], "not_member");
+}
+
+#[test]
+fn a_peers_receipt_from_before_the_loss_settles_nothing() {
+    let mut dev = Dev::start();
+    let (founder, carrier) = dev.members();
+    let author = dev.add_home("author");
+    dev.back_up_host();
+    let group = &founder.found_with(&[&carrier, &author]);
+    for member in [&carrier, &author] {
+        member.fresh(&["members", group]);
+    }
+    dev.go_offline("author");
+    let post = author.queue(&["post", group, "general", "carried"]);
+    author.meet_once(&carrier);
+    dev.kill("author");
+    eventually("it is saved", || founder.texts(group) == ["carried"]);
+    eventually("the carrier knows", || carrier.texts(group) == ["carried"]);
+    dev.kill("home-a");
+    dev.go_offline("home-b");
+    dev.lose_all_since_the_backup();
+
+    // The host has no such group now, so the author's view stays in the old epoch.
+    dev.restart_offline("author");
+    dev.go_online("author");
+    until(&author, &post, "why", "unknown_group");
+    dev.go_offline("author");
+    author.add_peer(&carrier);
+    assert_eq!(author.stale_texts(group).len(), 1);
+    assert_eq!(author.edit(&post)["status"], "pending");
+}
