@@ -92,7 +92,9 @@ pub const MESSAGES: Target = Target {
                 run: SAMPLE.runs[1].clone(),
                 bodies,
                 backlog: true,
+                grounds: None,
             }],
+            epoch: Some(2),
         };
         let call = Call::GetPages(GetPages {
             group,
@@ -103,6 +105,7 @@ pub const MESSAGES: Target = Target {
         let answered = Answered {
             token: 1,
             outcome: Outcome::Answers(vec![Answer::Saved(1)]),
+            proof: None,
         };
         vec![
             serde_json::to_vec(&submit).unwrap(),
