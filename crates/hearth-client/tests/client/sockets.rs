@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
+use hearth_client::peer::Tls;
 use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp};
 use tokio::io::{DuplexStream, duplex};
 use tokio::net::TcpListener;
@@ -80,4 +81,16 @@ async fn a_silent_address_of_a_name_does_not_hide_the_others() {
     let opened = timeout(Duration::from_secs(60), network.open(&name)).await;
     let greeting = opened.unwrap().unwrap().next().await.unwrap().unwrap();
     assert_eq!(greeting.as_text(), Some("here"));
+}
+
+#[tokio::test]
+async fn a_silent_address_of_a_peer_does_not_hide_the_others() {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (frozen, working) = (bind().await, bind().await);
+    let addresses = [&frozen, &working].map(|it| it.local_addr().unwrap());
+    let tls = Tls::new().unwrap();
+    let answer = async { tls.accept(working.accept().await?.0).await };
+    let both = async { tokio::try_join!(tls.dial(addresses.into()), answer) };
+    let met = timeout(Duration::from_secs(60), both).await;
+    met.expect("the second address is tried").unwrap();
 }
