@@ -103,10 +103,12 @@ class State:
         ban = find(self.core["hidden"], "did", did)
         return int(ban["seq"]) if ban else None
 
-    def shown(self, reaction: Row) -> int:
-        """A reaction's count, without the listed givers whom a ban hides."""
-        _, count, listed = reaction
-        return int(count) - sum(ban.get("member") in listed for ban in self.core["hidden"])
+    def shown(self, at: At, reaction: Row) -> int:
+        """A reaction's count, without the givers whom a ban hides."""
+        emoji, count, listed = reaction
+        hidden = [ban["member"] for ban in self.core["hidden"] if "member" in ban]
+        gone = [it for it in hidden if it in listed or [it, emoji] in self.reactors(at, it)]
+        return int(count) - len(gone)
 
     def post(self, at: At) -> Map:
         """The post as `getPosts` shows it, but `available` stands for `unavailable` too."""
@@ -123,7 +125,9 @@ class State:
             time=time,
             parent=parent,
             replies=replies,
-            reactions=[{"emoji": it[0], "count": n} for it in reactions if (n := self.shown(it))],
+            reactions=[
+                {"emoji": it[0], "count": n} for it in reactions if (n := self.shown(at, it))
+            ],
             status="retracted" if retracted else "hidden" if hidden else "available",
         )
 

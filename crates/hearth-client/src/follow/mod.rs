@@ -173,9 +173,13 @@ impl Follower {
         before: Option<u32>,
         limit: u32,
     ) -> Option<Window> {
-        if !self.load(&self.view.pages_for(channel, before, limit)) {
+        let keys = self.view.pages_for(channel, before, limit);
+        if !self.load(&keys) {
             return None;
         }
+        let more = self.view.reactor_pages_for(channel, before, limit);
+        let mut settled =
+            more.is_empty() || self.options.light || self.load(&[keys, more].concat());
         let mut posts = self.view.posts(channel, before, limit);
         // A window whose bodies could not all be held at once would never settle.
         let mut room = self.options.max_body_bytes / 2;
@@ -184,7 +188,6 @@ impl Follower {
             room.checked_sub(cost).map(|left| room = left).is_none()
         });
         posts.drain(..too_old.map_or(0, |place| place + 1));
-        let mut settled = true;
         for post in &posts {
             if post.status == PostStatus::Unavailable {
                 let (uri, cid) = (post.uri, post.cid);

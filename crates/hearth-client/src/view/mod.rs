@@ -9,7 +9,7 @@ mod saved;
 use std::ops::Range;
 
 use hearth_core::log::frame::Incoming;
-use hearth_core::page::{Core, PAGE_ROWS, Wrapper};
+use hearth_core::page::{Core, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::wire::call::PlacedBody;
@@ -111,7 +111,7 @@ impl View {
     pub fn post(&self, at: PostAt) -> Option<PostView> {
         let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
         let mark = self.page(PageKey::marks(at))?.mark(at);
-        let mut post = PostView::new(at, wrapper, mark, self.core()?);
+        let mut post = PostView::new(at, wrapper, mark, self.core()?, |key| self.page(key));
         if let Some(body) = self.bodies.get(&wrapper.id) {
             post.fill(body.clone());
         }
@@ -145,6 +145,26 @@ impl View {
             }
         }
         keys
+    }
+
+    /// The further pages that those posts' counts of reactions depend on, by the marks that are held.
+    pub(crate) fn reactor_pages_for(
+        &self,
+        channel: ChannelNo,
+        before: Option<u32>,
+        limit: u32,
+    ) -> Vec<PageKey> {
+        let Some(core) = self.core().filter(|core| !core.hidden.is_empty()) else {
+            return Vec::new();
+        };
+        let of_post = |index| {
+            let at = PostAt { channel, index };
+            let mark = self.page(PageKey::marks(at))?.mark(at)?;
+            Some(mark.hidden_reactor_pages(at, core))
+        };
+        let indexes = self.indexes(channel, before, limit).unwrap_or_default();
+        let keys = indexes.rev().filter_map(of_post).flatten();
+        keys.take(Reactor::PAGES_READ).collect()
     }
 
     fn indexes(&self, channel: ChannelNo, before: Option<u32>, limit: u32) -> Option<Range<u32>> {

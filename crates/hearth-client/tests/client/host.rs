@@ -186,7 +186,13 @@ impl Host {
         let wrapper = self.ledger.pages[&PageKey::timeline(at)].wrapper(at);
         let marks = self.ledger.pages.get(&PageKey::marks(at));
         let core = self.ledger.pages[&PageKey::Core].core().unwrap();
-        let mut post = PostView::new(at, wrapper.unwrap(), marks.and_then(|it| it.mark(at)), core);
+        let mut post = PostView::new(
+            at,
+            wrapper.unwrap(),
+            marks.and_then(|it| it.mark(at)),
+            core,
+            |_| None,
+        );
         if let Some(body) = self.bodies.get(&post.cid) {
             post.fill(body.clone());
         }

@@ -4,9 +4,9 @@ use arrayvec::ArrayString;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use smallvec::SmallVec;
 
-use super::{Core, KeyDigest, PAGE_ROWS, PageKey, toggle};
+use super::{Core, KeyDigest, PAGE_ROWS, Page, PageKey, toggle};
 use crate::log::entry::{Posted, Reacted, Revised};
-use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostUri, Seq, limits};
+use crate::{Cid, Content, Did, EditId, Effect, Entry, MemberNo, PostAt, PostUri, Seq, limits};
 
 /// A post as it was first admitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
@@ -84,13 +84,26 @@ impl Reaction {
         (self.count as usize).saturating_sub(self.members.len())
     }
 
-    /// Its count, less the listed givers who are among the sorted `hidden`.
-    pub fn shown(&self, hidden: &[MemberNo]) -> u32 {
-        let gone = self
-            .members
-            .iter()
-            .filter(|it| hidden.binary_search(it).is_ok());
+    /// Its count, less the givers who are among the sorted `hidden`. Those that it does not list are
+    /// looked for in `reactors`.
+    pub fn shown(&self, hidden: &[MemberNo], reactors: &[Reactor]) -> u32 {
+        let unlisted = reactors.iter().filter(|it| *it.emoji == *self.emoji);
+        let givers = self.members.iter().chain(unlisted.map(|it| &it.member));
+        let gone = givers.filter(|it| hidden.binary_search(it).is_ok());
         self.count.saturating_sub(gone.count() as u32)
+    }
+}
+
+impl Mark {
+    /// The reactors pages that may hold reactions to this post which a ban hides. Most posts have none.
+    pub fn hidden_reactor_pages(&self, at: PostAt, core: &Core) -> Vec<PageKey> {
+        if self.reactions.iter().all(|it| it.unlisted() == 0) {
+            return Vec::new();
+        }
+        let hidden = core.hidden_reactors().into_iter();
+        let mut keys = Vec::from_iter(hidden.map(|member| PageKey::reactors(at, member)));
+        keys.dedup();
+        keys
     }
 }
 
@@ -101,6 +114,18 @@ pub struct Reactor {
     pub member: MemberNo,
     /// The reaction.
     pub emoji: String,
+}
+
+impl Reactor {
+    /// The most reactors pages that one read of posts looks at, from its newest post back.
+    pub const PAGES_READ: usize = 256;
+
+    /// The rows of a reactors page whose members are among the sorted `hidden`.
+    pub(crate) fn among(page: &Page, hidden: &[MemberNo]) -> impl Iterator<Item = Self> {
+        let rows = page.reactors().iter();
+        rows.filter(|it| hidden.binary_search(&it.member).is_ok())
+            .cloned()
+    }
 }
 
 impl Wrapper {
@@ -170,7 +195,7 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
             at,
             parent: Some(index),
             ..
-        }) => crate::PostAt { index, ..at },
+        }) => PostAt { index, ..at },
         Effect::Revise(Revised { at, .. })
         | Effect::React(Reacted { at, .. })
         | Effect::Hide { at, .. }

@@ -12,7 +12,7 @@ use super::Ledger;
 use super::decide::{Case, Names, Ruling, ensure};
 use super::posts::as_post;
 use crate::log::entry::{Cleared, Reacted};
-use crate::page::{KeyDigest, Reaction};
+use crate::page::{KeyDigest, Reaction, Reactor};
 use crate::{EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, limits, text};
 
 type Spellings = SmallVec<[Reaction; 1]>;
@@ -119,7 +119,8 @@ impl<L: Ledger> Case<'_, L> {
             return Ok(ensure(!spellings.is_empty(), Reason::LimitReached)?);
         }
         let hidden = self.core()?.hidden_reactors();
-        let shows = |reaction: &Reaction| reaction.shown(&hidden) > 0;
+        let reactors = self.hidden_unlisted(at, &hidden)?;
+        let shows = |reaction: &Reaction| reaction.shown(&hidden, &reactors) > 0;
         if spellings.iter().any(shows) {
             return Ok(());
         }
@@ -133,5 +134,23 @@ impl<L: Ledger> Case<'_, L> {
             fits && shown.len() < limits::EMOJIS,
             Reason::LimitReached,
         )?)
+    }
+
+    /// The hidden members' rows in a post's reactors pages. They are read only if they could leave
+    /// a reaction with no giver.
+    fn hidden_unlisted(&mut self, at: PostAt, hidden: &[MemberNo]) -> Ruling<Vec<Reactor>, L> {
+        let may_go =
+            |it: &Reaction| it.unlisted() > 0 && it.shown(hidden, &[]) as usize == it.unlisted();
+        let mark = self
+            .mark(at)?
+            .filter(|mark| mark.reactions.iter().any(may_go));
+        let Some(mark) = mark.cloned() else {
+            return Ok(Vec::new());
+        };
+        let mut reactors = Vec::new();
+        for key in mark.hidden_reactor_pages(at, self.core()?) {
+            reactors.extend(Reactor::among(self.page(key)?, hidden));
+        }
+        Ok(reactors)
     }
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::page::{Core, Mark, Reaction, Wrapper};
-use crate::{Blob, Cid, EditId, PostAt, PostUri, Seq};
+use crate::page::{Core, Mark, Reactor, Wrapper};
+use crate::{Blob, Cid, EditId, Page, PageKey, PostAt, PostUri, Seq};
 
 /// Whether a post's body can be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +58,15 @@ pub struct PostView {
 }
 
 impl PostView {
-    /// The post without its body, so `Unavailable` at best.
-    pub fn new(at: PostAt, wrapper: &Wrapper, mark: Option<&Mark>, core: &Core) -> Self {
+    /// The post without its body, so `Unavailable` at best. `page` gives whichever of
+    /// [`Mark::hidden_reactor_pages`] are held.
+    pub fn new<'a>(
+        at: PostAt,
+        wrapper: &Wrapper,
+        mark: Option<&Mark>,
+        core: &Core,
+        page: impl Fn(PageKey) -> Option<&'a Page>,
+    ) -> Self {
         let (version, content) = wrapper.current(mark);
         let status = match mark {
             Some(Mark {
@@ -80,7 +87,7 @@ impl PostView {
             time: wrapper.time_ms,
             parent: wrapper.parent,
             replies: mark.map_or(0, |mark| mark.replies),
-            reactions: mark.map_or_else(Vec::new, |mark| shown(&mark.reactions, core)),
+            reactions: mark.map_or_else(Vec::new, |mark| shown(at, mark, core, page)),
             status,
             body: None,
         }
@@ -95,14 +102,24 @@ impl PostView {
 }
 
 /// Spellings that read the same, which version 1 of the rules kept apart, are counted as one.
-fn shown(reactions: &[Reaction], core: &Core) -> Vec<ReactionCount> {
-    if reactions.is_empty() {
+fn shown<'a>(
+    at: PostAt,
+    mark: &Mark,
+    core: &Core,
+    page: impl Fn(PageKey) -> Option<&'a Page>,
+) -> Vec<ReactionCount> {
+    if mark.reactions.is_empty() {
         return Vec::new();
     }
     let hidden = core.hidden_reactors();
+    let pages = mark
+        .hidden_reactor_pages(at, core)
+        .into_iter()
+        .filter_map(page);
+    let reactors = Vec::from_iter(pages.flat_map(|page| Reactor::among(page, &hidden)));
     let (mut counts, mut firsts) = (Vec::<ReactionCount>::new(), Vec::new());
-    for reaction in reactions {
-        let count = reaction.shown(&hidden);
+    for reaction in &mark.reactions {
+        let count = reaction.shown(&hidden, &reactors);
         if count == 0 {
             continue;
         }
@@ -113,7 +130,7 @@ fn shown(reactions: &[Reaction], core: &Core) -> Vec<ReactionCount> {
             uncounted.sort_unstable();
             counts[place].count = counts[place]
                 .count
-                .saturating_add(reaction.shown(&uncounted));
+                .saturating_add(reaction.shown(&uncounted, &reactors));
         } else {
             let emoji = reaction.emoji.to_string();
             counts.push(ReactionCount { emoji, count });

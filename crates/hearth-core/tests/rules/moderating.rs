@@ -231,7 +231,7 @@ fn one_entry_hides_all_of_a_members_posts_and_touches_no_page_of_posts() {
                 .pages
                 .get(&PageKey::marks(at))
                 .and_then(|page| page.mark(at));
-            let status = PostView::new(at, wrapper, mark, stage.core()).status;
+            let status = PostView::new(at, wrapper, mark, stage.core(), |_| None).status;
             assert_eq!(
                 wrapper.showable(mark, stage.core()).is_some(),
                 status == PostStatus::Unavailable

@@ -34,6 +34,7 @@ fn shown(s: &Stage) -> Vec<String> {
         wrapper,
         pages[&PageKey::marks(FIRST)].mark(FIRST),
         s.core(),
+        |key| pages.get(&key),
     );
     (post
         .reactions
@@ -145,4 +146,23 @@ fn a_moderator_clears_a_reaction_however_many_gave_it() {
 
     s.save("mod", Action::Hide { post, on: true });
     s.reject("mod", clear(post, "👍"), Reason::Hidden, s.head());
+}
+
+#[test]
+fn a_hiding_ban_reaches_givers_who_are_not_listed_beside_the_count() {
+    let mut s = Stage::new();
+    let post = s.save("ann", s.post());
+    let fans: Vec<_> = (0..34).map(|fan| format!("fan{fan}")).collect();
+    for fan in &fans {
+        s.save(fan, JOIN);
+        s.save(fan, give(post, "spam", true));
+    }
+    fill(&mut s, post, "bob");
+    for (left, fan) in fans.iter().enumerate().rev() {
+        s.reject("owner", give(post, "🎉", true), Reason::LimitReached, None);
+        assert_eq!(shown(&s)[0], format!("spam {}", left + 1));
+        s.save("mod", Action::BanAndHide { member: did(fan) });
+    }
+    assert_eq!(shown(&s).len(), limits::EMOJIS - 1);
+    s.save("owner", give(post, "🎉", true));
 }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hearth_core::page::{Core, Mark, PAGE_ROWS, Wrapper};
+use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{
     Bodies, Body, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts,
@@ -58,6 +58,24 @@ impl Moment {
         let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
         let mark = self.page(PageKey::marks(at)).and_then(|it| it.mark(at));
         Some((wrapper, mark))
+    }
+
+    /// The further pages that these posts' counts of reactions depend on.
+    fn reactor_pages(
+        &self,
+        channel: ChannelNo,
+        indexes: Range<u32>,
+    ) -> Result<Vec<PageKey>, Problem> {
+        let core = self.core()?;
+        if core.hidden.is_empty() {
+            return Ok(Vec::new());
+        }
+        let of_post = |index| {
+            let at = PostAt { channel, index };
+            Some(self.post(at)?.1?.hidden_reactor_pages(at, core))
+        };
+        let keys = indexes.rev().filter_map(of_post).flatten();
+        Ok(keys.take(Reactor::PAGES_READ).collect())
     }
 }
 
@@ -149,7 +167,9 @@ impl Answerer<'_> {
                 break;
             }
             shown.extend(Shown::of(wrapper, mark, core).map(|it| (posts.len(), it)));
-            posts.push(PostView::new(at, wrapper, mark, core));
+            posts.push(PostView::new(at, wrapper, mark, core, |key| {
+                moment.page(key)
+            }));
         }
         for (place, body) in self.bodies.held(self.shard, self.id, shown) {
             if let Ok(body) = body {
@@ -169,7 +189,7 @@ impl Answerer<'_> {
     fn timeline(&self, get: &GetPosts) -> Result<(Moment, Range<u32>), Problem> {
         let channel = get.channel;
         self.check_channel(channel)?;
-        let mut covered = 0..0;
+        let (mut covered, mut reactors) = (0..0, Vec::new());
         loop {
             let rows = pages_of(&covered).flat_map(|page| {
                 [
@@ -181,13 +201,19 @@ impl Answerer<'_> {
                 [PageKey::Count(channel), PageKey::Core]
                     .into_iter()
                     .chain(rows)
+                    .chain(reactors.iter().copied())
                     .collect(),
             )?;
             let count = moment.pages[0].count().unwrap_or(0);
             let end = get.before.map_or(count, |before| before.min(count));
             let indexes = end.saturating_sub(get.limit.unwrap_or(DEFAULT_ROWS))..end;
             if indexes.is_empty() || end <= covered.end {
-                return Ok((moment, indexes));
+                let needed = moment.reactor_pages(channel, indexes.clone())?;
+                if needed.iter().all(|key| reactors.contains(key)) {
+                    return Ok((moment, indexes));
+                }
+                reactors = needed;
+                continue;
             }
             let arrived = if covered.is_empty() {
                 0

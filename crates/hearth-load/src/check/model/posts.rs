@@ -143,7 +143,7 @@ impl Model {
                 judgment.object_if(given == *on, Reason::NoChange);
                 let is_new = *on && !posts.givers.contains_key(&kind);
                 let full = usize::from(post.emojis) >= limits::EMOJIS;
-                // Which reactions a ban makes room for depends on which page lists their givers.
+                // The model does not know who gives each reaction, so nor which a ban makes room for.
                 if self.guards.hidden.is_empty() {
                     judgment.object_if(is_new && full, Reason::LimitReached);
                 } else if *on && full {

@@ -118,7 +118,7 @@ impl World {
         let wrapper = page.wrapper(at).unwrap().clone();
         let core = self.ledger.pages[&PageKey::Core].core().unwrap().clone();
         let Ok(page) = self.ledger.page(PageKey::marks(at));
-        let mut post = PostView::new(at, &wrapper, page.mark(at), &core);
+        let mut post = PostView::new(at, &wrapper, page.mark(at), &core, |_| None);
         bodies
             .iter()
             .for_each(|body| post.fill(body.clone().into()));

@@ -69,6 +69,35 @@ fn reactions_count_as_they_read_and_can_be_moderated() {
 }
 
 #[test]
+fn a_hiding_ban_takes_away_a_reaction_that_many_had_given_before() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    let post = &a.post(group, "the roof is mended");
+    let give = |name: &str| {
+        let fan = b.housemate(name);
+        fan.ok(&["join", group]);
+        fan.ok(&["react", post, "👍"]);
+        fan
+    };
+    std::thread::scope(|scope| {
+        for lane in 0..4 {
+            scope.spawn(move || (0..8).for_each(|n| drop(give(&format!("fan{lane}{n}")))));
+        }
+    });
+    let late = give("late").did();
+    let cold = dev.add_home("home-c");
+    for (order, count) in [(&["ban", "--hide-posts"][..], 32), (&["unban"], 33)] {
+        a.ok(&[order, &[group, &late]].concat());
+        let counted = json!([{"emoji": "👍", "count": count}]);
+        assert_eq!(reactions(&a, group), counted);
+        assert_eq!(reactions(&cold, group), counted);
+        let served = dev.xrpc(&format!("getPosts?group={group}&channel=0"));
+        assert_eq!(served["posts"][0]["reactions"], counted);
+    }
+}
+
+#[test]
 fn a_name_is_found_and_taken_as_it_reads_and_blank_text_is_refused() {
     let dev = Dev::start();
     let (a, _) = dev.members();
