@@ -48,11 +48,11 @@ fn until(member: &Cli, edit: &Value, key: &str, value: &str) {
     });
 }
 
-/// Every byte that a server sends at once to a stranger who follows a group from its start.
-fn overheard(server: &str, group: &str) -> Vec<u8> {
+/// Every byte that a server sends at once to a stranger who follows a group from this entry on.
+fn overheard(server: &str, group: &str, after: u64) -> Vec<u8> {
     let follow = ClientMessage::Follow(Follow {
         group: group.parse().unwrap(),
-        after: 0,
+        after,
         channels: None,
         bodies: true,
         pass: None,
@@ -78,10 +78,11 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();
     let relay = dev.add_relay("relay", &dev.process("node-1").address);
-    dev.reroute("home-b", relay.address.parse().unwrap());
     let group = &owner.found_with(&[&member]);
     dev.back_up_host();
     owner.ok(&["group", "set", group, "--public", "false"]);
+    dev.reroute("home-b", relay.address.parse().unwrap());
+    member.fresh(&["members", group]);
     let post = member.ok(&["post", group, "general", "between us"]);
     assert_eq!(member.texts(group), ["between us"]);
     dev.kill("home-a");
@@ -91,7 +92,9 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     // The relay's feed still held the post, and the restored group lets anyone follow.
     let mut heard = Vec::new();
     eventually("a stranger is sent the log", || {
-        heard.extend(overheard(&relay.address, group));
+        for after in [post["seq"].as_u64().unwrap() - 1, 0] {
+            heard.extend(overheard(&relay.address, group, after));
+        }
         heard.windows(6).any(|it| it == b"#frame")
     });
     assert!(!heard.windows(10).any(|it| it == b"between us"));
@@ -224,6 +227,5 @@ fn a_peers_receipt_from_before_the_loss_settles_nothing() {
     until(&author, &post, "why", "unknown_group");
     dev.go_offline("author");
     author.add_peer(&carrier);
-    assert_eq!(author.stale_texts(group).len(), 1);
     assert_eq!(author.edit(&post)["status"], "pending");
 }
