@@ -9,6 +9,7 @@ mod clock;
 pub mod cluster;
 mod control;
 mod draw;
+mod gauge;
 mod keys;
 mod measure;
 pub mod peers;
@@ -19,7 +20,8 @@ mod run;
 mod worker;
 pub mod workload;
 
-pub use measure::{CheckResult, Figure, MetricResult, Summary};
+pub use gauge::{Counts, Spent, ThreadTime};
+pub use measure::{CheckResult, Coverage, Figure, MetricResult, Summary};
 pub use plan::Sent;
 pub use report::{Complaints, Injected, Outcome, ProcessReport, Report};
 pub use run::{Options, run};

@@ -113,11 +113,11 @@ impl Client {
         if in_use {
             self.session.link.heard(self.session.now_ms);
             if self.skims
-                && let Some(header) = Outline::header(bytes)
+                && let Some((header, frame)) = Outline::of(bytes)
                 && (self.followers.get(&header.group)).is_none_or(|it| it.is_light())
             {
                 self.with_follower(header.group, |follower, session| {
-                    follower.frame(session, header, None, bytes.len());
+                    follower.skim(session, header, &frame, bytes.len());
                 });
                 return Ok(());
             }

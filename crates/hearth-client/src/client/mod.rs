@@ -203,6 +203,11 @@ impl Client {
         Some(self.followers.get(&group)?.status(self.session.now_ms))
     }
 
+    /// How many entries of its channels a followed group has brought in frames.
+    pub fn entries_taken(&self, group: GroupId) -> u64 {
+        self.followers.get(&group).map_or(0, |it| it.entries_taken)
+    }
+
     /// The view of a followed group, unless the follower is light.
     pub fn view(&self, group: GroupId) -> Option<&View> {
         let follower = self.followers.get(&group)?;

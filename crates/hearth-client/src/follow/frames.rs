@@ -8,31 +8,13 @@ use hearth_core::wire::Head;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{
     Checkpoint, Effect, Entry, Frame, FrameHeader, GroupId, Invalid, PostUri, PublicKey, Signed,
-    cbor,
 };
-use serde::Deserialize;
 
 use super::Follower;
 use super::freshness::PROBE_MS;
+use super::skim::Outline;
 use crate::session::Session;
 use crate::{Applied, Event, Reload};
-
-/// How a `#frame` message begins: `{t: "#frame", op: 1}`.
-const FRAME_MESSAGE: &[u8] = b"\xa2\x61t\x66#frame\x62op\x01";
-
-/// A frame without its sections, which is all that a light follower reads.
-#[derive(Deserialize)]
-pub(crate) struct Outline {
-    header: Signed<FrameHeader>,
-}
-
-impl Outline {
-    /// The header of the frame in a message, if that is what the message is.
-    pub(crate) fn header(message: &[u8]) -> Option<FrameHeader> {
-        let frame: Self = cbor::decode(message.strip_prefix(FRAME_MESSAGE)?).ok()?;
-        frame.header.unverified().ok()
-    }
-}
 
 impl Follower {
     /// Takes in a frame that was `bytes` long. `frame` is absent for a light follower.
@@ -49,6 +31,46 @@ impl Follower {
         let frame = frame.filter(|_| !self.options.light);
         if let Err(invalid) = self.advance(session, header, frame, bytes) {
             self.fault(session, invalid);
+        }
+    }
+
+    /// Takes in a frame for a light follower, and asks for the bodies that a view would ask for.
+    pub(crate) fn skim(
+        &mut self,
+        session: &mut Session,
+        header: FrameHeader,
+        frame: &Outline,
+        bytes: usize,
+    ) {
+        let before = self.view.seq;
+        let is_read = self.options.bodies || self.view.channels.is_some();
+        let gists = is_read.then(|| frame.gists(&header));
+        self.frame(session, header, None, bytes);
+        let taken = self.view.seq.saturating_sub(before);
+        let Some(gists) = gists.filter(|_| taken > 0) else {
+            self.entries_taken += taken;
+            return;
+        };
+        // Of a frame that overlaps the last, no more than the new numbers can be new entries.
+        let entries = gists.iter().map(|gist| gist.entries as u64).sum::<u64>();
+        self.entries_taken += entries.min(taken);
+        let live_after = self.live_after.filter(|_| self.options.bodies);
+        let live_after = live_after.map_or(u64::MAX, |head| head.max(before));
+        let lacking = gists.iter().flat_map(|gist| &gist.lacking);
+        let lacking = lacking.filter(|(seq, _)| *seq > live_after);
+        let mut changes: Vec<_> = lacking.map(|&(seq, body)| (seq, Ok(body))).collect();
+        if changes.is_empty() && self.missing.is_empty() {
+            return;
+        }
+        let outdated = gists.iter().flat_map(|gist| &gist.outdated);
+        let outdated = outdated.filter(|(seq, _)| *seq > before);
+        changes.extend(outdated.map(|&(seq, post)| (seq, Err(post))));
+        changes.sort_unstable_by_key(|(seq, change)| (*seq, change.is_ok()));
+        for (_, change) in changes {
+            match change {
+                Ok(body) => _ = self.missing.want(session.now_ms, body),
+                Err(post) => self.missing.forget(&post),
+            }
         }
     }
 
@@ -102,6 +124,7 @@ impl Follower {
         }
         self.view.seen = frame.map(|frame| frame.header);
         session.link.progressed(session.now_ms);
+        self.entries_taken += entries.len() as u64;
         let posts = self.track_bodies(session, &mut entries);
         session.events.push_back(Event::Advanced {
             group,

@@ -73,6 +73,10 @@ impl Missing {
         false
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.by_post.is_empty()
+    }
+
     pub(super) fn forget(&mut self, post: &EditId) {
         if let Some(due_ms) = self.by_post.remove(post).and_then(|wanted| wanted.due_ms) {
             self.due.remove(&(due_ms, *post));

@@ -9,6 +9,7 @@ mod loading;
 mod missing;
 mod offered;
 mod options;
+mod skim;
 
 use hearth_core::log::frame::follows;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies};
@@ -17,11 +18,12 @@ use hearth_core::wire::{
 };
 use hearth_core::{ChannelNo, Device, GroupId, Invalid, PageKey, PublicKey, Seq, limits};
 
-pub(crate) use self::frames::{Outline, founds};
+pub(crate) use self::frames::founds;
 use self::freshness::Freshness;
 use self::loading::Loading;
 use self::missing::Missing;
 pub use self::options::{Following, Start, Status, Window};
+pub(crate) use self::skim::Outline;
 use crate::link::Owed;
 use crate::session::Session;
 use crate::view::Bodies;
@@ -36,6 +38,7 @@ const PAGES_MIN: usize = 64;
 pub(crate) struct Follower {
     options: Following,
     pub(crate) view: View,
+    pub(crate) entries_taken: u64,
     /// The member's answer to this connection's challenge, once it was needed.
     pass: Option<Box<Pass>>,
     /// Whether the server has been asked for frames.
@@ -85,6 +88,7 @@ impl Follower {
         Self {
             options,
             view,
+            entries_taken: 0,
             pass: None,
             subscribed: false,
             fence: None,
@@ -201,7 +205,7 @@ impl Follower {
     /// Keeps a body if it is one that is missing.
     pub(crate) fn offer(&mut self, body: &Body) -> bool {
         let found = self.missing.found(body.uri, &body.bytes);
-        if found {
+        if found && !self.options.light {
             let bodies = &mut self.view.bodies;
             bodies.insert(body.uri.post, body.bytes.clone(), body.uncached);
             bodies.trim(self.options.max_body_bytes);

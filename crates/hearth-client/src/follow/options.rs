@@ -11,7 +11,7 @@ pub struct Following {
     /// Where to begin.
     pub start: Start,
     /// Whether to check only that frames come in order. There is then no view, and no signature is
-    /// checked.
+    /// checked. Missing `bodies` are still asked for, but not kept.
     pub light: bool,
     /// The channels to follow beside the common section; all, if `None`.
     pub channels: Option<Vec<ChannelNo>>,

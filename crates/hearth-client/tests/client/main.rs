@@ -3,6 +3,7 @@
 mod bodies;
 mod freshness;
 mod host;
+mod light;
 mod link;
 mod offered;
 mod outbox;

@@ -7,12 +7,14 @@ pub(crate) mod socket;
 
 use std::path::PathBuf;
 
-use hearth_core::{Did, EditId, GroupId, PublicKey, Reason, Seq};
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{ChannelNo, Did, EditId, GroupId, PublicKey, Reason, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Record;
 use crate::clock::Micros;
 use crate::cluster::Usage;
+use crate::gauge::Spent;
 use crate::population::{Group, Home, Member};
 use crate::workload::{BlockId, Mode, Population};
 
@@ -46,6 +48,7 @@ pub(crate) enum Command {
     /// Sets time 0, and the end of the load.
     Start { zero: Micros, end: Micros },
     /// Readers are to reach these heads by the deadline. Then the worker sends [`Notice::Done`].
+    /// It may come again, with an earlier deadline.
     Finish { heads: Vec<Seq>, deadline: Micros },
 }
 
@@ -196,6 +199,8 @@ pub(crate) struct ReaderPlan {
     pub(crate) group: Group,
     pub(crate) member: Member,
     pub(crate) mode: Mode,
+    /// The channels that it has open, in order; all, if `None`.
+    pub(crate) channels: Option<Vec<ChannelNo>>,
     /// Whether it keeps a full view and checks signatures, rather than only order.
     pub(crate) sampled: bool,
     pub(crate) start: Micros,
@@ -207,10 +212,17 @@ pub(crate) struct ReaderPlan {
 impl ReaderPlan {
     /// Whether it gives samples of `visible_ms` and `hide_ms`.
     pub(crate) fn is_timed(&self) -> bool {
-        self.sampled
-            && self.mode == Mode::Live
-            && self.bytes_per_second.is_none()
-            && self.cycle.is_none()
+        self.sampled && self.mode == Mode::Live && self.has_plain_link()
+    }
+
+    /// Whether it is unlimited and never away, so that its own link excuses nothing.
+    pub(crate) fn has_plain_link(&self) -> bool {
+        self.bytes_per_second.is_none() && self.cycle.is_none()
+    }
+
+    /// Whether it notes each body that it lacks, and is held to the five-second rule.
+    pub(crate) fn times_bodies(&self) -> bool {
+        self.sampled && self.mode != Mode::Replay && self.has_plain_link()
     }
 }
 
@@ -245,6 +257,12 @@ pub(crate) enum Notice {
         block: BlockId,
         home: Home,
         at: Micros,
+    },
+    /// What the worker of this number spent in a second.
+    Spent {
+        worker: u32,
+        second: usize,
+        spent: Spent,
     },
     /// Something for the checker.
     Record(Box<Record>),
@@ -286,7 +304,15 @@ pub(crate) struct Trace {
     pub(crate) joined: Option<Micros>,
     /// Each advance of a timed reader's view.
     pub(crate) steps: Vec<Step>,
+    /// The entries that a timed reader applied, if it has only some channels open.
+    pub(crate) applied: SeqSet,
+    /// How many entries it applied.
+    pub(crate) entries: u64,
+    /// When it first jumped ahead, having been current.
+    pub(crate) jumped: Option<Micros>,
     pub(crate) waits: Vec<BodyWait>,
+    /// Some of the bodies that it still lacked at its end, and since when.
+    pub(crate) lacking: Vec<(BodyRef, Micros)>,
     /// When each page was asked for, and when it had come with the bodies of the first try.
     pub(crate) pages: Vec<(Micros, Micros)>,
     /// The number that it ended at, if it was still there at the end of the run.
@@ -294,7 +320,35 @@ pub(crate) struct Trace {
     /// Whether the group would not let it read.
     pub(crate) shut_out: bool,
     pub(crate) ended: Micros,
+    /// All that its sockets received.
     pub(crate) received_bytes: u64,
+}
+
+/// Numbers of entries, at a bit for each from the first on.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SeqSet {
+    first: Seq,
+    words: Vec<u64>,
+}
+
+impl SeqSet {
+    /// Adds a number, unless it is below the first that was added.
+    pub(crate) fn insert(&mut self, seq: Seq) {
+        if self.words.is_empty() {
+            self.first = seq;
+        }
+        if let Some(bit) = seq.checked_sub(self.first) {
+            let word = (bit / 64) as usize;
+            self.words.resize(self.words.len().max(word + 1), 0);
+            self.words[word] |= 1 << (bit % 64);
+        }
+    }
+
+    pub(crate) fn contains(&self, seq: Seq) -> bool {
+        seq.checked_sub(self.first).is_some_and(|bit| {
+            (self.words.get((bit / 64) as usize)).is_some_and(|word| word >> (bit % 64) & 1 == 1)
+        })
+    }
 }
 
 /// A view's advance to `last`.

@@ -3,6 +3,7 @@
 //! Wherever the schema leaves room, the reading that is worse for the product is taken: see
 //! `docs/load-testing.md`.
 
+mod coverage;
 mod scoreboard;
 mod tally;
 #[cfg(test)]
@@ -10,8 +11,10 @@ mod tests;
 mod visible;
 
 use foldhash::HashMap;
+use hearth_core::wire::call::BodyRef;
 use hearth_core::{Did, Seq};
 
+pub use self::coverage::Coverage;
 pub(crate) use self::scoreboard::Scoreboard;
 pub use self::scoreboard::{CheckResult, MetricResult};
 pub(crate) use self::tally::Tally;
@@ -41,6 +44,10 @@ pub(crate) struct Outcome<'a> {
     world: &'a World,
     schedule: &'a Schedule,
     readers: Vec<(&'a ReaderPlan, &'a Trace)>,
+    /// How many readers there were, counting those whose worker was lost.
+    planned: usize,
+    /// Whether the run was stopped, so that nothing had to settle.
+    pub(crate) is_stopped: bool,
     /// The personal server of each owner of a body that was waited for.
     homes: HashMap<Did, Home>,
 }
@@ -72,6 +79,8 @@ impl<'a> Outcome<'a> {
             world,
             schedule,
             readers,
+            planned: plans.len(),
+            is_stopped: false,
             homes,
         }
     }
@@ -98,11 +107,11 @@ impl<'a> Outcome<'a> {
                 board.add_span(Metric::JoinMs, block, absentee.returns, caught_up);
             }
         }
-        for &(plan, trace) in self
-            .readers
-            .iter()
-            .filter(|(plan, trace)| !self.is_rightly_shut_out(plan, trace))
-        {
+        for (plan, trace) in self.judged_readers() {
+            if plan.start < trace.ended {
+                let bytes = trace.received_bytes.max(1) as f64 / trace.entries as f64;
+                board.add_value(Metric::EntryBytes, Some(plan.block), plan.start, bytes);
+            }
             if let Some(joined) = trace.joined {
                 board.add_span(Metric::JoinMs, plan.block, plan.start, joined);
             }
@@ -132,6 +141,11 @@ impl<'a> Outcome<'a> {
         wait.until.min(online_until)
     }
 
+    fn judged_readers(&self) -> impl Iterator<Item = (&ReaderPlan, &Trace)> {
+        let readers = self.readers.iter().copied();
+        readers.filter(|(plan, trace)| !self.is_rightly_shut_out(plan, trace))
+    }
+
     /// A private group ends the feed of a member who is banned.
     fn is_rightly_shut_out(&self, plan: &ReaderPlan, trace: &Trace) -> bool {
         trace.shut_out && self.world.is_banned(plan.group, plan.member)
@@ -142,34 +156,36 @@ impl<'a> Outcome<'a> {
         let (mut found, heads) = (Vec::new(), self.world.heads());
         let outdatings = self.outdatings();
         for (_, absentee) in self.schedule.absentees() {
-            if absentee.caught_up == Some(NEVER) {
+            if absentee.caught_up == Some(NEVER) && !self.is_stopped {
                 let rank = absentee.home + 1;
                 found.push(format!(
                     "a returning server never had its views: server {rank}"
                 ));
             }
         }
-        for &(plan, trace) in self
-            .readers
-            .iter()
-            .filter(|(plan, trace)| !self.is_rightly_shut_out(plan, trace))
-        {
+        for (plan, trace) in self.judged_readers() {
             let (reader, head) = (
                 format!("reader {} of group {}", plan.id + 1, plan.group + 1),
                 heads[plan.group as usize],
             );
             if trace.shut_out {
                 found.push(format!("a member was not let read: {reader}"));
-            } else if let Some(seq) = trace.final_seq.filter(|&seq| seq < head) {
+            } else if let Some(seq) = trace
+                .final_seq
+                .filter(|&seq| seq < head && !self.is_stopped)
+            {
                 found.push(format!(
                     "a view did not settle: {reader} ended at entry {seq} of {head}"
                 ));
             }
+            if let Some(at) = trace.jumped.filter(|_| plan.has_plain_link()) {
+                let at_s = at as f64 / 1e6;
+                found.push(format!(
+                    "a reader that was never away or limited had to jump: {reader} at {at_s:.1} s"
+                ));
+            }
             // A slow or absent reader's own link may be what keeps a body from it.
-            let waits = trace
-                .waits
-                .iter()
-                .filter(|_| plan.cycle.is_none() && plan.bytes_per_second.is_none());
+            let waits = trace.waits.iter().filter(|_| plan.has_plain_link());
             let withheld = waits.filter(|wait| {
                 let outdated = wait
                     .long_until()
@@ -193,6 +209,30 @@ impl<'a> Outcome<'a> {
             }
         }
         found
+    }
+
+    /// Bodies that a reader still lacked at the end, after five unbroken seconds of asking. If a cache
+    /// has one, it should have come. One whose owner came back lately may have been cached only since.
+    pub(crate) fn overdue_bodies(&self, outages: &[(Micros, Micros)]) -> Vec<(Group, BodyRef)> {
+        let mut overdue = Vec::new();
+        for (plan, trace) in self.judged_readers() {
+            let asking = trace.ended - BODY_LIMIT;
+            let came_back = |home: &Home| {
+                let mut spans = self.world.attendance.spans(*home, Presence::Connected);
+                spans.any(|(connected, _)| connected > asking)
+            };
+            if !plan.has_plain_link()
+                || trace.final_seq.is_none()
+                || outages.iter().any(|&(_, end)| end > asking)
+            {
+                continue;
+            }
+            let lacking = trace.lacking.iter().filter(|(body, since)| {
+                *since <= asking && !self.homes.get(&body.uri.owner).is_some_and(came_back)
+            });
+            overdue.extend(lacking.map(|(body, _)| (plan.group, *body)));
+        }
+        overdue
     }
 
     /// When each entry that ended a long wait was acknowledged. From then on no server may give out

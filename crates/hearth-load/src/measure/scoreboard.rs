@@ -54,6 +54,8 @@ pub(crate) struct Scoreboard {
     /// The blocks' names, and last a nameless one for metrics of the whole run.
     blocks: Vec<Option<String>>,
     series: Vec<Series>,
+    /// When the run was stopped. What would have started later is no sample.
+    pub(crate) stopped: Micros,
 }
 
 #[derive(Default)]
@@ -82,7 +84,11 @@ impl Scoreboard {
         let series = (0..METRICS.len() * blocks.len())
             .map(|_| Series::default())
             .collect();
-        let mut board = Self { blocks, series };
+        let mut board = Self {
+            blocks,
+            series,
+            stopped: NEVER,
+        };
         for (place, check) in workload.check.iter().enumerate() {
             let block = check.of.as_deref().and_then(|name| workload.block_id(name));
             // A peak belongs to a node's whole life, and so to every window.
@@ -102,7 +108,22 @@ impl Scoreboard {
     /// Adds a span. Both ends count from time 0, and an unfinished span ends `NEVER`.
     pub(crate) fn add_span(&mut self, metric: Metric, block: BlockId, start: Micros, end: Micros) {
         let length = if end == NEVER { NEVER } else { end - start };
-        self.series(metric, Some(block)).add(start, length);
+        if start <= self.stopped {
+            self.series(metric, Some(block)).add(start, length);
+        }
+    }
+
+    /// Adds a sample that is no span. It may be infinite.
+    pub(crate) fn add_value(
+        &mut self,
+        metric: Metric,
+        block: Option<BlockId>,
+        start: Micros,
+        value: f64,
+    ) {
+        // The cast turns infinity into `NEVER`.
+        self.series(metric, block)
+            .add(start, (value * 1000.0).ceil() as i64);
     }
 
     /// Whether some check looks at this metric of this block.
@@ -111,8 +132,7 @@ impl Scoreboard {
     }
 
     pub(crate) fn add_peak_memory(&mut self, peak_mib: f64) {
-        self.series(Metric::RssMib, None)
-            .add(0, (peak_mib * 1000.0).ceil() as i64);
+        self.add_value(Metric::RssMib, None, 0, peak_mib);
     }
 
     fn series(&mut self, metric: Metric, block: Option<BlockId>) -> &mut Series {

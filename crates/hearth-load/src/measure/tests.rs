@@ -137,3 +137,68 @@ fn a_reader_that_stops_short_is_infinitely_late_and_has_not_settled() {
     assert_eq!(story.slowest()[1..], [f64::INFINITY; 2]);
     assert!(story.outcome().violations(&[])[0].contains("did not settle"));
 }
+
+#[test]
+fn a_jump_fails_the_run_even_for_an_untimed_reader_unless_its_link_is_limited() {
+    let mut story = Story::new();
+    (story.plans[0].sampled, story.trace.jumped) = (false, Some(SECOND));
+    assert!(story.outcome().violations(&[])[0].contains("had to jump"));
+    let mut coverage = Coverage::default();
+    story.outcome().cover(&mut coverage);
+    let Coverage {
+        never_jump,
+        bodies,
+        timed,
+        ..
+    } = coverage;
+    assert_eq!((never_jump, bodies, timed), (1, 0, 0));
+    story.plans[0].bytes_per_second = Some(1000.0);
+    assert!(story.outcome().violations(&[]).is_empty());
+}
+
+#[test]
+fn a_reader_of_some_channels_is_timed_on_what_it_applied_and_on_what_it_never_reached() {
+    let mut story = Story::new();
+    story.plans[0].channels = Some(vec![0]);
+    let Trace { steps, applied, .. } = &mut story.trace;
+    steps[100].at += SECOND;
+    applied.insert(steps[99].last);
+    assert_eq!(story.slowest()[1], 3.0);
+    story.trace.applied.insert(story.trace.steps[100].last);
+    assert_eq!(story.slowest()[1], 1003.0);
+    story.trace.steps.truncate(101);
+    assert_eq!(story.slowest()[1], f64::INFINITY);
+}
+
+#[test]
+fn a_body_that_is_still_missing_after_five_seconds_is_looked_for() {
+    let mut story = Story::new();
+    let (owner, post) = (keys::did(0, 0), hearth_core::EditId([1; 28]));
+    let (uri, cid) = (
+        hearth_core::PostUri { owner, post },
+        hearth_core::Cid::of(b"lost"),
+    );
+    story.trace.lacking = [SECOND, 56 * SECOND]
+        .map(|since| (BodyRef { uri, cid }, since))
+        .into();
+    assert_eq!(story.outcome().overdue_bodies(&[]).len(), 1);
+    assert!(
+        story
+            .outcome()
+            .overdue_bodies(&[(0, 58 * SECOND)])
+            .is_empty()
+    );
+}
+
+#[test]
+fn a_stopped_run_need_not_settle_and_has_no_samples_from_after_its_end() {
+    let mut story = Story::new();
+    story.trace.steps.truncate(100);
+    let last = story.trace.steps[99];
+    story.trace.final_seq = Some(last.last);
+    let (mut outcome, mut board) = (story.outcome(), Scoreboard::new(&story.run.workload));
+    (outcome.is_stopped, board.stopped) = (true, last.at - 3 * MILLISECOND);
+    outcome.score(&mut board);
+    assert_eq!(board.checks()[1].figure.0, 3.0);
+    assert!(outcome.violations(&[]).is_empty());
+}

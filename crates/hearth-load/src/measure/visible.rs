@@ -74,6 +74,11 @@ pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
             if step.is_none() && shut_out {
                 break;
             }
+            // Of an entry that it never reached, the channel is not known, so that counts against it.
+            let was_passed = step.is_some_and(|step| !step.jumped);
+            if plan.channels.is_some() && was_passed && !trace.applied.contains(saved.seq) {
+                continue;
+            }
             if let Some(acknowledged) = saved.retracted {
                 add(
                     Metric::HideMs,

@@ -1,5 +1,6 @@
 //! Draws each reader's group, member and timetable.
 
+use hearth_core::ChannelNo;
 use rand::Rng;
 
 use super::World;
@@ -30,12 +31,22 @@ pub(crate) fn draw_readers(workload: &Workload, world: &World) -> Vec<ReaderPlan
                 .cycle_s
                 .map(|cycle| cycle.map(clock::seconds))
                 .filter(|[_, away]| *away > 0);
+            let all = workload.population.channels as usize;
+            let open = keys.channels.map(|open| open as usize);
+            let channels = open.filter(|&open| open < all).map(|open| {
+                let mut rng = draw::stream(workload.seed, "channels", plans.len() as u64);
+                let drawn = rand::seq::index::sample(&mut rng, all, open).into_iter();
+                let mut channels: Vec<_> = drawn.map(|it| it as ChannelNo).collect();
+                channels.sort_unstable();
+                channels
+            });
             plans.push(ReaderPlan {
                 id: plans.len() as u32,
                 block,
                 group,
                 member: members[rng.random_range(0..members.len())],
                 mode: keys.mode,
+                channels,
                 sampled: place < SAMPLED_READERS,
                 start,
                 leave: keys

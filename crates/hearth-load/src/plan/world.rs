@@ -270,19 +270,19 @@ impl World {
     }
 
     /// Learns from an answer that came at `at`.
-    pub(crate) fn settle(&mut self, settled: &Settled, at: Micros) {
+    /// Returns its timing, if it was a sample.
+    pub(crate) fn settle(&mut self, settled: &Settled, at: Micros) -> Option<Timing> {
         if let Some(carrier) = settled.carrier {
             self.ledger.unanswered -= 1;
-            return self.attendance.finish_work(carrier, at);
+            self.attendance.finish_work(carrier, at);
+            return None;
         }
         let seq = if let Fate::Saved(seq) = settled.fate {
             seq
         } else {
             0
         };
-        let Some(flight) = self.ledger.close(settled.op, at, seq) else {
-            return;
-        };
+        let flight = self.ledger.close(settled.op, at, seq)?;
         self.sent_by(flight.timing.map(|timing| timing.block))
             .count(settled.fate);
         if flight.timing.is_some() {
@@ -292,6 +292,7 @@ impl World {
         if seq > 0 {
             self.learn(&flight, settled.id);
         }
+        flight.timing
     }
 
     fn learn(&mut self, flight: &Flight, id: EditId) {

@@ -297,14 +297,15 @@ impl<'a> Copy<'a> {
 
     fn on_notice(&mut self, notice: Notice) -> Result<()> {
         match notice {
-            Notice::Settled(settled) => self.world.settle(
-                &settled,
-                if self.zero == 0 {
+            Notice::Settled(settled) => {
+                let at = if self.zero == 0 {
                     0
                 } else {
                     settled.at - self.zero
-                },
-            ),
+                };
+                self.world.settle(&settled, at);
+            }
+            Notice::Spent { .. } => {}
             Notice::Lag(lag) => self.lag.add(lag),
             Notice::ReaderLag(lag) => self.reader_lag.add(lag),
             Notice::Back { home, at } => self
@@ -342,6 +343,8 @@ fn from_zero(mut trace: Trace, zero: Micros) -> Trace {
         .chain(waits)
         .chain(pages)
         .chain(&mut trace.joined)
+        .chain(&mut trace.jumped)
+        .chain(trace.lacking.iter_mut().map(|(_, since)| since))
         .chain([&mut trace.ended]);
     times
         .filter(|time| **time != NEVER)

@@ -36,6 +36,7 @@ use self::shared::Shared;
 use crate::clock::{Clock, MILLISECOND, Micros};
 use crate::cluster::Usage;
 use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, socket};
+use crate::gauge::Gauge;
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -116,6 +117,7 @@ async fn serve(
     spawn_local(async move { notifier.send_notices().await });
     let mut homes: Option<Homes> = None;
     let mut readers = Readers::default();
+    let mut gauge: Option<Gauge> = None;
     loop {
         let command = tokio::select! {
             command = commands.recv() => command.context("the coordinator has gone")?,
@@ -141,9 +143,13 @@ async fn serve(
                 }
                 shared.tell(&Notice::Ready);
             }
-            Command::Start { zero, end } => readers.start(&shared, zero, end),
+            Command::Start { zero, end } => {
+                gauge = Some(shared.start_gauge(zero));
+                readers.start(&shared, zero, end);
+            }
             Command::Finish { heads, deadline } => {
-                readers.finish(heads, deadline).await?;
+                readers.finish(heads, deadline, &mut commands).await?;
+                drop(gauge.take());
                 if let Some(path) = shared.briefing.records.as_ref().filter(|_| homes.is_some()) {
                     shared.records.borrow().keep(path)?;
                 }
@@ -206,11 +212,31 @@ impl Readers {
         });
     }
 
-    async fn finish(&mut self, heads: Vec<Seq>, deadline: Micros) -> Result<()> {
-        self.stage
-            .send_modify(|stage| stage.finish = Some((heads.into(), deadline)));
-        while let Some(ended) = self.tasks.join_next().await {
-            ended?;
+    async fn finish(
+        &mut self,
+        heads: Vec<Seq>,
+        mut deadline: Micros,
+        commands: &mut UnboundedReceiver<Command>,
+    ) -> Result<()> {
+        let heads: Rc<[Seq]> = heads.into();
+        while !self.tasks.is_empty() {
+            (self.stage).send_modify(|stage| stage.finish = Some((Rc::clone(&heads), deadline)));
+            let all_ended = async {
+                while let Some(ended) = self.tasks.join_next().await {
+                    ended?;
+                }
+                anyhow::Ok(())
+            };
+            tokio::select! {
+                biased;
+                ended = all_ended => ended?,
+                command = commands.recv() => {
+                    let command = command.context("the coordinator has gone")?;
+                    if let Command::Finish { deadline: earlier, .. } = command {
+                        deadline = earlier;
+                    }
+                }
+            }
         }
         Ok(())
     }

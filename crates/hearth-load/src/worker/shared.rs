@@ -20,6 +20,7 @@ use crate::check::Record;
 use crate::clock::{Clock, Micros};
 use crate::control::{Briefing, Notice, socket};
 use crate::draw;
+use crate::gauge::Gauge;
 use crate::population::Group;
 
 /// Notices wait this long for company. They carry their own times, so no figure depends on it.
@@ -136,6 +137,24 @@ impl Shared {
             self.has_notices.notify_one();
         }
         socket::encode(notice, &mut notices);
+    }
+
+    /// Tells the coordinator what this process spends, however far behind its clients are.
+    pub(super) fn start_gauge(&self, zero: Micros) -> Gauge {
+        let (worker, to_coordinator) = (self.briefing.worker, self.to_coordinator.clone());
+        Gauge::own(self.clock, zero, move |second, spent| {
+            let (notice, mut bytes) = (
+                Notice::Spent {
+                    worker,
+                    second,
+                    spent,
+                },
+                Vec::new(),
+            );
+            socket::encode(&notice, &mut bytes);
+            // If the coordinator has gone, the command socket closes too and ends the worker.
+            let _ = to_coordinator.send(bytes);
+        })
     }
 
     pub(super) fn hand_on(&self, copy: SealedCopy) {

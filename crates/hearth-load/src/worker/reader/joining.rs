@@ -52,14 +52,14 @@ impl Reader {
             let event = self.connection.next().await;
             self.on_event(event);
         }
-        (self.trace.joined, self.trace.received_bytes) = (None, 0);
     }
 
     pub(super) fn start(&mut self) {
-        let has_plain_link = self.plan.cycle.is_none() && self.plan.bytes_per_second.is_none();
         self.joining = match self.plan.mode {
-            Mode::Live => self.plan.sampled.then(|| self.sync()),
-            Mode::Replay if self.plan.sampled && has_plain_link => Some(self.begin_replay()),
+            Mode::Live => (self.plan.sampled || self.plan.start > 0).then(|| self.sync()),
+            Mode::Replay if self.plan.sampled && self.plan.has_plain_link() => {
+                Some(self.begin_replay())
+            }
             // The quick replay opens several sockets, which would get round the limits on this one.
             Mode::Replay => {
                 self.follow(Start::Beginning);
@@ -67,16 +67,12 @@ impl Reader {
             }
             Mode::Cold | Mode::Browse => {
                 let (client, member) = (self.connection.client(), self.member.clone());
-                Some(Joining::Cold(FirstView::begin(
-                    client,
-                    self.group,
-                    self.channel,
-                    member,
-                    true,
-                )))
+                let view = FirstView::begin(client, self.group, self.channel, member, true);
+                client.set_channels(self.group, self.plan.channels.clone());
+                Some(Joining::Cold(view))
             }
         };
-        self.trace.joined = self.joining.as_ref().map(|_| NEVER);
+        self.trace.joined = (self.plan.sampled || self.plan.mode != Mode::Live).then_some(NEVER);
     }
 
     fn sync(&mut self) -> Joining {
@@ -89,6 +85,7 @@ impl Reader {
         let following = Following {
             start,
             light,
+            channels: self.plan.channels.clone(),
             newest,
             bodies,
             ..first_view::following(self.member.clone())
@@ -125,6 +122,7 @@ impl Reader {
         self.joining = None;
         match replayed {
             Ok(view) => {
+                self.trace.entries = view.seq();
                 self.jump(view.seq(), self.shared.clock.now());
                 self.follow(Start::Saved(Box::new(view)));
                 self.joining = Some(self.sync());
@@ -152,6 +150,6 @@ impl Reader {
             }
             _ => return,
         }
-        (self.joining, self.trace.joined) = (None, Some(now));
+        (self.joining, self.trace.joined) = (None, self.trace.joined.map(|_| now));
     }
 }

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
 use hearth_client::{Applied, Connection, Event, Reload, Window};
+use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{PostStatus, ProblemCode};
 use hearth_core::{ChannelNo, Device, Effect, GroupId, PostUri, Seq};
 use rand::Rng;
@@ -20,6 +21,7 @@ use self::joining::Joining;
 use self::missing::MissingBodies;
 use self::timetable::Timetable;
 use self::witness::Witness;
+use super::dial::Meter;
 use super::shape::Throttle;
 use super::shared::{Caller, Shared};
 use crate::clock::{Micros, NEVER, SECOND};
@@ -50,6 +52,9 @@ pub(super) struct Reader {
     member: Option<Device>,
     rng: Stream,
     connection: Connection,
+    meter: Meter,
+    /// How many entries its client had taken by time 0.
+    early_entries: u64,
     /// Whether the client has been told to be connected.
     linked: bool,
     throttle_end: Arc<OnceLock<Instant>>,
@@ -79,13 +84,20 @@ impl Reader {
             until: Arc::clone(&throttle_end),
         });
         let device = || keys::device(briefing.seed, plan.member);
+        let meter = Meter::default();
+        let caller = Caller::Reader(plan.id, throttle);
         Self {
             shared: Rc::clone(shared),
             group: shared.group_id(plan.group),
-            channel: rng.random_range(0..briefing.population.channels) as ChannelNo,
+            channel: match &plan.channels {
+                Some(open) => open[rng.random_range(0..open.len())],
+                None => rng.random_range(0..briefing.population.channels) as ChannelNo,
+            },
             member: briefing.private.then(device),
             rng,
-            connection: shared.connection(Caller::Reader(plan.id, throttle)),
+            connection: shared.metered_connection(caller, meter.clone()),
+            meter,
+            early_entries: 0,
             linked: false,
             throttle_end,
             timetable: None,
@@ -135,8 +147,15 @@ impl Reader {
             }
         }
         self.witness.finish(self.connection.client(), self.channel);
+        self.trace.lacking = self.missing.lacking();
+        self.trace.entries += self.entries() - self.early_entries;
+        self.trace.received_bytes = self.meter.take();
         (self.trace.ended, self.trace.waits) = (clock.now(), self.missing.waits);
         self.shared.tell(&Notice::Trace(Box::new(self.trace)));
+    }
+
+    fn entries(&mut self) -> u64 {
+        self.connection.client().entries_taken(self.group)
     }
 
     fn on_stage(&mut self, stage: &Stage) {
@@ -145,6 +164,8 @@ impl Reader {
         }
         if let (None, Some((zero, end))) = (self.timetable, stage.span) {
             self.timetable = Some(Timetable::new(&self.plan, zero, end));
+            self.early_entries = self.entries();
+            self.meter.take();
             let throttle_end = Instant::now() + self.shared.clock.until(end);
             self.throttle_end.get_or_init(|| throttle_end);
             self.link(self.linked && self.plan.start == 0);
@@ -210,7 +231,8 @@ impl Reader {
             .saw(self.connection.client(), &window.posts, now);
         for post in &window.posts {
             if post.status == PostStatus::Unavailable {
-                self.missing.add(post.uri, shown_in, now);
+                let (uri, cid) = (post.uri, post.cid);
+                self.missing.add(BodyRef { uri, cid }, shown_in, now);
             }
         }
     }
@@ -221,19 +243,24 @@ impl Reader {
             Event::Advanced {
                 first,
                 last,
-                bytes,
                 entries,
                 ..
             } => {
                 let client = self.connection.client();
                 self.witness.advanced(client, *first, *last, entries);
-                self.trace.received_bytes += *bytes as u64;
                 entries.iter().for_each(|entry| self.on_entry(entry, now));
                 self.step(*last, now, false);
             }
             Event::Reset { seq, why, .. } => {
                 if matches!(why, Reload::Drift | Reload::Epoch) {
                     self.violation(format!("had to reload at entry {}: {why:?}", self.seq));
+                }
+                // One that is still joining has been away until now.
+                if *why == Reload::Behind
+                    && (self.joining.is_none()
+                        || self.plan.mode == Mode::Live && self.plan.start == 0)
+                {
+                    self.trace.jumped.get_or_insert(now);
                 }
                 self.jump(*seq, now);
             }
@@ -267,19 +294,24 @@ impl Reader {
     }
 
     fn on_entry(&mut self, Applied { entry, body }: &Applied, now: Micros) {
+        if self.plan.channels.is_some() && self.plan.is_timed() {
+            self.trace.applied.insert(entry.seq);
+        }
         if let Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } =
             &entry.effect
         {
             self.missing.end(post, now, Ending::Outdated(entry.seq));
         }
-        let Some((post, _)) = entry.content() else {
+        let Some((post, content)) = entry.content() else {
             return;
         };
         self.missing.end(&post, now, Ending::Outdated(entry.seq));
-        if body.is_none() && self.plan.is_timed() && self.started {
-            let owner = entry.author;
+        let is_live = self.started && (self.plan.is_timed() || self.joining.is_none());
+        if body.is_none() && self.plan.times_bodies() && is_live {
+            let (owner, cid) = (entry.author, content.cid);
+            let uri = PostUri { owner, post };
             self.missing
-                .add(PostUri { owner, post }, ShownIn::Entry(entry.seq), now);
+                .add(BodyRef { uri, cid }, ShownIn::Entry(entry.seq), now);
         }
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Witness {
     group: GroupId,
     name: u64,
     trail: Trail,
+    /// Whether it gets only some of the entries.
+    filters: bool,
     pub(super) next_look: Micros,
     /// Whether the next retraction is looked at. One is after each look, so that it costs little.
     watches_retraction: bool,
@@ -38,6 +40,7 @@ impl Witness {
             group,
             name,
             trail: Trail::new(group, name),
+            filters: plan.channels.is_some(),
             next_look,
             watches_retraction: false,
         }
@@ -48,11 +51,13 @@ impl Witness {
     }
 
     pub(super) fn advanced(&mut self, client: &Client, first: Seq, last: Seq, entries: &[Applied]) {
-        if entries.is_empty() {
+        if entries.is_empty() || self.filters {
             self.trail.range(first - 1, last);
         }
         for Applied { entry, .. } in entries {
-            self.trail.entry(entry);
+            if !self.filters {
+                self.trail.entry(entry);
+            }
             if let Effect::Retract { at: Some(at), .. } = entry.effect
                 && std::mem::take(&mut self.watches_retraction)
             {

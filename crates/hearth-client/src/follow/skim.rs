@@ -1,0 +1,111 @@
+//! What a light follower reads of a frame: its header, and which bodies it lacks.
+//!
+//! Light followers come by the thousand in one thread, and are sent the same sections. So each
+//! section is read once, and what it says is kept under its hash for the others.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use foldhash::HashMap;
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{
+    ChannelNo, EditId, Effect, Entry, FrameHeader, Hash, Invalid, PostUri, Seq, Signed, cbor,
+};
+use serde::Deserialize;
+use serde_bytes::Bytes as Raw;
+
+/// How a `#frame` message begins: `{t: "#frame", op: 1}`.
+const FRAME_MESSAGE: &[u8] = b"\xa2\x61t\x66#frame\x62op\x01";
+/// How many sections are remembered before all are forgotten.
+const REMEMBERED: usize = 8192;
+
+thread_local! {
+    /// By the hash of a section's entries, and the size of the bodies that came with them.
+    static GISTS: RefCell<HashMap<(Hash, usize), Rc<Gist>>> = RefCell::default();
+}
+
+/// A frame whose sections are left where they arrived.
+#[derive(Deserialize)]
+pub(crate) struct Outline<'a> {
+    header: Signed<FrameHeader>,
+    #[serde(borrow)]
+    sections: Vec<Unread<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Unread<'a> {
+    #[serde(default)]
+    channel: Option<ChannelNo>,
+    #[serde(borrow)]
+    entries: &'a Raw,
+    #[serde(default, borrow)]
+    bodies: Option<&'a Raw>,
+}
+
+/// What one section means to a follower without a view.
+#[derive(Default)]
+pub(super) struct Gist {
+    pub(super) entries: usize,
+    /// The bodies that did not come along.
+    pub(super) lacking: Vec<(Seq, BodyRef)>,
+    /// The posts whose earlier versions are no longer shown.
+    pub(super) outdated: Vec<(Seq, EditId)>,
+}
+
+impl<'a> Outline<'a> {
+    /// The frame in a message, if that is what the message is.
+    pub(crate) fn of(message: &'a [u8]) -> Option<(FrameHeader, Self)> {
+        let frame: Self = cbor::decode(message.strip_prefix(FRAME_MESSAGE)?).ok()?;
+        Some((frame.header.unverified().ok()?, frame))
+    }
+
+    /// A light follower checks only order, so a section that cannot be read says nothing.
+    pub(super) fn gists(&self, header: &FrameHeader) -> Vec<Rc<Gist>> {
+        let gist = |section: &Unread| {
+            let mut pinned = header.sections.iter();
+            let pinned = pinned.find(|it| it.channel == section.channel)?;
+            let key = (pinned.hash, section.bodies.map_or(0, |it| it.len()));
+            GISTS.with_borrow_mut(|gists| {
+                if let Some(gist) = gists.get(&key) {
+                    return Some(Rc::clone(gist));
+                }
+                if gists.len() == REMEMBERED {
+                    gists.clear();
+                }
+                let gist = Rc::new(section.read().ok()?);
+                gists.insert(key, Rc::clone(&gist));
+                Some(gist)
+            })
+        };
+        self.sections.iter().filter_map(gist).collect()
+    }
+}
+
+impl Unread<'_> {
+    fn read(&self) -> Result<Gist, Invalid> {
+        let entries: Vec<&Raw> = cbor::decode(self.entries)?;
+        let bodies = self.bodies.map(|it| cbor::decode::<Vec<(Seq, &Raw)>>(it));
+        let mut bodies = bodies.transpose()?.into_iter().flatten().peekable();
+        let mut gist = Gist {
+            entries: entries.len(),
+            ..Gist::default()
+        };
+        for bytes in entries {
+            let entry = Entry::decode(bytes)?;
+            match &entry.effect {
+                Effect::Revise(revised) => gist.outdated.push((entry.seq, revised.post)),
+                Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } => {
+                    gist.outdated.push((entry.seq, *post));
+                }
+                _ => {}
+            }
+            let came = bodies.next_if(|(of, _)| *of == entry.seq).is_some();
+            if let Some((post, content)) = entry.content().filter(|_| !came) {
+                let (owner, cid) = (entry.author, content.cid);
+                let uri = PostUri { owner, post };
+                gist.lacking.push((entry.seq, BodyRef { uri, cid }));
+            }
+        }
+        Ok(gist)
+    }
+}
