@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 
+use super::holds_any;
+
 type Kind = [u8; 4];
 
 /// What is kept of a file's top level,
@@ -38,6 +40,21 @@ const LOGS: [&[u8]; 8] = [
     b"location",
     b"jpeg",
 ];
+/// What dashboard cameras write between the frames, and drones in their subtitles.
+const LOGGED: [&[u8]; 8] = [
+    b"$GPRMC",
+    b"$GNRMC",
+    b"$GPGGA",
+    b"$GNGGA",
+    b"freeGPS",
+    b"GPS (",
+    b"\nGPS(",
+    b"latitude",
+];
+/// The tags that give a position, and the metadata of a cover.
+const PLACES: [&[u8]; 5] = [b"\xa9xyz", b"loci", b"ISO6709", b"xmpmeta", b"Exif\0\0"];
+/// The boxes of data in a still image, at most. Encoders make one or two.
+const DATA_BOXES: usize = 16;
 
 #[derive(Clone)]
 struct Atom {
@@ -48,34 +65,44 @@ struct Atom {
 
 pub(super) fn clean(bytes: &[u8]) -> Option<Bytes> {
     let top = atoms(bytes, 0..bytes.len())?;
-    let mut file = bytes.to_vec();
-    let (mut has_movie, mut has_picture) = (false, false);
-    for movie in top.iter().filter(|atom| &atom.kind == b"moov") {
-        has_movie = true;
-        has_picture |= clean_movie(&mut file, movie)?;
+    let all = |kind: &Kind| Vec::from_iter(top.iter().filter(|atom| &atom.kind == kind));
+    let (movies, tables, data) = (all(b"moov"), all(b"meta"), all(b"mdat"));
+    if movies.len() > 1 || tables.len() > 1 || movies.is_empty() && data.len() > DATA_BOXES {
+        return None;
     }
-    for table in top.iter().filter(|atom| &atom.kind == b"meta") {
-        let Some(kept) = clean_table(&mut file, table)? else {
-            blank(&mut file, table);
-            continue;
-        };
-        has_picture = true;
-        // An editor may have left old metadata behind, which no item points to any more.
-        for data in top.iter().filter(|it| &it.kind == b"mdat" && !has_movie) {
-            let mut at = data.content.start;
-            for range in kept.iter().chain([&(bytes.len()..bytes.len())]) {
-                let end = range.start.min(data.content.end);
-                file[at.min(end)..end].fill(0);
-                at = at.max(range.end);
+    let (mut file, mut has_picture) = (bytes.to_vec(), false);
+    if let Some(movie) = movies.first() {
+        has_picture = clean_movie(&mut file, movie)?;
+    }
+    if let Some(table) = tables.first() {
+        let kept = clean_table(&mut file, table)?;
+        has_picture |= kept.is_some();
+        match kept {
+            None => blank(&mut file, table),
+            // An editor may have left old metadata behind, which no item points to any more.
+            Some(kept) if movies.is_empty() => {
+                (data.iter()).for_each(|data| keep_ranges(&mut file, data, &kept));
             }
+            Some(_) => {}
         }
     }
     keep_only(&mut file, &top, &FILE);
-    match (has_picture, has_movie) {
-        (true, _) => Some(file.into()),
-        // Sound alone keeps its titles.
-        (false, true) => Some(Bytes::copy_from_slice(bytes)),
-        (false, false) => None,
+    match (has_picture, movies.is_empty()) {
+        (false, true) => None,
+        (_, false) if holds_any(&file, &LOGGED) => None,
+        // Sound alone keeps its titles, unless a place may be among them.
+        (false, false) if !holds_any(bytes, &PLACES) => Some(Bytes::copy_from_slice(bytes)),
+        _ => Some(file.into()),
+    }
+}
+
+/// Zeroes a box's content, except for these stretches of the file, which are in order.
+fn keep_ranges(file: &mut [u8], data: &Atom, kept: &[Range<usize>]) {
+    let mut at = data.content.start;
+    for range in kept.iter().chain([&(file.len()..file.len())]) {
+        let end = range.start.min(data.content.end);
+        file[at.min(end)..end].fill(0);
+        at = at.max(range.end);
     }
 }
 
@@ -122,10 +149,12 @@ fn descend(file: &mut [u8], parent: &Atom, kind: &Kind) -> Option<Vec<Atom>> {
     Some(children)
 }
 
-/// Returns whether the movie has a picture.
+/// Returns whether the movie has a picture. One with no track in sight, as when its header is
+/// compressed, cannot be cleaned.
 fn clean_movie(file: &mut [u8], movie: &Atom) -> Option<bool> {
     let mut has_picture = false;
-    for track in descend(file, movie, b"trak")? {
+    let tracks = descend(file, movie, b"trak").filter(|tracks| !tracks.is_empty())?;
+    for track in tracks {
         for media in descend(file, &track, b"mdia")? {
             let handler = descend(file, &media, b"hdlr")?.pop()?;
             has_picture |= matches!(file[handler.content].get(8..12)?, b"vide" | b"pict");
@@ -134,9 +163,7 @@ fn clean_movie(file: &mut [u8], movie: &Atom) -> Option<bool> {
                 let mut children = atoms(file, level.content)?.into_iter();
                 level = children.find(|atom| &atom.kind == kind)?;
             }
-            let formats = &file[level.content];
-            let has = |sign: &&[u8]| formats.windows(sign.len()).any(|it| it == *sign);
-            if LOGS.iter().any(has) {
+            if holds_any(&file[level.content], &LOGS) {
                 return None;
             }
         }

@@ -17,7 +17,7 @@ fn sample(kind: &str) -> Vec<u8> {
 }
 
 fn clean(bytes: &[u8]) -> Option<Bytes> {
-    cleaned(Bytes::copy_from_slice(bytes))
+    cleaned(Bytes::copy_from_slice(bytes), "image/unknown")
 }
 
 fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
@@ -112,6 +112,67 @@ fn what_cannot_be_cleaned_is_refused_by_name_unless_it_is_to_be_kept() {
     }
     for other in ["", "MM", "The moov is on", "%PDF-1.7 Tidewell"] {
         assert_eq!(clean(other.as_bytes()).unwrap(), other);
+    }
+}
+
+fn boxed(kind: &[u8], content: &[u8]) -> Vec<u8> {
+    [&(8 + content.len() as u32).to_be_bytes(), kind, content].concat()
+}
+
+/// The first box of this kind, whole.
+fn box_in<'a>(file: &'a [u8], kind: &[u8]) -> &'a [u8] {
+    let rest = &file[find(file, kind).unwrap() - 4..];
+    &rest[..u32::from_be_bytes(*rest.first_chunk().unwrap()) as usize]
+}
+
+#[test]
+fn a_movie_loses_its_place_however_it_begins_and_with_sound_alone() {
+    let movie = sample("mp4");
+    for first in [b"free", b"skip", b"mdat"] {
+        let old = [&movie[..4], first, &movie[8..]].concat();
+        assert_eq!(find(&clean(&old).unwrap(), PLACE), None);
+    }
+    let mut memo = movie.clone();
+    memo[find(&movie, b"vide").unwrap()..][..4].copy_from_slice(b"soun");
+    assert_eq!(find(&clean(&memo).unwrap(), b"loci"), None);
+
+    let mut song = memo.clone();
+    for sign in [&b"loci"[..], b"xmpmeta", b"\xa9xyz", b"ISO6709"] {
+        while let Some(at) = find(&song, sign) {
+            song[at] = b'_';
+        }
+    }
+    assert_eq!(clean(&song).unwrap(), song);
+}
+
+#[test]
+fn a_place_that_no_cleaner_reaches_is_refused() {
+    let movie = sample("mp4");
+    let logging = |line: &[u8]| [movie.clone(), boxed(b"mdat", line)].concat();
+    let compressed = boxed(b"moov", &boxed(b"cmov", box_in(&movie, b"moov")));
+    for (what, file) in [
+        ("a camera's log", logging(b"$GPRMC,1,A,5257.07,N")),
+        ("a drone's subtitles", logging(b"F/2.8, GPS (1.0, 52.9)")),
+        ("a compressed header", compressed),
+        ("WebM", [MATROSKA, b"LOCATION+52.9512"].concat()),
+        ("a shifted JPEG", [b"\r\n", &sample("jpg")[..]].concat()),
+        ("SVG", b"<svg><image href='data:image/jpeg;base64,".into()),
+    ] {
+        assert_eq!(clean(&file), None, "{what}");
+    }
+    for plain in [MATROSKA, b"<svg/>", b"BM"] {
+        assert_eq!(clean(plain).unwrap(), plain);
+    }
+    let notes = Bytes::from_static(b"Look for GPSLatitude.");
+    assert_eq!(cleaned(notes.clone(), "text/plain"), Some(notes));
+}
+
+/// Each table's items would be held against each box of data.
+#[test]
+fn an_image_with_several_tables_or_a_great_many_boxes_of_data_is_refused() {
+    let photo = sample("heic");
+    for more in [box_in(&photo, b"meta"), &boxed(b"mdat", b"").repeat(100)] {
+        assert_eq!(clean(&[&photo, more].concat()), None);
     }
 }
 
