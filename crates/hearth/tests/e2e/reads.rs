@@ -7,7 +7,7 @@ use std::process::Output;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Dev, NODES, eventually};
+use crate::harness::{Dev, Fields, NODES, agent, eventually};
 
 /// Asks for a group's newest post. The server need not be awake.
 fn ask(address: &str, group: &str) -> TcpStream {
@@ -68,4 +68,17 @@ fn an_operator_starts_a_relay_and_is_kept_from_unsafe_addresses() {
     let mut exposed = dev.relay_command("relay", node, "0.0.0.0:0");
     let Output { status, stderr, .. } = exposed.output().unwrap();
     assert!(!status.success() && String::from_utf8_lossy(&stderr).contains("needs TLS"));
+}
+
+#[test]
+fn no_proxy_may_keep_what_a_personal_server_answers() {
+    let dev = Dev::start();
+    let link = dev.members().0.ok(&["web"]).text("link");
+    let origin: Vec<_> = link.splitn(4, '/').take(3).collect();
+    for path in ["/", "/live", "/missing"] {
+        let request = agent().get(origin.join("/") + path);
+        let request = request.config().http_status_as_error(false).build();
+        let reply = request.call().unwrap();
+        assert_eq!(reply.headers()["cache-control"], "no-store", "{path}");
+    }
 }
