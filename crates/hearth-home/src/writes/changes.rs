@@ -172,12 +172,14 @@ impl Home {
                  its host; let it connect once, or start it with --host-key".into(),
             )
             })?;
+        let action = Action::Found { host, profile };
+        is_visible(&action)?;
         let founding = self.prepare(
             &member.device,
             None,
             Writing {
                 nonce,
-                ..writing(Action::Found { host, profile })
+                ..writing(action)
             },
         )?;
         let (group, name) = (founding.stored.group, FIRST_CHANNEL.into());

@@ -122,6 +122,10 @@ fn a_name_is_found_and_taken_as_it_reads_and_blank_text_is_refused() {
         assert!(a.fails(&["revise", post, "-"]).contains("empty"));
     }
     assert!(a.fails(&["react", post, "\u{3164}"]).contains("visible"));
+    assert!(
+        a.fails(&["group", "create", "\u{2060}"])
+            .contains("visible")
+    );
     let file = dev.dir().join("dev.json");
     a.ok(&["post", group, typed, "", "--attach", file.to_str().unwrap()]);
     let read = a.fresh(&["read", group, typed]);
