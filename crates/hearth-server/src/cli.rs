@@ -143,6 +143,14 @@ pub(crate) struct InitArgs {
 }
 
 impl ClusterArgs {
+    /// Whether the command runs until it is stopped, as a server does.
+    pub fn is_lasting(&self) -> bool {
+        matches!(
+            self.command,
+            ClusterCommand::Care(crate::admin::commands::Command::Follow(_))
+        )
+    }
+
     /// Runs the command.
     pub fn run(self) -> Result<()> {
         match self.command {

@@ -75,7 +75,11 @@ fn main() -> ExitCode {
 
 impl Command {
     fn is_server(&self) -> bool {
-        matches!(self, Self::Home(_) | Self::Server(_) | Self::Relay(_))
+        match self {
+            Self::Home(_) | Self::Server(_) | Self::Relay(_) => true,
+            Self::Cluster(args) => args.is_lasting(),
+            _ => false,
+        }
     }
 
     fn run(self, options: &Options) -> anyhow::Result<ExitCode> {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Child;
 use std::time::Instant;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::disasters::{restore, start_restored};
@@ -103,8 +103,9 @@ fn it_outlasts_its_own_kill_and_its_sources_and_is_restored_while_it_runs() {
         let mut file = File::options().append(true).open(path).unwrap();
         file.write_all(&[7; 99]).unwrap();
     }
-    let _backup = Backup::start(&dev, "");
+    let backup = Backup::start(&dev, "");
     until_caught_up(&dev, "node-2");
+    kill_process(Pid::from_child(&backup.0), Signal::HUP).unwrap();
 
     dev.kill("node-1");
     let later = &a.found_with(&[]);
