@@ -85,6 +85,14 @@ pub fn fold(text: &str) -> String {
             'ħ' => folded.push('h'),
             'æ' => folded.push_str("ae"),
             'œ' => folded.push_str("oe"),
+            // Arabic and Persian keyboards give different letters that look alike within a word.
+            '\u{6cc}' | '\u{649}' => folded.push('\u{64a}'),
+            '\u{6a9}' => folded.push('\u{643}'),
+            // Malayalam's final consonants are also typed as a consonant and a virama.
+            'ൺ'..='ൿ' => {
+                let consonants = ['ണ', 'ന', 'ര', 'ല', 'ള', 'ക'];
+                folded.extend([consonants[c as usize - 'ൺ' as usize], '\u{d4d}']);
+            }
             c if is_accent(c) => {}
             c => folded.push(c),
         }
@@ -226,6 +234,8 @@ mod tests {
             ("Łódź", "lodz"),
             ("ısı", "isi"),
             ("ёж", "еж"),
+            ("\u{6a9}\u{6cc}\u{641}", "\u{643}\u{64a}\u{641}"),
+            ("അവൻ", "അവന\u{d4d}\u{200d}"),
             ("كَتَبَ", "كتب"),
             ("שָׁלוֹם", "שלום"),
         ] {
