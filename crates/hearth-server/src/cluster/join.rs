@@ -127,13 +127,14 @@ pub async fn join(
 
 async fn apply(token: &Token, info: NodeInfo) -> Result<Welcome> {
     let (inviter, address) = &token.inviter;
-    let attempts = addresses_of(address)
-        .await?
-        .into_iter()
-        .map(TcpStream::connect);
-    let mut stream = first_to_answer(attempts).await?;
-    stream.write_all(&node::join_opening(token.node)).await?;
-    let authority: Option<String> = receive(&mut stream).await?;
+    let greet = |address| async move {
+        let mut stream = TcpStream::connect(address).await?;
+        stream.write_all(&node::join_opening(token.node)).await?;
+        let authority: Option<String> = receive(&mut stream).await.map_err(io::Error::other)?;
+        Ok((stream, authority))
+    };
+    let attempts = addresses_of(address).await?.into_iter().map(greet);
+    let (stream, authority) = first_to_answer(attempts).await?;
     let authority = authority.context(
         "the token is used or has run out, or that node has restarted; make another token",
     )?;

@@ -1,5 +1,8 @@
 //! Nodes and personal servers that die and come back.
 
+#[cfg(target_os = "linux")]
+mod names;
+
 use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
