@@ -232,6 +232,7 @@ impl Link {
             self.notes.push(Note::Host(self.host.clone()));
         }
         let theirs_ms = self.client().greeted_at_ms();
+        self.greeting_offset_ms = theirs_ms.map(|ms| ms.saturating_sub(hearth_client::now_ms()));
         let skew_ms = theirs_ms.map_or(0, |ms| (ms as i64).saturating_sub(now_us() as i64 / 1000));
         if skew_ms.abs_diff(self.host.skew_ms) > SKEW_SLACK_MS {
             self.host.skew_ms = skew_ms;

@@ -51,6 +51,8 @@ const HURRY_PERIOD: Duration = Duration::from_millis(250);
 pub(crate) struct Link {
     connection: Connection,
     host: Host,
+    /// The host's time less the client's steady clock, as of the last greeting.
+    greeting_offset_ms: Option<u64>,
     /// Since when there has been no connection, and the last reason why.
     offline: Option<(Instant, String)>,
     /// When a request last hurried the connection.
@@ -94,6 +96,7 @@ impl Link {
         Self {
             connection,
             host,
+            greeting_offset_ms: None,
             offline: Some((Instant::now(), why.into())),
             hurried: Instant::now(),
             devices: HashMap::new(),
@@ -138,9 +141,13 @@ impl Link {
         &self.host
     }
 
-    /// The time by the host's clock, which is the one that ends invites and timeouts.
+    /// The time by the host's clock, which is the one that ends invites and timeouts. Once the host has
+    /// told it, setting this machine's clock does not move it.
     pub(crate) fn host_time_ms(&self) -> u64 {
-        (now_us() / 1000).saturating_add_signed(self.host.skew_ms)
+        match self.greeting_offset_ms {
+            Some(offset_ms) => hearth_client::now_ms().saturating_add(offset_ms),
+            None => (now_us() / 1000).saturating_add_signed(self.host.skew_ms),
+        }
     }
 
     pub(crate) fn client(&mut self) -> &mut Client {

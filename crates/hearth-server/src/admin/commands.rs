@@ -11,7 +11,7 @@ use hearth_replica::NodeId;
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
-use super::{AdminArgs, AdminClient};
+use super::AdminArgs;
 use crate::backup::{self, Summary};
 use crate::cli::InitArgs;
 use crate::credentials::{HOST_KEY, HostKey};
@@ -32,7 +32,7 @@ pub(crate) enum Command {
         /// The file to write. An older backup of this cluster is replaced, once the new one is whole.
         file: PathBuf,
         #[command(flatten)]
-        node: AdminArgs,
+        record: OrderArgs,
     },
     /// Keeps a backup in a folder, seconds behind the cluster, until it is stopped.
     Follow(backup::FollowArgs),
@@ -104,7 +104,7 @@ impl Command {
                 println!("{}", client.page());
                 Ok(())
             }
-            Self::Backup { file, node } => back_up(&node.client()?, &file),
+            Self::Backup { file, record } => back_up(&record, &file),
             Self::Follow(args) => args.run(),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
                 backup::restore(&args.file, &args.host_key, &args.record, layout, folder)
@@ -139,7 +139,11 @@ impl GroupArgs {
     }
 }
 
-fn back_up(client: &AdminClient, file: &Path) -> Result<()> {
+fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
+    let client = record.node.client()?;
+    if let Err(error) = record.note_reached(&client) {
+        tracing::debug!("cannot note the serial and the epoch: {error:#}");
+    }
     let saved = backup::save(client.download("/backup")?, file);
     let Summary { groups, size_bytes } =
         saved.with_context(|| format!("no backup was written to {}", file.display()))?;
@@ -205,6 +209,7 @@ fn recover(record: &OrderArgs) -> Result<()> {
     let client = record.node.client()?;
     let started: Value = client.post("/epoch", &record.remind(&client)?)?;
     println!("Epoch {} has begun.", started["epoch"]);
+    record.note_reached(&client)?;
     let since = Instant::now();
     loop {
         let status: Value = client.get("/status")?;

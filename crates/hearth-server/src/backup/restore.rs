@@ -23,6 +23,7 @@ use crate::credentials::{HostKey, write_all};
 use crate::node::Folder;
 use crate::orders::book;
 use crate::orders::operator::OwnRecord;
+use crate::orders::reached::Reached;
 use crate::signing::KeyFile;
 use crate::{Config, files};
 
@@ -111,7 +112,8 @@ pub(crate) fn restore(
     // The old authority's folder knows of keys that were issued after the backup.
     let last = KeyFile::load(&old_authority);
     let serial = last.map_or(serial, |last| last.warrant.serial.max(serial));
-    let serial = serial.max(orders.last_serial());
+    let reached = record.reached(host, Some(&old_authority))?;
+    let serial = serial.max(orders.last_serial()).max(reached.serial);
     let (authority, shared) = (draft.path().join("authority"), key.for_nodes(serial));
     write_all(&authority, [key.file()].into())?;
 
@@ -119,10 +121,20 @@ pub(crate) fn restore(
     let (store, _) = Store::open(data.disk.folder("state")?)?;
     let mut restored = import(next, &store, &mut orders)?;
     // The new epoch must be above any that began after the backup, even by a clock that was ahead.
-    restored.heritage.epoch = restored.heritage.epoch.max(orders.last_epoch());
-    for holder in holders.chain([authority]) {
+    let epoch = restored
+        .heritage
+        .epoch
+        .max(orders.last_epoch())
+        .max(reached.epoch);
+    restored.heritage.epoch = epoch;
+    for holder in holders.chain([authority.clone()]) {
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
+    }
+    // While clocks are behind the old epoch, the new one is just one higher.
+    let (serial, epoch) = (KeyFile::load(&authority)?.warrant.serial, epoch + 1);
+    for authority in [&old_authority, &authority] {
+        record.note(host, Some(authority), Reached { serial, epoch });
     }
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
 

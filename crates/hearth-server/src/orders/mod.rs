@@ -8,6 +8,7 @@
 
 pub(crate) mod book;
 pub(crate) mod operator;
+pub(crate) mod reached;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

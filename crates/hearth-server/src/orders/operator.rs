@@ -15,6 +15,7 @@ use hearth_replica::catalog::{Order, OrderBook};
 use serde_json::Value;
 
 use super::book::{self, Addressed};
+use super::reached::Reached;
 use crate::admin::{AdminArgs, AdminClient};
 use crate::files;
 use crate::signing::KeyFile;
@@ -49,6 +50,37 @@ impl OwnRecord {
         }
         Ok(all)
     }
+
+    /// The notes beside those files of how high the host's serials and epochs have been.
+    fn notes(&self, host: PublicKey, authority: Option<&Path>) -> impl Iterator<Item = PathBuf> {
+        let paths = self.paths(host, authority).into_iter();
+        paths.map(|path| path.with_extension("reached"))
+    }
+
+    /// The highest that those notes know of.
+    pub(crate) fn reached(&self, host: PublicKey, authority: Option<&Path>) -> Result<Reached> {
+        let mut notes = self.notes(host, authority).filter(|it| it.exists());
+        notes.try_fold(Reached::default(), |all, path| {
+            Ok(all.max(Reached::load(&path)?))
+        })
+    }
+
+    /// Raises those notes where it can. They matter only after a wrong clock, and so stop no command.
+    pub(crate) fn note(&self, host: PublicKey, authority: Option<&Path>, reached: Reached) {
+        for path in self.notes(host, authority) {
+            if let Err(error) = make_room(&path).and_then(|()| reached.raise(&path)) {
+                tracing::debug!("cannot raise {}: {error:#}", path.display());
+            }
+        }
+    }
+}
+
+/// Makes the folder of a file of the record.
+fn make_room(path: &Path) -> Result<()> {
+    let mut folder = DirBuilder::new();
+    (folder.recursive(true).mode(0o700))
+        .create(files::folder_of(path)?)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The node that a command asks, and where the command's orders are written down.
@@ -69,17 +101,10 @@ impl OrderArgs {
         let host = host_of(client)?;
         let authority = self.authority(host)?.map(|(folder, _)| folder);
         client.post::<Value>("/orders", &order)?;
-        let write = |path: &Path, book: &OrderBook| {
-            let mut folder = DirBuilder::new();
-            (folder.recursive(true).mode(0o700))
-                .create(files::folder_of(path)?)
-                .with_context(|| format!("cannot write {}", path.display()))?;
-            book::add(path, host, book)
-        };
         let book = exchange(client, host, &OrderBook::default())?;
         let mut written = Vec::new();
         for path in self.own.paths(host, authority.as_deref()) {
-            match write(&path, &book) {
+            match make_room(&path).and_then(|()| book::add(&path, host, &book)) {
                 Ok(()) => written.push(path.display().to_string()),
                 Err(error) => eprintln!("warning: {error:#}"),
             }
@@ -92,6 +117,15 @@ impl OrderArgs {
         println!("{done}");
         let written = written.join(" and ");
         println!("For a restore or a recovery, that is written down in {written}.");
+        Ok(())
+    }
+
+    /// Notes the cluster's present serial and epoch.
+    pub(crate) fn note_reached(&self, client: &AdminClient) -> Result<()> {
+        let host = host_of(client)?;
+        let authority = self.authority(host)?.map(|(folder, _)| folder);
+        self.own
+            .note(host, authority.as_deref(), client.get("/status")?);
         Ok(())
     }
 

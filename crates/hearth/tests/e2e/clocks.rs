@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
 use serde_json::Value;
 
-use crate::disasters::{restore, start_restored};
+use crate::disasters::{restore, restoring, start_restored};
 use crate::harness::{Cli, Dev, Fields, NODES, agent, eventually};
 
 const DAY_S: i64 = 86_400;
@@ -130,6 +131,64 @@ fn a_member_who_stays_connected_learns_that_the_hosts_clocks_were_put_right() {
             .map(days_off)
             .eq([0])
     });
+}
+
+#[test]
+fn a_members_clock_that_is_set_after_connecting_ends_no_timeout_and_no_invite() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.restart_with_clock("home-a", 0);
+    a.ok(&["invite", "create", group, "--lasts", "1h"]);
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    dev.set_clock("home-a", DAY_S);
+    let invites = a.fresh(&["invite", "list", group]);
+    assert_eq!(invites.column("invites", "id").len(), 1);
+    let members = a.fresh(&["members", group]);
+    assert!(members.column("members", "timeout_until")[1].is_u64());
+}
+
+/// Stops the nodes, restores `backup` with the first authority's key, and starts the result.
+fn restore_again(dev: &mut Dev, backup: &Path, operators_shift_s: i64) {
+    NODES.iter().for_each(|node| dev.kill(node));
+    fs::remove_dir_all(dev.dir().join("restored")).ok();
+    dev.set_clock("node-1", operators_shift_s);
+    let key = dev.dir().join("authority/host.key");
+    let mut command = restoring(dev, backup, &key);
+    command.env("LD_PRELOAD", dev.dir().join("clock.so"));
+    command.env("CLOCK_SHIFT", dev.dir().join("node-1.clock"));
+    assert!(command.output().unwrap().status.success());
+    NODES.iter().for_each(|node| start_restored(dev, node));
+}
+
+#[test]
+fn an_old_backup_is_restored_above_a_serial_and_an_epoch_that_fast_clocks_made() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let backup = dev.dir().join("backup");
+    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    for node in NODES {
+        dev.fit_clock(node, YEAR_S);
+        dev.restart(node);
+    }
+    eventually("a new epoch begins", || {
+        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
+    });
+    let address = &dev.process("node-1").address.clone();
+    let mut last = greeting(address);
+    assert!(days_off(&(u64::from(last.epoch.unwrap()) * 1000).into()) > 360);
+
+    for operators_shift_s in [YEAR_S, 0] {
+        restore_again(&mut dev, &backup, operators_shift_s);
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        let new = greeting(address);
+        assert!(new.epoch > last.epoch);
+        assert!(new.warrant.unwrap().serial > last.warrant.unwrap().serial);
+        assert_eq!(date_a_post(&a, group), 0);
+        last = new;
+    }
 }
 
 #[test]

@@ -50,8 +50,8 @@ impl Drop for Follower {
     }
 }
 
-/// Restores into `restored/`, with the addresses that the nodes had. Returns the error, if any.
-pub(crate) fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
+/// The command that restores `backup` into the folder `restored`, at the nodes' addresses.
+pub(crate) fn restoring(dev: &Dev, backup: &Path, host_key: &Path) -> std::process::Command {
     let mut command = Cli::new(dev.dir()).command(&["cluster", "restore", "--anyone-may-found"]);
     command.arg(backup).arg("--host-key").arg(host_key);
     command.arg("--dir").arg(dev.dir().join("restored"));
@@ -60,7 +60,12 @@ pub(crate) fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
         let (client, peer, admin) = (old.listen, old.peer_listen, old.admin_listen);
         command.arg(format!("--node={client},{peer},{admin}"));
     }
-    let output = command.output().unwrap();
+    command
+}
+
+/// Restores into `restored/`, with the addresses that the nodes had. Returns the error, if any.
+pub(crate) fn restore(dev: &Dev, backup: &Path, host_key: &Path) -> String {
+    let output = restoring(dev, backup, host_key).output().unwrap();
     let written = fs::read_dir(dev.dir().join("restored")).map_or(0, Iterator::count);
     assert_eq!(written, if output.status.success() { 4 } else { 0 });
     String::from_utf8(output.stderr).unwrap()

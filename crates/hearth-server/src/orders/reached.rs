@@ -1,0 +1,48 @@
+//! The highest signing serial and epoch that an operator's commands have met.
+//!
+//! Both are times in seconds, and readers refuse one that is lower than they have seen. So if a
+//! clock was ahead when one was made, only this note keeps a restore of an older backup above it.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reached {
+    pub(crate) serial: u32,
+    pub(crate) epoch: u64,
+}
+
+impl Reached {
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self {
+            serial: self.serial.max(other.serial),
+            epoch: self.epoch.max(other.epoch),
+        }
+    }
+
+    /// The note at `path`, which is all zeros if there is no such file.
+    pub(super) fn load(path: &Path) -> Result<Self> {
+        let load = || match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            bytes => serde_json::from_slice(&bytes?).context("it is damaged; move it away"),
+        };
+        load().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Raises the note at `path` to this, durably. Several processes may do so at once.
+    pub(super) fn raise(self, path: &Path) -> Result<()> {
+        let folder = File::open(files::folder_of(path)?)?;
+        folder.lock()?;
+        let old = Self::load(path)?;
+        if self.max(old) != old {
+            files::write_private(path, &serde_json::to_vec(&self.max(old))?)?;
+        }
+        Ok(())
+    }
+}
