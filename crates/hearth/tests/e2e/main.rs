@@ -39,3 +39,4 @@ mod returning;
 mod running;
 mod scale;
 mod status_page;
+mod withheld;

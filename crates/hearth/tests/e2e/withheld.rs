@@ -15,7 +15,10 @@ fn lose_the_rest(dev: &mut Dev) {
     dev.kill("home-a");
     NODES.iter().for_each(|node| dev.kill(node));
     let (backup, key) = ("backup", "authority/host.key");
-    assert_eq!(restore(dev, &dev.dir().join(backup), &dev.dir().join(key)), "");
+    assert_eq!(
+        restore(dev, &dev.dir().join(backup), &dev.dir().join(key)),
+        ""
+    );
     NODES.iter().for_each(|node| start_restored(dev, node));
     NODES.iter().for_each(|node| dev.until_ready(node));
 }
