@@ -79,7 +79,7 @@ fn a_crash_at_any_step_of_a_merge_loses_nothing() {
         node.work().unwrap();
         node.files(".layer").len() < layers
     };
-    let layers = (4..).find(is_due).unwrap();
+    let layers = (4..=5).find(is_due).expect("a merge is due");
     for steps in 0.. {
         let (mut model, node) = stacked(layers);
         node.disk.fail_after(Some(steps));

@@ -357,13 +357,12 @@ mod tests {
 
     #[test]
     fn a_short_text_cannot_make_a_huge_page() {
-        let text = format!(
-            "{}\n\n[a]: https://{}",
-            "[a] ".repeat(500),
-            "x".repeat(2000)
-        );
+        let address = format!("https://{}", "x".repeat(2000));
+        let text = format!("{}\n\n[a]: {address}", "[a] ".repeat(500));
+        let html = markdown(&text).0;
         // The address is there once, as a link's target, title and text.
-        assert!(markdown(&text).0.len() < 3 * text.len());
+        assert_eq!(html.matches(&address).count(), 3);
+        assert!(html.replacen(&address, "", 3).len() < text.len());
         let html = markdown(&format!("{} deep", ">".repeat(60_000))).0;
         assert_eq!(html.matches("<blockquote>").count(), DEPTH);
         assert!(html.contains("deep"));
