@@ -17,6 +17,8 @@ pub(super) struct Posts {
     reactions: HashSet<Print>,
     /// How many members give each [kind](Posts::kind) of reaction.
     givers: HashMap<Print, u32>,
+    /// The kinds that someone gives, on each post that has had any.
+    kinds: HashMap<Print, Vec<Print>>,
     /// How the first of them spelled it, unless that is its key.
     spellings: HashMap<Print, String>,
     /// How often each (post, key of an emoji) has been cleared.
@@ -34,7 +36,6 @@ pub(in crate::check) struct Post {
     retracted: u32,
     hidden: u32,
     revisions: u16,
-    emojis: u16,
 }
 
 impl Post {
@@ -91,6 +92,24 @@ impl Posts {
         Print::of(&(name, self.clearings.get(&name)))
     }
 
+    /// Whether a post can take one more giver of a kind. Kinds that only `hidden` members give take
+    /// no room, up to a higher limit.
+    fn has_room(&self, post: &EditId, kind: Print, hidden: &HashMap<Print, Seq>) -> bool {
+        let kinds = self
+            .kinds
+            .get(&Print::of(post))
+            .map_or(&[][..], Vec::as_slice);
+        let shows = |kind: &&Print| {
+            let gives = |member: &&Print| self.reactions.contains(&Print::of(&(kind, member)));
+            self.givers.get(kind).copied().unwrap_or(0) as usize
+                > hidden.keys().filter(gives).count()
+        };
+        let fits = kinds.len() < limits::HELD_EMOJIS || kinds.contains(&kind);
+        kinds.len() < limits::EMOJIS
+            || shows(&&kind)
+            || fits && kinds.iter().filter(shows).count() < limits::EMOJIS
+    }
+
     fn spelling(&self, kind: Print, emoji: &str) -> String {
         let unusual = self.spellings.get(&kind).cloned();
         unusual.unwrap_or_else(|| text::key(emoji).into())
@@ -141,14 +160,8 @@ impl Model {
                 let kind = posts.kind(id, emoji);
                 let given = posts.reactions.contains(&Print::of(&(kind, author)));
                 judgment.object_if(given == *on, Reason::NoChange);
-                let is_new = *on && !posts.givers.contains_key(&kind);
-                let full = usize::from(post.emojis) >= limits::EMOJIS;
-                // The model does not know who gives each reaction, so nor which a ban makes room for.
-                if self.guards.hidden.is_empty() {
-                    judgment.object_if(is_new && full, Reason::LimitReached);
-                } else if *on && full {
-                    judgment.tolerate(Reason::LimitReached);
-                }
+                let is_full = *on && !posts.has_room(id, kind, &self.guards.hidden);
+                judgment.object_if(is_full, Reason::LimitReached);
             }
             Action::ClearReaction { post: id, emoji } => {
                 self.require(author, Permission::Hide, judgment);
@@ -227,7 +240,6 @@ impl Model {
                     retracted: 0,
                     hidden: 0,
                     revisions: 0,
-                    emojis: 0,
                 };
                 posts.all.insert(Print::of(&entry.id), post);
                 Effect::Post(Posted {
@@ -292,8 +304,11 @@ impl Model {
                     } => cleared.pages.clone(),
                     _ => Vec::new(),
                 };
-                let cleared = posts.get_mut(&post)?;
-                cleared.emojis -= 1;
+                posts
+                    .kinds
+                    .get_mut(&Print::of(&post))?
+                    .retain(|it| *it != kind);
+                let cleared = posts.get(&post)?;
                 let clears = Some(Box::new(Cleared { emojis, pages }));
                 Effect::Hide {
                     post,
@@ -343,11 +358,12 @@ impl Posts {
     fn react(&mut self, id: &EditId, emoji: &str, member: Print, on: bool) -> Option<PostAt> {
         let kind = self.kind(id, emoji);
         let reaction = Print::of(&(kind, member));
-        let post = self.all.get_mut(&Print::of(id))?;
+        let post = self.all.get(&Print::of(id))?;
+        let kinds = self.kinds.entry(Print::of(id)).or_default();
         if on && self.reactions.insert(reaction) {
             let givers = self.givers.entry(kind).or_default();
             if *givers == 0 {
-                post.emojis += 1;
+                kinds.push(kind);
                 self.spellings.remove(&kind);
                 self.spellings
                     .extend((text::key(emoji) != emoji).then(|| (kind, emoji.into())));
@@ -358,7 +374,7 @@ impl Posts {
             *givers -= 1;
             if *givers == 0 {
                 self.givers.remove(&kind);
-                post.emojis = post.emojis.saturating_sub(1);
+                kinds.retain(|it| *it != kind);
             }
         }
         Some(post.at)

@@ -1,6 +1,7 @@
 //! The checker fails when it should, and the model agrees with the product's rules.
 
 mod random;
+mod reactions;
 mod stories;
 
 use hearth_core::rules::{self, Ledger, MemoryLedger};
