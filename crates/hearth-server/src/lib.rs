@@ -24,6 +24,7 @@ mod orders;
 mod overrides;
 mod priority;
 mod read;
+mod rekeying;
 pub mod relay;
 mod server;
 mod signing;

@@ -26,6 +26,7 @@ use crate::priority::Priority;
 use crate::read::{
     self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns,
 };
+use crate::rekeying::KeyWatch;
 
 /// How long a stopping node waits for others to take its shards.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
@@ -67,6 +68,7 @@ impl Service for Host {
         let holders = &self.bodies.holders;
         vec![
             self.reads.epoch().part(),
+            Box::new(KeyWatch::new(self.reads.clone())),
             Box::new(Guide::new(self.node.clone())),
             Box::new(self.admission.submitter()),
             Box::new(Session::new(caller.clone())),

@@ -66,6 +66,11 @@ impl Reads {
         })
     }
 
+    /// The serial of the signing key that a greeting would name.
+    pub(crate) fn serial(&self) -> Option<u32> {
+        self.passes.warrant().map(|it| it.serial)
+    }
+
     /// The greeting of a connection that may have `credit` backlog edits unanswered.
     pub(crate) fn hello(&self, credit: u32) -> Hello {
         Hello {

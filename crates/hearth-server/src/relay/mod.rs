@@ -26,6 +26,7 @@ use crate::Tls;
 use crate::api::{Limits, Listener, Part, Service};
 use crate::feed::SendThreads;
 use crate::read::{self, Caller, Origin, Reads, Session, Source};
+use crate::rekeying::KeyWatch;
 use crate::upstream::{Routes, Upstream};
 
 /// The backlog edits that a client may send before the node behind the relay has said how many.
@@ -133,6 +134,7 @@ impl Service for Front {
         let forwarder = Forwarder::new(caller.clone(), self.routes.clone());
         vec![
             self.reads.epoch().part(),
+            Box::new(KeyWatch::new(self.reads.clone())),
             Box::new(forwarder),
             Box::new(Session::new(caller)),
             Box::new(self.lookout.clone()),

@@ -97,6 +97,43 @@ fn everything_goes_on_under_a_new_signing_key() {
 }
 
 #[test]
+fn idle_servers_have_their_edits_attested_by_a_new_key_before_a_loss() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let relay = dev.add_relay("relay", &dev.process("node-2").address);
+    let c = member_behind(&mut dev, "home-c", &relay.address);
+    let group = &a.found_with(&[&b, &c]);
+    dev.back_up_host();
+    a.ok(&["group", "hand-over", group, &b.did()]);
+    let handed = b.ok(&["group", "hand-over", group, &c.did()]);
+    let ban = c.ok(&["ban", group, &a.did()]);
+    dev.kill("home-a");
+    for member in [&b, &c] {
+        member.texts(group);
+    }
+
+    replace_key(&dev);
+    let key = key_of(&dev, "node-1").warrant().key;
+    for member in [&b, &c] {
+        eventually("it holds what the new key signed", || {
+            let stored = fs::read(member.home.join("home.db")).unwrap();
+            memchr::memmem::find(&stored, &key.0).is_some()
+        });
+    }
+    dev.lose_all_since_the_backup();
+    // Judged as new, each would be rejected, since the first hand-over is gone.
+    for (name, member, edit) in [("home-b", &b, &handed), ("home-c", &c, &ban)] {
+        dev.until_noticed(name);
+        assert_eq!(member.verdict(edit)["status"], "saved");
+    }
+    eventually("the last owner is back, and has banned the first", || {
+        let members = c.fresh(&["members", group]);
+        members.column("members", "owner") == [false, false, true]
+            && members.column("members", "standing")[0] == "banned"
+    });
+}
+
+#[test]
 fn a_peer_who_holds_the_old_signing_key_is_no_longer_believed() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

@@ -12,12 +12,12 @@ use crate::disasters::{restore, start_restored};
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 
 impl Dev {
-    fn back_up_host(&self) {
+    pub(crate) fn back_up_host(&self) {
         let backup = self.dir().join("backup");
         self.order("node-1", &["backup", backup.to_str().unwrap()]);
     }
 
-    fn lose_all_since_the_backup(&mut self) {
+    pub(crate) fn lose_all_since_the_backup(&mut self) {
         NODES.iter().for_each(|node| self.kill(node));
         let (backup, key) = ["backup", "authority/host.key"]
             .map(|it| self.dir().join(it))
@@ -31,7 +31,7 @@ impl Dev {
     }
 
     #[track_caller]
-    fn until_noticed(&self, home: &str) {
+    pub(crate) fn until_noticed(&self, home: &str) {
         let log = self.dir().join(format!("logs/{home}.log"));
         eventually("the server hears of the epoch", || {
             fs::read_to_string(&log)

@@ -2,26 +2,7 @@
 
 use std::fs;
 
-use crate::disasters::{restore, start_restored};
-use crate::harness::{Dev, Fields, NODES, eventually};
-
-fn back_up(dev: &Dev) {
-    let backup = dev.dir().join("backup");
-    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
-}
-
-/// Restores that backup while the member on `home-a` is away.
-fn lose_the_rest(dev: &mut Dev) {
-    dev.kill("home-a");
-    NODES.iter().for_each(|node| dev.kill(node));
-    let (backup, key) = ("backup", "authority/host.key");
-    assert_eq!(
-        restore(dev, &dev.dir().join(backup), &dev.dir().join(key)),
-        ""
-    );
-    NODES.iter().for_each(|node| start_restored(dev, node));
-    NODES.iter().for_each(|node| dev.until_ready(node));
-}
+use crate::harness::{Dev, Fields, eventually};
 
 #[test]
 fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
@@ -29,13 +10,14 @@ fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
     let (owner, first) = dev.members();
     let (author, banned) = (first.housemate("author"), first.housemate("banned"));
     let group = &owner.found_private_with(&[&author, &banned]);
-    back_up(&dev);
+    dev.back_up_host();
     owner.ok(&["ban", group, &banned.did()]);
     let path = |name: &str| format!("{}/{name}", dev.dir().display());
     let (file, copy, leak) = (path("file"), path("copy"), path("leak"));
     fs::write(&file, "the minutes").unwrap();
     let post = author.ok(&["post", group, "general", "see this", "--attach", &file]);
-    lose_the_rest(&mut dev);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
 
     eventually("it is back", || author.edit(&post)["why"] == "withheld");
     eventually("the housemate is in again", || {
@@ -53,10 +35,11 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
-    back_up(&dev);
+    dev.back_up_host();
     let question = a.post(group, "who?");
     let reply = b.ok(&["post", group, "general", "me", "--reply-to", &question]);
-    lose_the_rest(&mut dev);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
 
     eventually("it is stranded", || b.edit(&reply)["reason"] == "lost");
     let retractions = b.ok(&["retract-all", group]);
