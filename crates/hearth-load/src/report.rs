@@ -123,6 +123,8 @@ pub struct Injected {
     pub kind: FaultKind,
     /// To which nodes.
     pub nodes: Vec<usize>,
+    /// Or to which relays.
+    pub relays: Vec<usize>,
     /// When.
     pub at_s: f64,
     /// When it was undone.
@@ -280,6 +282,7 @@ impl Report {
         for Injected {
             kind,
             nodes,
+            relays,
             at_s,
             until_s,
             ready_after_s,
@@ -287,9 +290,13 @@ impl Report {
         {
             let ready =
                 ready_after_s.map_or(String::new(), |it| format!("; ready {it:.2} s later"));
+            let who = match relays.is_empty() {
+                true => format!("nodes {nodes:?}"),
+                false => format!("relays {relays:?}"),
+            };
             writeln!(
                 f,
-                "fault: {kind} of nodes {nodes:?} from {at_s:.2} s to {until_s:.2} s{ready}"
+                "fault: {kind} of {who} from {at_s:.2} s to {until_s:.2} s{ready}"
             )?;
         }
         Ok(())

@@ -1,5 +1,8 @@
 //! Runs the small workloads against real processes. Their limits are only there to demand samples.
 
+#[path = "workloads/faults.rs"]
+mod faults;
+
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

@@ -2,13 +2,17 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::GroupId;
 use serde::Deserialize;
 
 const TIMEOUT: Duration = Duration::from_millis(500);
+
+/// How long a group may be without a known leader when one is asked for.
+const LEADER_LIMIT: Duration = Duration::from_secs(5);
 
 /// Where a group lives. Nodes are numbered from 1.
 #[derive(Debug, Clone, Deserialize)]
@@ -17,6 +21,44 @@ pub struct Placement {
     pub leader: Option<usize>,
     /// The nodes that hold it.
     pub replicas: Vec<usize>,
+}
+
+/// Asks the reachable nodes, given by their places, until one knows of a reachable leader.
+pub(crate) fn find_leader(
+    nodes: usize,
+    is_reachable: impl Fn(usize) -> bool,
+    ask: impl Fn(usize) -> Result<Placement>,
+) -> Result<Placement> {
+    let deadline = Instant::now() + LEADER_LIMIT;
+    let can_lead = |number: usize| (1..=nodes).contains(&number) && is_reachable(number - 1);
+    loop {
+        let asked = (0..nodes).filter(|&node| is_reachable(node));
+        let mut answers = asked.filter_map(|node| ask(node).ok());
+        let found = answers.find(|placement| placement.leader.is_some_and(can_lead));
+        if found.is_some() || Instant::now() > deadline {
+            return found.context("the group has no leader");
+        }
+        std::thread::sleep(super::POLL);
+    }
+}
+
+/// Asks until the answer is yes, or the result is dropped. That then holds the time since `began`.
+pub(crate) fn time_until(
+    began: Instant,
+    is_ready: impl Fn() -> bool + Send + 'static,
+) -> Arc<OnceLock<Duration>> {
+    let took = Arc::new(OnceLock::new());
+    let wanted = Arc::downgrade(&took);
+    std::thread::spawn(move || {
+        while let Some(took) = wanted.upgrade() {
+            if is_ready() {
+                took.get_or_init(|| began.elapsed());
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    });
+    took
 }
 
 pub(super) fn is_ready(admin: SocketAddr) -> bool {

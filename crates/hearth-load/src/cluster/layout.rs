@@ -5,18 +5,20 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::Spec;
 use super::process::run_to_end;
 
 const FILE: &str = "layout.json";
-pub(super) const CERTIFICATE: &str = "certificate.pem";
+pub(crate) const CERTIFICATE: &str = "certificate.pem";
 pub(super) const KEY: &str = "key.pem";
 
 /// Below the ports that systems hand out, so that none is taken while its node is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+const MOST_RELAYS: u8 = 32;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layout {
@@ -44,10 +46,14 @@ impl Layout {
             Err(_) => Self::init(spec)?,
         };
         // Relays have no state, so their number may change from run to run.
-        let ip = layout.nodes[0].client.ip();
+        let relays = spec.relay_cores.len();
+        ensure!(
+            relays <= MOST_RELAYS.into(),
+            "too many relays for one machine"
+        );
         let mut ports = Ports(layout.nodes.iter().flat_map(Addresses::all).collect());
         layout.relays.clear();
-        for _ in &spec.relay_cores {
+        for ip in layout.relay_ips().take(relays) {
             layout.relays.push(ports.free(ip)?);
             layout.relay_metrics.push(ports.free(ip)?);
         }
@@ -102,23 +108,34 @@ impl Layout {
         Ok(addresses)
     }
 
+    /// The addresses that relays may have: the last of the nodes' subnet.
+    fn relay_ips(&self) -> impl Iterator<Item = IpAddr> + use<> {
+        let node = self.nodes[0].client.ip();
+        (255 - MOST_RELAYS..255).map(move |number| match node {
+            IpAddr::V4(ip) if cfg!(target_os = "linux") => [127, 0, ip.octets()[2], number].into(),
+            _ => node,
+        })
+    }
+
     fn certify(&self, folder: &Path) -> Result<()> {
-        let names: Vec<_> = self
-            .nodes
-            .iter()
-            .map(|node| node.client.ip().to_string())
-            .collect();
-        let made = rcgen::generate_simple_self_signed(names)?;
-        fs::write(folder.join(CERTIFICATE), made.cert.pem())?;
-        Ok(fs::write(
-            folder.join(KEY),
-            made.signing_key.serialize_pem(),
-        )?)
+        let nodes = self.nodes.iter().map(|node| node.client.ip());
+        certify(folder, nodes.chain(self.relay_ips()))
     }
 }
 
+/// Writes one certificate for all these addresses into `folder`, with its key.
+pub(crate) fn certify(folder: &Path, ips: impl Iterator<Item = IpAddr>) -> Result<()> {
+    let made =
+        rcgen::generate_simple_self_signed(ips.map(|ip| ip.to_string()).collect::<Vec<_>>())?;
+    fs::write(folder.join(CERTIFICATE), made.cert.pem())?;
+    Ok(fs::write(
+        folder.join(KEY),
+        made.signing_key.serialize_pem(),
+    )?)
+}
+
 /// What makes a node or a relay show the cluster's certificate.
-pub(super) fn tls_arguments(folder: &Path) -> [std::ffi::OsString; 4] {
+pub(crate) fn tls_arguments(folder: &Path) -> [std::ffi::OsString; 4] {
     [
         "--tls-certificate".into(),
         folder.join(CERTIFICATE).into(),

@@ -1,14 +1,19 @@
 //! Real nodes and relays on one machine, and faults that reach them from outside their code.
 
-mod admin;
+pub(crate) mod admin;
 mod change;
 pub(crate) mod cores;
-mod layout;
+pub(crate) mod injector;
+pub(crate) mod layout;
 mod node;
-mod process;
+pub(crate) mod preload;
+pub(crate) mod process;
 mod proxy;
+pub(crate) mod sandbox;
 mod slow_sync;
+mod strike;
 mod volume;
+pub(crate) mod wire;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -18,23 +23,20 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, anyhow, bail};
 use hearth_core::GroupId;
 use rustix::process::Signal;
 
 pub use self::admin::Placement;
+use self::injector::Injector;
 use self::layout::Layout;
 pub use self::node::Node;
 pub use self::process::{Process, Usage, launch};
 use self::proxy::Network;
 pub use self::volume::Volume;
-use crate::workload::FaultKind;
 
 /// How long nodes and relays may take to be ready.
 const START_LIMIT: Duration = Duration::from_secs(120);
-
-/// How long a group may be without a known leader when one is asked for.
-const LEADER_LIMIT: Duration = Duration::from_secs(5);
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -61,6 +63,10 @@ pub struct Spec {
     pub volumes: bool,
     /// Preloads the library that `slow_disk` needs.
     pub sync_dials: bool,
+    /// Prepares the loopback device for `vanish`, `throttle` and a relay's `isolate`.
+    pub wires: bool,
+    /// Gives the wires the queues that `throttle` needs.
+    pub queues: bool,
 }
 
 impl Spec {
@@ -77,6 +83,8 @@ impl Spec {
             proxies: None,
             volumes: false,
             sync_dials: false,
+            wires: false,
+            queues: false,
         }
     }
 }
@@ -89,6 +97,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// The certificate that clients must trust, in PEM, if they must use TLS.
     pub roots: Option<String>,
+    relay_injectors: Vec<Injector>,
     layout: Layout,
     spec: Spec,
     network: Option<Arc<Network>>,
@@ -100,10 +109,8 @@ impl Cluster {
         let layout = Layout::open(spec)?;
         let network = spec.proxies.map(Network::new);
         let sync_library = match spec.sync_dials {
-            true => slow_sync::build_library(&spec.folder),
-            false => Err(anyhow::anyhow!(
-                "the library that slows syncs is not preloaded"
-            )),
+            true => preload::slow_sync(&spec.folder),
+            false => Err(anyhow!("the library that slows syncs is not preloaded")),
         };
         let nodes = layout.nodes.iter().enumerate().map(|(place, &addresses)| {
             Node::new(spec, place, addresses, network.clone(), &sync_library)
@@ -115,20 +122,29 @@ impl Cluster {
                 .tls
                 .then(|| fs::read_to_string(spec.folder.join(layout::CERTIFICATE)))
                 .transpose()?,
+            relay_injectors: Vec::new(),
             layout,
             spec: spec.clone(),
             network: network.clone(),
         };
+        cluster.prepare_relays(spec)?;
+        if spec.wires {
+            cluster.lay_wires();
+        }
         cluster
             .nodes
             .iter_mut()
             .try_for_each(|node| node.process.start())?;
         cluster.wait_until_ready(START_LIMIT)?;
-        cluster.start_relays(spec)?;
+        cluster.relays.iter_mut().try_for_each(Process::start)?;
+        let listens = |address: &SocketAddr| std::net::TcpStream::connect(address).is_ok();
+        cluster.wait_until(START_LIMIT, "the relays", |cluster| {
+            cluster.layout.relays.iter().all(listens)
+        })?;
         Ok(cluster)
     }
 
-    fn start_relays(&mut self, spec: &Spec) -> Result<()> {
+    fn prepare_relays(&mut self, spec: &Spec) -> Result<()> {
         let credentials = spec.folder.join("relay-credentials");
         if !spec.relay_cores.is_empty() && !credentials.exists() {
             let mut command = Command::new(&spec.hearth);
@@ -165,14 +181,11 @@ impl Cluster {
                     .arg("--upstream-ca")
                     .arg(spec.folder.join(layout::CERTIFICATE));
             }
-            relay.start()?;
+            self.relay_injectors.push(Injector::new(None, no_wire()));
             self.relays.push(relay);
             upstreams.rotate_left(1);
         }
-        let listens = |address: &SocketAddr| std::net::TcpStream::connect(address).is_ok();
-        self.wait_until(START_LIMIT, "the relays", |cluster| {
-            cluster.layout.relays.iter().all(listens)
-        })
+        Ok(())
     }
 
     /// Waits until every node that no fault keeps away is ready.
@@ -236,64 +249,10 @@ impl Cluster {
 
     /// Where a group lives, once a reachable node knows of a reachable leader.
     pub fn placement(&self, group: GroupId) -> Result<Placement> {
-        let deadline = Instant::now() + LEADER_LIMIT;
-        let reachable = |number: usize| {
-            self.nodes
-                .get(number.wrapping_sub(1))
-                .is_some_and(Node::is_reachable)
-        };
-        loop {
-            let asked = self.nodes.iter().filter(|node| node.is_reachable());
-            let mut answers =
-                asked.filter_map(|node| admin::placement(node.addresses.admin, group).ok());
-            let found = answers.find(|placement| placement.leader.is_some_and(reachable));
-            if found.is_some() || Instant::now() > deadline {
-                return found.context("the group has no leader");
-            }
-            std::thread::sleep(POLL);
-        }
-    }
-
-    /// Starts a fault on several nodes, given by their places, at one moment: none can make up
-    /// for another in between.
-    pub fn inject(
-        &mut self,
-        places: &[usize],
-        kind: FaultKind,
-        sync_delay: Duration,
-    ) -> Result<()> {
-        places
-            .iter()
-            .try_for_each(|&place| self.nodes[place].ensure_open_to(kind))?;
-        if matches!(kind, FaultKind::Kill | FaultKind::Power | FaultKind::Wipe) {
-            // A frozen node never sees its disk or its peers fail.
-            places
-                .iter()
-                .try_for_each(|&place| self.nodes[place].process.signal(Signal::STOP))?;
-        }
-        places
-            .iter()
-            .try_for_each(|&place| self.nodes[place].inject(kind, sync_delay))
-    }
-
-    /// Describes each process that has ended without being told to, or badly, since the last call.
-    pub fn deaths(&mut self) -> Vec<String> {
-        let nodes = self
-            .nodes
-            .iter_mut()
-            .map(|node| (node.is_meant_to_be_down(), &mut node.process));
-        let relays = self.relays.iter_mut().map(|relay| (false, relay));
-        let death = |(told, process): (bool, &mut Process)| {
-            let status = process
-                .ended()
-                .filter(|status| !(told && status.success()))?;
-            Some(format!(
-                "{} ended by itself ({status}):\n{}",
-                process.name,
-                process.last_words()
-            ))
-        };
-        nodes.chain(relays).filter_map(death).collect()
+        let is_reachable = |node: usize| self.nodes[node].is_reachable();
+        admin::find_leader(self.nodes.len(), is_reachable, |node| {
+            admin::placement(self.nodes[node].addresses.admin, group)
+        })
     }
 
     /// Stops the nodes gracefully, so that the cluster can be started again.
@@ -302,10 +261,14 @@ impl Cluster {
             .iter_mut()
             .try_for_each(|node| node.process.signal(Signal::TERM))?;
         for node in &mut self.nodes {
-            node.process.wait(node::STOP_LIMIT);
+            node.process.wait(injector::STOP_LIMIT);
         }
         Ok(())
     }
+}
+
+fn no_wire() -> Result<wire::Wire> {
+    Err(anyhow!("the cluster's network was not prepared for it"))
 }
 
 /// The space that the files under `path` take. Files that vanish meanwhile count as nothing.

@@ -160,6 +160,13 @@ impl Process {
         self.child.as_ref().map(Child::id)
     }
 
+    /// How many files and sockets it has open.
+    pub(crate) fn open_files(&self) -> Result<usize> {
+        let count = |pid| fs::read_dir(format!("/proc/{pid}/fd")).map(Iterator::count);
+        let count = self.pid().map_or(Ok(0), count);
+        count.with_context(|| format!("cannot count the sockets of {}", self.name))
+    }
+
     /// CPU time over all lives, and the highest peak of memory in any.
     pub fn usage(&mut self) -> Usage {
         if let Some(usage) = self.child.as_ref().and_then(|child| Usage::of(child.id())) {

@@ -2,26 +2,11 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
-
-use super::process::run_to_end;
-
-/// Compiles the library into `folder`.
-pub(super) fn build_library(folder: &Path) -> Result<PathBuf> {
-    let (source, library) = (folder.join("slow_sync.c"), folder.join("slow_sync.so"));
-    fs::write(&source, include_str!("slow_sync.c"))?;
-    run_to_end(
-        Command::new("cc")
-            .args(["-O2", "-shared", "-fPIC", "-o"])
-            .arg(&library)
-            .arg(source),
-    )?;
-    Ok(library)
-}
 
 /// Sets the delay of one node's syncs.
 pub(super) struct SyncDial(File);

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use hearth_core::GroupId;
 
+use super::stage::Stage;
 use crate::check::Outage;
 use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER};
-use crate::cluster::Cluster;
 use crate::report::{Injected, Report};
-use crate::workload::{Fault, Part, Who, Workload};
+use crate::workload::{Fault, FaultKind, Part, Who, Workload};
 
 /// A signal or a cut takes hold within this time, after which the checker may rely on it.
 const TAKING_HOLD: Micros = 50 * MILLISECOND;
@@ -25,6 +25,8 @@ pub(super) struct Faults {
     faults: Vec<Planned>,
     /// When groups had no majority. An outage that goes on ends `NEVER`.
     pub(super) outages: Vec<Outage>,
+    /// When a `throttle` was in force.
+    pub(super) throttles: Vec<(Micros, Micros)>,
     /// A fault's place in the report, and how long after its end one of its nodes was ready.
     recoveries: Vec<(usize, Arc<OnceLock<Duration>>)>,
 }
@@ -32,7 +34,7 @@ pub(super) struct Faults {
 struct Planned {
     fault: Fault,
     group: GroupId,
-    /// The nodes that were struck, from 0, and its place in the report.
+    /// The places that were struck, and its place in the report.
     struck: Option<(Vec<usize>, usize)>,
 }
 
@@ -72,21 +74,43 @@ impl Faults {
             steps,
             faults: workload.fault.iter().map(plan).collect(),
             outages: Vec::new(),
+            throttles: Vec::new(),
             recoveries: Vec::new(),
         }
     }
 
     /// Takes the steps that are due, and returns when the next one is.
-    pub(super) fn advance(&mut self, cluster: &mut Cluster, report: &mut Report) -> Micros {
+    pub(super) fn advance(&mut self, cluster: &mut dyn Stage, report: &mut Report) -> Micros {
         while let Some((_, undo, place)) = self.steps.pop_if(|(at, ..)| *at <= self.clock.now()) {
             self.step(cluster, report, undo, place);
         }
         self.note_outage(cluster);
-        self.steps.last().map_or(NEVER, |&(at, ..)| at)
+        let next = self.steps.last().map_or(NEVER, |&(at, ..)| at);
+        match cluster.pace() {
+            Ok(Some(wait)) => next.min(self.clock.now() + wait.as_micros() as Micros),
+            Ok(None) => next,
+            Err(error) => {
+                report
+                    .incomplete
+                    .add(format!("a fault was not kept up: {error:#}"));
+                next
+            }
+        }
+    }
+
+    /// The spans in which a body may be unavailable, in order and from time 0.
+    pub(super) fn excuses(&self) -> Vec<(Micros, Micros)> {
+        let outages = self.outages.iter().map(|it| (it.from_us, it.to_us));
+        let spans = outages.chain(self.throttles.iter().copied());
+        let mut spans: Vec<_> = spans
+            .map(|(from, to)| (from - self.zero, to - self.zero))
+            .collect();
+        spans.sort_unstable();
+        spans
     }
 
     /// Undoes what is still in force when the run is over, so that the logs can be read.
-    pub(super) fn finish(&mut self, cluster: &mut Cluster, report: &mut Report) {
+    pub(super) fn finish(&mut self, cluster: &mut dyn Stage, report: &mut Report) {
         while let Some((_, undo, place)) = self.steps.pop() {
             match undo {
                 true => self.step(cluster, report, undo, place),
@@ -106,7 +130,7 @@ impl Faults {
         }
     }
 
-    fn step(&mut self, cluster: &mut Cluster, report: &mut Report, undo: bool, place: usize) {
+    fn step(&mut self, cluster: &mut dyn Stage, report: &mut Report, undo: bool, place: usize) {
         let Fault { kind, at_s, .. } = self.faults[place].fault;
         if !undo {
             if let Err(error) = self.inject(cluster, report, place) {
@@ -114,25 +138,30 @@ impl Faults {
                     "a fault was not injected: the {kind} at {at_s} s: {error:#}"
                 ));
             }
-        } else if let Some((nodes, row)) = self.faults[place].struck.take() {
+        } else if let Some((places, row)) = self.faults[place].struck.take() {
             let now = self.clock.now();
             self.outages
                 .iter_mut()
                 .for_each(|outage| outage.to_us = outage.to_us.min(now));
+            if kind == FaultKind::Throttle {
+                let began = self.zero + clock::seconds(report.faults[row].at_s);
+                self.throttles.push((began, now));
+            }
             report.faults[row].until_s = (now - self.zero) as f64 / 1e6;
-            let failures = nodes.into_iter().filter_map(|node| {
-                let (node, began) = (&mut cluster.nodes[node], Instant::now());
-                let undone = node.undo(kind);
-                self.recoveries.push((row, node.time_to_ready(began)));
-                undone.err()
-            });
+            let began = Instant::now();
+            let failures = cluster
+                .end(&places, place, &self.faults[place].fault)
+                .into_iter();
+            let nodes = places.into_iter().filter(|&it| it < cluster.nodes());
+            self.recoveries
+                .extend(nodes.map(|node| (row, cluster.time_to_ready(node, began))));
             report
                 .violations
                 .extend(failures.map(|error| format!("a fault did not end cleanly: {error:#}")));
         }
     }
 
-    fn inject(&mut self, cluster: &mut Cluster, report: &mut Report, place: usize) -> Result<()> {
+    fn inject(&mut self, cluster: &mut dyn Stage, report: &mut Report, place: usize) -> Result<()> {
         let Planned {
             fault,
             group,
@@ -140,14 +169,16 @@ impl Faults {
         } = &mut self.faults[place];
         let chosen = choose(cluster, fault.who, *group)?;
         let at_s = (self.clock.now() - self.zero) as f64 / 1e6;
-        cluster.inject(
-            &chosen,
-            fault.kind,
-            Duration::from_secs_f64(fault.ms.unwrap_or(0.0) / 1000.0),
-        )?;
+        cluster.begin(&chosen, place, fault)?;
+        let (nodes, relays): (Vec<_>, Vec<_>) =
+            chosen.iter().partition(|&&it| it < cluster.nodes());
         report.faults.push(Injected {
             kind: fault.kind,
-            nodes: chosen.iter().map(|node| node + 1).collect(),
+            nodes: nodes.into_iter().map(|node: usize| node + 1).collect(),
+            relays: relays
+                .into_iter()
+                .map(|it| it - cluster.nodes() + 1)
+                .collect(),
             at_s,
             until_s: at_s,
             ready_after_s: None,
@@ -157,15 +188,13 @@ impl Faults {
     }
 
     /// Finds the outages that are certain: of every group, or of one whose majority was struck.
-    fn note_outage(&mut self, cluster: &Cluster) {
+    fn note_outage(&mut self, cluster: &dyn Stage) {
         // A lone replica is its own majority, even when it is isolated.
         if self.majority == 1 {
             return;
         }
-        let is_out = |node: &usize| cluster.nodes[*node].is_out();
-        let standing = (0..cluster.nodes.len())
-            .filter(|node| !is_out(node))
-            .count();
+        let is_out = |node: &usize| cluster.is_out(*node);
+        let standing = (0..cluster.nodes()).filter(|node| !is_out(node)).count();
         let has_no_majority = |planned: &&Planned| {
             let struck = planned.struck.as_ref();
             planned.fault.who == Who::Part(Part::Majority)
@@ -192,12 +221,16 @@ impl Faults {
     }
 }
 
-/// The nodes that `who` names now, from 0.
-fn choose(cluster: &Cluster, who: Who, group: GroupId) -> Result<Vec<usize>> {
+/// The places that `who` names now.
+fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId) -> Result<Vec<usize>> {
     let part = match who {
         Who::Number(number) => return Ok(vec![number as usize - 1]),
-        Who::Part(Part::All) => return Ok((0..cluster.nodes.len()).collect()),
-        Who::Part(Part::Relay) => anyhow::bail!("faults of a relay are not built"),
+        Who::Part(Part::All) => return Ok((0..cluster.nodes()).collect()),
+        Who::Part(Part::Relay) => {
+            let relays = (cluster.nodes()..).zip(cluster.relay_sockets()?);
+            let busiest = relays.max_by_key(|&(_, sockets)| sockets);
+            return Ok(vec![busiest.context("there is no relay")?.0]);
+        }
         Who::Part(part) => part,
     };
     let placement = cluster.placement(group)?;
@@ -209,7 +242,7 @@ fn choose(cluster: &Cluster, who: Who, group: GroupId) -> Result<Vec<usize>> {
         .filter(|&node| node != leader)
         .collect();
     // Striking a node that is down already would be no new fault.
-    followers.sort_by_key(|&node| (!cluster.nodes[node].is_reachable(), node));
+    followers.sort_by_key(|&node| (!cluster.is_reachable(node), node));
     Ok(match part {
         Part::Follower => vec![*followers.first().context("the group has no follower")?],
         Part::Majority => [leader]

@@ -101,12 +101,7 @@ impl Run<'_> {
 
     fn measure(&mut self, copies: &[Copy], played: &Played) {
         let mut board = Scoreboard::new(&self.workload);
-        let outages: Vec<_> = played
-            .faults
-            .outages
-            .iter()
-            .map(|outage| (outage.from_us - played.zero, outage.to_us - played.zero))
-            .collect();
+        let outages = played.faults.excuses();
         for copy in copies {
             let outcome = Outcome::new(
                 copy.workload.seed,

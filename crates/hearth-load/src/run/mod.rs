@@ -12,6 +12,7 @@ mod meeting;
 mod options;
 mod outside;
 mod site;
+pub(crate) mod stage;
 mod unbuilt;
 
 use std::ops::Range;
@@ -50,12 +51,14 @@ const NOTICE: Micros = 200 * MILLISECOND;
 /// The planner's state, in a kept folder.
 const WORLD_FILE: &str = "world";
 
-/// Runs a workload. Setting `abandoned` ends it early, with an error.
+/// Runs a workload. Setting `abandoned` ends it early, with an error. Faults of the network start
+/// the whole program afresh, in a network namespace.
 pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let mut workload = Workload::read(&options.file)?;
     workload.seed = options.seed.unwrap_or(workload.seed);
     workload.population.tls |= options.tls;
     workload.population.private |= options.private;
+    site::enter_sandbox(&workload, options);
     let copies = if options.outside.scale {
         workload.scale.copies as usize
     } else {

@@ -13,10 +13,10 @@ use super::Options;
 use super::crew::Recruit;
 use crate::clock::Clock;
 use crate::cluster::cores::Cores;
-use crate::cluster::{Process, Spec};
+use crate::cluster::{Process, Spec, sandbox};
 use crate::control::{TOKEN_VARIABLE, socket};
 use crate::worker::Servers;
-use crate::workload::{FaultKind, Workload};
+use crate::workload::{Fault, FaultKind, Part, Who, Workload};
 
 /// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
 const CLIENTS_PER_WORKER: usize = 16_000;
@@ -64,6 +64,26 @@ pub(super) fn spec(workload: &Workload, programs: &Programs, cores: &Cores) -> S
         proxies: (needs(FaultKind::Isolate) || !round_trip.is_zero()).then_some(round_trip),
         volumes: needs(FaultKind::Power),
         sync_dials: needs(FaultKind::SlowDisk),
+        wires: workload.fault.iter().any(needs_wire),
+        queues: needs(FaultKind::Throttle),
+    }
+}
+
+fn needs_wire(fault: &Fault) -> bool {
+    match fault.kind {
+        FaultKind::Isolate => fault.who == Who::Part(Part::Relay),
+        kind => matches!(kind, FaultKind::Vanish | FaultKind::Throttle),
+    }
+}
+
+/// Gives the run a network of its own, if its faults need one. Without it they are not injected.
+pub(super) fn enter_sandbox(workload: &Workload, options: &Options) {
+    let is_all_here = options.outside.nodes.is_empty() && options.outside.listen.is_none();
+    if is_all_here
+        && workload.fault.iter().any(needs_wire)
+        && let Err(error) = sandbox::enter()
+    {
+        eprintln!("cannot make a network namespace: {error:#}");
     }
 }
 
