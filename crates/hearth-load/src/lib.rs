@@ -25,4 +25,4 @@ pub use measure::{CheckResult, Coverage, Figure, MetricResult, Summary};
 pub use plan::Sent;
 pub use report::{Complaints, Injected, Outcome, ProcessReport, Report};
 pub use run::{Options, run};
-pub use worker::work;
+pub use worker::{Specimen, work};

@@ -27,6 +27,18 @@ struct Saved {
 }
 
 impl View {
+    /// A copy with no page but the core, and no bodies.
+    pub fn outline(&self) -> Self {
+        let mut outline = Self::new(self.group);
+        (outline.host, outline.epoch, outline.seq) = (self.host, self.epoch, self.seq);
+        outline.clear();
+        outline.began = self.began;
+        if let Some(core) = self.page(PageKey::Core) {
+            outline.pages.install(PageKey::Core, core.clone(), self.seq);
+        }
+        outline
+    }
+
     /// Everything that the view holds. That includes bodies, so a saved view must be replaced after
     /// [`Erase`](crate::Event::Erase) and [`Reset`](crate::Event::Reset).
     pub fn save(&self) -> Vec<u8> {

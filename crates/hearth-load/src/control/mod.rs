@@ -3,6 +3,7 @@
 //! The coordinator sends [`Command`]s and the workers send [`Notice`]s. Times are on the run's
 //! clock, except in a [`ReaderPlan`], whose times count from time 0.
 
+mod homes;
 pub(crate) mod socket;
 
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use hearth_core::wire::call::BodyRef;
 use hearth_core::{ChannelNo, Did, EditId, GroupId, PublicKey, Reason, Seq};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::homes::{HomeRecords, HomeTrace, Residence, Watch};
 use crate::check::Record;
 use crate::clock::Micros;
 use crate::cluster::Usage;
@@ -81,6 +83,8 @@ pub(crate) enum Order {
     Load(Op),
     /// Submits a live operation.
     Submit(Op),
+    /// Stays connected while online from now on, and keeps up with its groups.
+    Reside(Residence),
     /// Comes or goes.
     Presence(Presence),
     /// Writes operations while away.
@@ -250,6 +254,10 @@ pub(crate) enum Notice {
     Lag(Micros),
     /// A worker of readers was this late for a timer.
     ReaderLag(Micros),
+    /// A personal server has got a connection that was greeted, or has none any more.
+    Link { home: Home, at: Micros, up: bool },
+    /// A connected personal server has finished.
+    HomeTrace(Box<HomeTrace>),
     /// A storm server that was cut off is connecting again.
     Back { home: Home, at: Micros },
     /// A storm server has a current view of each of its groups.

@@ -4,6 +4,7 @@
 //! `docs/load-testing.md`.
 
 mod coverage;
+mod homes;
 mod scoreboard;
 mod tally;
 #[cfg(test)]
@@ -20,7 +21,7 @@ pub use self::scoreboard::{CheckResult, MetricResult};
 pub(crate) use self::tally::Tally;
 pub use self::tally::{Figure, Summary};
 use crate::clock::{Micros, NEVER, SECOND};
-use crate::control::{BodyWait, Ending, Presence, ReaderPlan, ShownIn, Trace};
+use crate::control::{BodyWait, Ending, ReaderPlan, ShownIn, Trace};
 use crate::keys;
 use crate::plan::{Schedule, World};
 use crate::population::{Group, Home};
@@ -130,6 +131,7 @@ impl<'a> Outcome<'a> {
             });
         }
         visible::score(self, board);
+        self.schedule.homes.score(self.world, board);
     }
 
     /// Until when a missing body counts against a sample that began at `start`: until it came, or
@@ -154,6 +156,7 @@ impl<'a> Outcome<'a> {
     /// What readers saw that breaks a requirement of every run. In `outages` nothing is reachable.
     pub(crate) fn violations(&self, outages: &[(Micros, Micros)]) -> Vec<String> {
         let (mut found, heads) = (Vec::new(), self.world.heads());
+        found.extend(self.schedule.homes.violations(self.world, self.is_stopped));
         let outdatings = self.outdatings();
         for (_, absentee) in self.schedule.absentees() {
             if absentee.caught_up == Some(NEVER) && !self.is_stopped {
@@ -218,7 +221,7 @@ impl<'a> Outcome<'a> {
         for (plan, trace) in self.judged_readers() {
             let asking = trace.ended - BODY_LIMIT;
             let came_back = |home: &Home| {
-                let mut spans = self.world.attendance.spans(*home, Presence::Connected);
+                let mut spans = self.world.attendance.connected(*home);
                 spans.any(|(connected, _)| connected > asking)
             };
             if !plan.has_plain_link()
@@ -262,7 +265,7 @@ impl<'a> Outcome<'a> {
         };
         self.world
             .attendance
-            .spans(home, Presence::Connected)
+            .connected(home)
             .any(|(connected, left)| {
                 let (mut from, to) = (
                     wait.since.max(connected),

@@ -16,6 +16,7 @@ mod props;
 mod readers;
 #[cfg(test)]
 pub(crate) mod rehearsal;
+mod residences;
 mod storm;
 mod traffic;
 mod world;
@@ -30,7 +31,7 @@ use self::storm::Outage;
 use self::traffic::{LEAD, Phase};
 pub(crate) use self::world::World;
 use crate::clock::{self, Micros, NEVER, SECOND};
-use crate::control::{Op, Order};
+use crate::control::{HomeRecords, Op, Order};
 use crate::population::Home;
 use crate::workload::{BlockId, Workload};
 
@@ -40,6 +41,7 @@ const BUSY_GAP_S: f64 = 30.0;
 /// The timed part of a run. Times count from time 0.
 #[derive(Default)]
 pub(crate) struct Schedule {
+    pub(crate) homes: HomeRecords,
     phases: Vec<Phase>,
     outages: Vec<Outage>,
     /// When spells stop changing.
@@ -68,6 +70,7 @@ impl Schedule {
         let end = clock::seconds(workload.duration_s);
         (
             Self {
+                homes: HomeRecords::default(),
                 phases,
                 outages,
                 end,

@@ -12,13 +12,15 @@ use crate::clock::{self, Micros, NEVER};
 use crate::control::Presence;
 use crate::draw::{self, Stream};
 use crate::population::Home;
-use crate::workload::Population;
+use crate::workload::{Homes, Population};
 
 /// Every personal server's comings and goings. Times count from time 0.
 pub(crate) struct Attendance {
     rng: Stream,
     /// The mean online and offline spells, if servers leave at all.
     spells_s: Option<(f64, f64)>,
+    /// Whether every server stays connected while it is online.
+    all_stay: bool,
     homes: Vec<State>,
     turns: BinaryHeap<Reverse<(Micros, Home)>>,
     /// Changes that the workers have not been told yet.
@@ -38,6 +40,8 @@ struct State {
     expects_edits: bool,
     /// What the worker was told, and when.
     told: Vec<(Micros, Presence)>,
+    /// When it really had a connection.
+    links: Vec<(Micros, Micros)>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -52,10 +56,16 @@ impl Attendance {
     /// All servers are online until [`Self::begin`].
     pub(super) fn new(seed: u64, population: &Population) -> Self {
         let (share, offline_s) = (population.offline_share, population.offline_mean_s);
+        let all_stay = population.homes == Homes::Connected;
+        let state = State {
+            told: Vec::from_iter(all_stay.then_some((Micros::MIN, Presence::Connected))),
+            ..State::default()
+        };
         Self {
+            all_stay,
             rng: draw::stream(seed, "spells", 0),
             spells_s: (share > 0.0).then(|| (offline_s * (1.0 - share) / share, offline_s)),
-            homes: vec![State::default(); population.personal_servers as usize],
+            homes: vec![state; population.personal_servers as usize],
             turns: BinaryHeap::new(),
             changes: Vec::new(),
         }
@@ -176,7 +186,9 @@ impl Attendance {
         let state = &mut self.homes[home as usize];
         let presence = match state.phase {
             Phase::Offline => Presence::Offline,
-            _ if state.holds_uncached || state.expects_edits => Presence::Connected,
+            _ if self.all_stay || state.holds_uncached || state.expects_edits => {
+                Presence::Connected
+            }
             _ => Presence::OnDemand,
         };
         let (since, before) = state
@@ -196,6 +208,32 @@ impl Attendance {
             .spans(home, Presence::Offline)
             .find(|&(_, end)| end > from);
         offline.map_or(NEVER, |(start, _)| start.max(from))
+    }
+
+    /// The server has got a connection, or has lost it.
+    pub(crate) fn note_link(&mut self, home: Home, at: Micros, up: bool) {
+        let links = &mut self.homes[home as usize].links;
+        match links.last_mut().filter(|(_, ended)| *ended == NEVER) {
+            Some((_, ended)) if !up => *ended = at,
+            None if up => links.push((at, NEVER)),
+            _ => {}
+        }
+    }
+
+    /// When the host could have had the server's bodies, in order: while it had a connection, and
+    /// while it was to keep one open, since only the host can have kept it from that.
+    pub(crate) fn connected(&self, home: Home) -> impl Iterator<Item = (Micros, Micros)> {
+        let mut spans = self.homes[home as usize].links.clone();
+        spans.extend(self.spans(home, Presence::Connected));
+        spans.sort_unstable();
+        spans.dedup_by(|later, earlier| {
+            let overlaps = later.0 <= earlier.1;
+            if overlaps {
+                earlier.1 = earlier.1.max(later.1);
+            }
+            overlaps
+        });
+        spans.into_iter()
     }
 
     /// When the server had the given presence, after its first change.
@@ -239,6 +277,18 @@ mod tests {
                 "{offline} at {second} s"
             );
         }
+    }
+
+    #[test]
+    fn a_server_counts_as_connected_while_it_is_or_is_to_be() {
+        let mut attendance = attendance();
+        for (second, up) in [(1, true), (3, false), (10, true), (12, true), (20, false)] {
+            attendance.note_link(7, second * SECOND, up);
+        }
+        attendance.expect_edits(7, true, 18 * SECOND);
+        attendance.expect_edits(7, false, 25 * SECOND);
+        let seconds = |(from, to)| (from / SECOND, to / SECOND);
+        assert!(attendance.connected(7).map(seconds).eq([(1, 3), (10, 25)]));
     }
 
     #[test]

@@ -103,7 +103,7 @@ impl Rehearsal {
                     self.obey(at, home, Order::Submit(op));
                 }
             }
-            Order::Presence(_) => {}
+            Order::Presence(_) | Order::Reside(_) => {}
         }
     }
 

@@ -11,13 +11,16 @@ use crate::cluster::Usage;
 use crate::control::{Command, Notice, Op, Order, ReaderPlan, Trace};
 use crate::measure::Tally;
 use crate::plan::{Chronicler, Schedule, Sent, World, draw_readers};
-use crate::workload::Workload;
+use crate::workload::{Homes, Workload};
 
 /// The planner looks at its schedule this often, well within the time by which it runs ahead.
 const TICK: Micros = 3 * MILLISECOND;
 
 /// Untimed work fails after this long with no progress.
 const STALL_LIMIT: Micros = 120 * SECOND;
+
+/// How long all connected personal servers may take to get their first views.
+const MOVING_IN_LIMIT: Micros = 600 * SECOND;
 
 /// The most untimed operations that may be unanswered at once.
 const LOADING_WINDOW: usize = 100_000;
@@ -183,6 +186,12 @@ impl<'a> Copy<'a> {
     }
 
     fn get_ready(&mut self) -> Result<()> {
+        if self.workload.population.homes == Homes::Connected {
+            // Those that are offline at time 0 need views too, to resume from.
+            self.schedule.homes.timed = self.world.move_in(&self.workload);
+            self.send_orders();
+            self.await_ready(MOVING_IN_LIMIT)?;
+        }
         self.schedule.prepare(&mut self.world);
         self.send_orders();
         self.plans = draw_readers(&self.workload, &self.world);
@@ -204,12 +213,18 @@ impl<'a> Copy<'a> {
                 },
             );
         }
+        self.await_ready(STALL_LIMIT)
+    }
+
+    fn await_ready(&mut self, limit: Micros) -> Result<()> {
+        self.ready_workers = 0;
         self.crew.send_all(|| Command::GetReady);
-        let deadline = self.clock.now() + STALL_LIMIT;
+        let deadline = self.clock.now() + limit;
         while self.ready_workers < self.crew.len() {
             ensure!(
                 self.clock.now() < deadline,
-                "not all clients were connected and current within two minutes"
+                "not all clients were connected and current within {} s",
+                limit / SECOND
             );
             self.listen()?;
         }
@@ -308,6 +323,12 @@ impl<'a> Copy<'a> {
             Notice::Spent { .. } => {}
             Notice::Lag(lag) => self.lag.add(lag),
             Notice::ReaderLag(lag) => self.reader_lag.add(lag),
+            Notice::Link { home, at, up } => {
+                // What happened before the timed part counts as of its start.
+                let at = if self.zero == 0 { 0 } else { at - self.zero };
+                self.world.attendance.note_link(home, at.max(0), up);
+            }
+            Notice::HomeTrace(trace) => self.schedule.homes.traces.push(*trace),
             Notice::Back { home, at } => self
                 .world
                 .attendance

@@ -1,15 +1,11 @@
 //! The keys that are parsed and that no run honours yet.
 
-use crate::workload::{Homes, Metric, Workload};
+use crate::workload::{Metric, Workload};
 
 /// Why a run of this workload is incomplete.
 pub(super) fn keys(workload: &Workload) -> Vec<String> {
     let checks = |metric| workload.check.iter().any(|check| check.metric == metric);
     let keys = [
-        ("homes", workload.population.homes == Homes::Connected),
-        ("idle_bytes_per_s", checks(Metric::IdleBytesPerS)),
-        ("notice_ms", checks(Metric::NoticeMs)),
-        ("erase_ms", checks(Metric::EraseMs)),
         (
             "channels",
             workload

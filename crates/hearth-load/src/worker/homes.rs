@@ -5,15 +5,20 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use foldhash::HashMap;
+use hearth_core::Seq;
 
-use super::home::{PersonalServer, SealedCopy};
+use super::POLL;
+use super::home::{Heads, PersonalServer, SealedCopy};
 use super::shared::{Caller, Shared};
 use crate::clock::Micros;
-use crate::control::{Notice, Order};
+use crate::control::{Notice, Order, Residence};
 use crate::population::{Home, People};
 
 /// Connections that the tool itself keeps, for untimed operations.
 const PORTERS: u32 = 4;
+
+/// How many connected servers get their first views at once, before time 0.
+const MOVING_IN: usize = 256;
 
 type Handle = Rc<RefCell<PersonalServer>>;
 
@@ -22,6 +27,10 @@ pub(super) struct Homes {
     people: Rc<People>,
     homes: HashMap<Home, Handle>,
     porters: Vec<Handle>,
+    /// The connected servers that wait to get their first views, and those that are getting them.
+    newcomers: Vec<(Home, Residence)>,
+    moving_in: Vec<Handle>,
+    zero: Micros,
 }
 
 impl Homes {
@@ -37,12 +46,66 @@ impl Homes {
             people,
             homes: HashMap::default(),
             porters,
+            newcomers: Vec::new(),
+            moving_in: Vec::new(),
+            zero: 0,
         }
     }
 
-    /// Whether every server that should be connected is.
-    pub(super) fn are_ready(&self) -> bool {
-        self.homes.values().all(|home| home.borrow().is_ready())
+    /// Whether every server that should be connected is. Asking lets more of them move in.
+    pub(super) fn are_ready(&mut self) -> bool {
+        self.moving_in
+            .retain(|home| !home.borrow_mut().has_moved_in());
+        while self.moving_in.len() < MOVING_IN
+            && let Some((home, residence)) = self.newcomers.pop()
+        {
+            let home = Rc::clone(self.home(home));
+            home.borrow_mut().move_in(&residence);
+            self.moving_in.push(home);
+        }
+        self.moving_in.is_empty() && self.homes.values().all(|home| home.borrow().is_ready())
+    }
+
+    /// Meters what the servers receive from `zero` to `end`.
+    pub(super) fn start(&mut self, zero: Micros, end: Micros) {
+        self.zero = zero;
+        let (clock, homes) = (
+            self.shared.clock,
+            Vec::from_iter(self.homes.values().cloned()),
+        );
+        tokio::task::spawn_local(async move {
+            clock.sleep_until(zero).await;
+            homes.iter().for_each(|it| it.borrow_mut().start_meter());
+            clock.sleep_until(end).await;
+            homes.iter().for_each(|it| it.borrow_mut().stop_meter());
+        });
+    }
+
+    fn by_id(&self, heads: &[Seq]) -> Heads {
+        let head = |(group, &head)| (self.shared.group_id(group), (group, head));
+        (0..).zip(heads).map(head).collect()
+    }
+
+    /// Lets the connected servers reach these heads.
+    pub(super) async fn settle(&self, heads: &[Seq], deadline: Micros) {
+        let heads = self.by_id(heads);
+        let mut short: Vec<_> = self.homes.values().collect();
+        loop {
+            short.retain(|home| home.borrow().short_of(&heads).is_some());
+            if short.is_empty() || self.shared.clock.now() >= deadline {
+                break;
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    pub(super) fn send_traces(&self, heads: &[Seq]) {
+        let heads = self.by_id(heads);
+        for home in self.homes.values() {
+            if let Some(trace) = home.borrow_mut().take_trace(self.zero, &heads) {
+                self.shared.tell(&Notice::HomeTrace(Box::new(trace)));
+            }
+        }
     }
 
     /// Carries out an order that was due at `at`.
@@ -60,6 +123,7 @@ impl Homes {
                 let copy = self.home(home).borrow_mut().submit(&op)?;
                 copy.into_iter().for_each(|copy| self.hand_on(copy));
             }
+            Order::Reside(residence) => self.newcomers.push((home, residence)),
             Order::Presence(presence) => self.home(home).borrow_mut().set_presence(presence),
             Order::Queue(queue) => self.home(home).borrow_mut().fill_queue(queue)?,
             Order::Return(order) => self.home(home).borrow_mut().come_back(order)?,

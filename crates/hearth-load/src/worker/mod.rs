@@ -13,7 +13,7 @@ mod reader;
 mod records;
 mod shape;
 mod shared;
-mod slow_lane;
+mod specimen;
 
 use std::io::{BufReader, Write};
 use std::net::TcpStream;
@@ -33,6 +33,7 @@ use self::home::SealedCopy;
 use self::homes::Homes;
 use self::reader::{Reader, Stage};
 use self::shared::Shared;
+pub use self::specimen::Specimen;
 use crate::clock::{Clock, MILLISECOND, Micros};
 use crate::cluster::Usage;
 use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, socket};
@@ -136,7 +137,7 @@ async fn serve(
             }
             Command::Readers { plans, heads } => readers.add(&shared, plans, &heads),
             Command::GetReady => {
-                while !readers.are_ready() || homes.as_ref().is_some_and(|homes| !homes.are_ready())
+                while !readers.are_ready() || homes.as_mut().is_some_and(|homes| !homes.are_ready())
                 {
                     anyhow::ensure!(!commands.is_closed(), "the coordinator has gone");
                     tokio::time::sleep(POLL).await;
@@ -145,9 +146,21 @@ async fn serve(
             }
             Command::Start { zero, end } => {
                 gauge = Some(shared.start_gauge(zero));
+                homes.iter_mut().for_each(|homes| homes.start(zero, end));
                 readers.start(&shared, zero, end);
             }
-            Command::Finish { heads, deadline } => {
+            Command::Finish {
+                heads,
+                mut deadline,
+            } => {
+                if let Some(homes) = &homes {
+                    tokio::select! {
+                        () = homes.settle(&heads, deadline) => {}
+                        // The run has been stopped.
+                        _ = commands.recv() => deadline = shared.clock.now(),
+                    }
+                    homes.send_traces(&heads);
+                }
                 readers.finish(heads, deadline, &mut commands).await?;
                 drop(gauge.take());
                 if let Some(path) = shared.briefing.records.as_ref().filter(|_| homes.is_some()) {

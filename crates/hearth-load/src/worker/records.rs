@@ -9,7 +9,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use hearth_core::{
-    Action, Blob, Cid, Content, Device, EditId, Permission, Profile, PublicKey, RoleSpec,
+    Action, Blob, Cid, Content, Device, Did, EditId, GroupId, Permission, Profile, PublicKey,
+    RoleSpec, Seq,
 };
 use rand::RngCore;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ struct Kept {
     bodies: HashMap<u64, (OpId, u32)>,
     /// The latest revision of each revised post.
     versions: HashMap<EditId, EditId>,
+    /// The number of each member's first post in each group.
+    oldest_posts: HashMap<(GroupId, Did), Seq>,
 }
 
 impl Records {
@@ -95,6 +98,15 @@ impl Records {
 
     pub(super) fn version(&self, post: EditId) -> EditId {
         self.kept.versions.get(&post).copied().unwrap_or(post)
+    }
+
+    pub(super) fn note_post(&mut self, group: GroupId, author: Did, seq: Seq) {
+        let oldest = self.kept.oldest_posts.entry((group, author)).or_insert(seq);
+        *oldest = seq.min(*oldest);
+    }
+
+    pub(super) fn oldest_post(&self, group: GroupId, author: Did) -> Option<Seq> {
+        self.kept.oldest_posts.get(&(group, author)).copied()
     }
 
     /// The action that an operation stands for, and its body. `queued` holds the posts that

@@ -15,13 +15,13 @@ use super::dial::{Meter, Servers};
 use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
-use super::slow_lane::SlowLane;
 use crate::check::Record;
 use crate::clock::{Clock, Micros};
 use crate::control::{Briefing, Notice, socket};
 use crate::draw;
 use crate::gauge::Gauge;
 use crate::population::Group;
+use crate::workload::Homes;
 
 /// Notices wait this long for company. They carry their own times, so no figure depends on it.
 const NOTICE_DELAY: Duration = Duration::from_millis(4);
@@ -31,7 +31,6 @@ pub(super) struct Shared {
     pub(super) clock: Clock,
     pub(super) groups: OnceCell<Vec<GroupId>>,
     pub(super) records: RefCell<Records>,
-    pub(super) slow_lane: SlowLane,
     nodes: Servers,
     relays: Option<Servers>,
     notices: RefCell<Vec<u8>>,
@@ -71,7 +70,6 @@ impl Shared {
             briefing,
             clock,
             groups: OnceCell::new(),
-            slow_lane: SlowLane::default(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
             copies,
@@ -79,12 +77,7 @@ impl Shared {
         })
     }
 
-    /// A client that is not connected yet.
-    pub(super) fn connection(&self, caller: Caller) -> Connection {
-        self.metered_connection(caller, Meter::default())
-    }
-
-    /// The same, with a meter on its sockets.
+    /// A client that is not connected yet, with a meter on its sockets.
     pub(super) fn metered_connection(&self, caller: Caller, meter: Meter) -> Connection {
         let Briefing {
             worker,
@@ -103,7 +96,10 @@ impl Shared {
             ),
             Caller::Home(home) => (
                 draw::stream(seed, "home", home.into()),
-                &self.nodes,
+                match population.homes {
+                    Homes::Connected => self.relays.as_ref().unwrap_or(&self.nodes),
+                    Homes::OnDemand => &self.nodes,
+                },
                 round_trip,
                 None,
             ),

@@ -1,5 +1,7 @@
 //! A personal server with a long history. Each story runs small as a test, and large as a benchmark.
 
+mod simulated;
+
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Instant;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use foldhash::HashMap;
 use hearth_client::{Queued, Writing};
 use hearth_core::wire::{AttachedBody, Problem, Submission};
-use hearth_core::{Action, Answer, Device, Did, EditId, GroupId, Wait};
+use hearth_core::{Action, Answer, Device, Did, EditId, GroupId, Standing, Verdict, Wait};
 
 use super::PersonalServer;
 use crate::check::Record;
@@ -14,6 +14,7 @@ use crate::clock::Micros;
 use crate::control::{Act, Duplicate, Fate, Notice, Op, OpId, Settled};
 use crate::population::Home;
 use crate::worker::shared::created_us;
+use crate::workload::Homes;
 
 /// An edit on its way to the server that submits it a second time.
 pub(in crate::worker) struct SealedCopy {
@@ -37,6 +38,9 @@ pub(super) struct Awaited {
     op: OpId,
     carrier: Option<Home>,
     may_refuse: bool,
+    is_post: bool,
+    /// The standing that it asks for.
+    moves_to: Option<Standing>,
     /// For a revision: its post, and the version to go back to if it is not saved.
     revises: Option<(EditId, EditId)>,
 }
@@ -49,7 +53,6 @@ impl PersonalServer {
             ..Setting::default()
         };
         let (_, copy) = self.write(op, &setting)?;
-        self.entrance.hurry(self.shared.clock.now());
         self.tend_link();
         Ok(copy)
     }
@@ -64,6 +67,8 @@ impl PersonalServer {
                     op,
                     carrier,
                     may_refuse: false,
+                    is_post: false,
+                    moves_to: None,
                     revises: None,
                 },
             );
@@ -125,6 +130,8 @@ impl PersonalServer {
                 op: op.id,
                 carrier: None,
                 may_refuse: op.may_refuse,
+                is_post: matches!(op.act, Act::Post { .. }),
+                moves_to: matches!(op.act, Act::Join).then_some(Standing::Active),
                 revises,
             },
         );
@@ -152,11 +159,30 @@ impl PersonalServer {
             };
             if let Some(verdict) = answer.verdict() {
                 self.shared.record(Record::answered(group, id, verdict, at));
+                self.learn_from(group, *author, id, verdict);
             } else {
                 self.connection.client().cancel(group, author, id);
                 self.shared.record(Record::dropped(group, id));
             }
             self.settle(id, fate, at);
+        }
+    }
+
+    /// Keeps what a connected server needs to know of a verdict.
+    fn learn_from(&mut self, group: GroupId, author: Did, id: EditId, verdict: Verdict) {
+        let Some(awaited) = self.awaited.get(&id) else {
+            return;
+        };
+        let is_needed = self.shared.briefing.population.homes == Homes::Connected;
+        if let (Verdict::Saved(seq), true) = (verdict, awaited.is_post && is_needed) {
+            self.shared
+                .records
+                .borrow_mut()
+                .note_post(group, author, seq);
+        }
+        if let Some(resident) = &mut self.resident {
+            let client = self.connection.client();
+            resident.on_verdict(client, (group, author), verdict, awaited.moves_to);
         }
     }
 

@@ -1,31 +1,38 @@
 //! One simulated personal server: a real client connection and outbox, with no database behind it.
 //!
 //! This file decides when it is connected. `edits` writes operations and takes their answers, and
-//! `storm` has its absence and return.
+//! `storm` has its absence and return. With `homes = "connected"` it also has a `resident`, which
+//! keeps up with its groups.
 
+mod attendance;
 mod edits;
+mod questions;
+mod resident;
 mod storm;
+mod watcher;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use foldhash::HashMap;
-use hearth_client::{Connection, Event};
+use hearth_client::{Connection, Event, Reload};
 use hearth_core::wire::Want;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Device, Did, EditId};
 use tokio::time::{Instant, Sleep};
 
+pub(super) use self::attendance::Heads;
 use self::edits::Awaited;
 pub(super) use self::edits::SealedCopy;
+use self::resident::Resident;
 use self::storm::Storm;
+use super::dial::Meter;
 use super::shared::{Caller, Shared};
-use super::slow_lane::Entrance;
 use crate::clock::{self, Micros, SECOND};
-use crate::control::{Notice, Presence};
+use crate::control::{HomeTrace, Notice, Presence};
 use crate::population::{Home, Member, People};
 
 /// A server that need not stay connected leaves after this long with nothing to do.
@@ -47,7 +54,11 @@ pub(super) struct PersonalServer {
     held: HashMap<Did, bool>,
     awaited: HashMap<EditId, Awaited>,
     storm: Storm,
-    entrance: Entrance,
+    resident: Option<Box<Resident>>,
+    /// Whether the coordinator was last told that it has a connection.
+    told_up: bool,
+    meter: Meter,
+    trace: HomeTrace,
 }
 
 impl PersonalServer {
@@ -61,11 +72,12 @@ impl PersonalServer {
             Caller::Home(home) => Some(home),
             Caller::Porter(_) | Caller::Reader(..) => None,
         };
+        let meter = Meter::default();
         let mut server = Self {
             shared: Rc::clone(shared),
             people: Rc::clone(people),
             home,
-            connection: shared.connection(caller),
+            connection: shared.metered_connection(caller, meter.clone()),
             presence: Presence::OnDemand,
             linked: false,
             idle: false,
@@ -73,7 +85,10 @@ impl PersonalServer {
             held: HashMap::default(),
             awaited: HashMap::default(),
             storm: Storm::default(),
-            entrance: Entrance::to(&shared.slow_lane),
+            resident: None,
+            told_up: false,
+            meter,
+            trace: HomeTrace::default(),
         };
         for &member in home.map_or(&[][..], |home| people.residents(home)) {
             if let Some(device) = shared.records.borrow().known_device(member) {
@@ -130,7 +145,20 @@ impl PersonalServer {
         match (std::mem::replace(&mut self.linked, linked), linked) {
             (false, true) => self.connection.client().connect(),
             (true, false) => self.connection.client().disconnect(),
-            _ => {}
+            _ => return,
+        }
+        self.note_online();
+        self.tell_link();
+    }
+
+    /// Tells the coordinator if a connection has begun or ended, for the rule on missing bodies.
+    fn tell_link(&mut self) {
+        let up = self.connection.peek().is_connected();
+        if std::mem::replace(&mut self.told_up, up) != up
+            && let Some(home) = self.home
+        {
+            let at = self.shared.clock.now();
+            self.shared.tell(&Notice::Link { home, at, up });
         }
     }
 
@@ -142,11 +170,10 @@ impl PersonalServer {
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        let (is_slow, now) = (self.storm.is_catching_up(), self.shared.clock.now());
-        ready!(self.entrance.poll(cx, is_slow, now));
         while let Poll::Ready(event) = self.connection.poll_event(cx) {
             self.on_event(event);
         }
+        self.tend_sweeps(cx);
         if let Err(error) = self.tend_cut(cx) {
             self.shared.tell(&Notice::Unable(format!("{error:#}")));
         }
@@ -157,6 +184,10 @@ impl PersonalServer {
     }
 
     fn on_event(&mut self, event: Event) {
+        self.tell_link();
+        if let Some(resident) = &mut self.resident {
+            resident.on_event(self.connection.client(), &event);
+        }
         match event {
             Event::Answers {
                 group,
@@ -166,7 +197,14 @@ impl PersonalServer {
             Event::Refused { edits, problem, .. } => self.on_refusal(edits, &problem),
             Event::Want(want) => self.supply(want),
             Event::Fault { invalid, .. } => {
-                let what = format!("a returning server was sent bad data: {invalid}");
+                let what = format!("a personal server was sent bad data: {invalid}");
+                self.shared.tell(&Notice::Violation(what));
+            }
+            Event::Reset {
+                why: why @ (Reload::Drift | Reload::Epoch),
+                ..
+            } => {
+                let what = format!("a personal server had to reload a view: {why:?}");
                 self.shared.tell(&Notice::Violation(what));
             }
             event => self.catch_up(&event),

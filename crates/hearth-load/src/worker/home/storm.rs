@@ -53,7 +53,7 @@ impl Storm {
     }
 
     pub(super) fn is_catching_up(&self) -> bool {
-        !self.first_views.is_empty()
+        !self.catching_up.is_empty()
     }
 }
 
@@ -111,7 +111,8 @@ impl PersonalServer {
         let (briefing, home) = (&self.shared.briefing, self.home.unwrap_or_default());
         let mut rng = draw::stream(briefing.seed, "catch up", home.into());
         let mut records = self.shared.records.borrow_mut();
-        for &(group, member) in &order.views {
+        // A connected server resumes the views that it has.
+        for &(group, member) in order.views.iter().filter(|_| self.resident.is_none()) {
             let group = self.shared.group_id(group);
             let channel = rng.random_range(0..briefing.population.channels) as ChannelNo;
             let member = briefing.private.then(|| records.device(member).clone());
@@ -121,6 +122,7 @@ impl PersonalServer {
         drop(records);
         if !order.views.is_empty() {
             self.storm.catching_up.push(order.block);
+            self.resident.iter_mut().for_each(|it| it.catch_up(client));
         }
         self.hand_on_copies();
         self.tend_link();
@@ -181,7 +183,8 @@ impl PersonalServer {
             }
             !done
         });
-        if !self.storm.is_catching_up() {
+        let is_resuming = self.resident.as_ref().is_some_and(|it| it.is_catching_up());
+        if self.storm.first_views.is_empty() && !is_resuming {
             let (home, at) = (self.home.unwrap_or_default(), self.shared.clock.now());
             for block in self.storm.catching_up.drain(..) {
                 self.shared.tell(&Notice::CaughtUp { block, home, at });

@@ -7,6 +7,7 @@ mod operator;
 mod relay;
 mod scenes;
 mod slow_link;
+mod tap;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
@@ -25,6 +26,7 @@ pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
 pub(crate) use self::crowd::Crowd;
 pub(crate) use self::mock_peer::{MockPeer, Question};
 pub(crate) use self::slow_link::{counted_link, slow_link, thin_link};
+pub(crate) use self::tap::Tap;
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];

@@ -1,0 +1,302 @@
+//! A connected personal server's groups, kept by the code that `hearth home` runs.
+//!
+//! [`hearth_client::home`] decides what is followed and asked. This stands in for the real server's
+//! disk, and keeps less of what arrives: a view has less room, and one that nobody times is dropped
+//! while its group is so busy that the frames are all but the whole of its traffic.
+
+use std::rc::Rc;
+
+use foldhash::{HashMap, HashSet};
+use hearth_client::home::{Duties, Room, Seat, Subscription, standing_after};
+use hearth_client::{Client, Event, View};
+use hearth_core::wire::Problem;
+use hearth_core::{Device, Did, Effect, GroupId, Seq, Standing, Verdict};
+
+use super::questions::Questions;
+use super::watcher::Watcher;
+use crate::clock::{Micros, SECOND};
+use crate::control::{Residence, Watch};
+use crate::population::Group;
+use crate::worker::shared::Shared;
+
+/// Enough for all that a view fetches unasked.
+const ROOM: Room = Room {
+    pages: 256,
+    body_bytes: 256 << 10,
+    frame_bytes: 0,
+};
+
+/// A group is busy once its frames bring this much in so long. Without a view, a server leaves out
+/// only its check of eight pages in about 20 s, which is then at most a hundredth of its bytes.
+const BUSY_BYTES: usize = 2 << 20;
+const BUSY_SPAN: Micros = 5 * SECOND;
+
+pub(super) struct Resident {
+    pub(super) shared: Rc<Shared>,
+    pub(super) devices: HashMap<Did, Device>,
+    pub(super) groups: HashMap<GroupId, Followed>,
+    pub(super) questions: Questions,
+    /// Whether it is still getting to where a server that has long been running would be.
+    pub(super) moving_in: bool,
+    /// The groups that must be current before it has caught up.
+    behind: HashSet<GroupId>,
+}
+
+#[derive(Default)]
+pub(super) struct Followed {
+    pub(super) subscription: Subscription,
+    /// What is left of the view, while the group is busy.
+    outline: Option<Box<View>>,
+    /// When the present count of its frames' bytes began, and that count.
+    traffic: (Micros, usize),
+    /// Whether the host has confirmed the view since the server last returned.
+    current: bool,
+    watcher: Option<Box<Watcher>>,
+}
+
+impl Followed {
+    pub(super) fn view<'a>(&'a self, client: &'a Client, group: GroupId) -> Option<&'a View> {
+        self.outline.as_deref().or_else(|| client.view(group))
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.subscription.reader.is_none() || self.current && !self.subscription.warming
+    }
+}
+
+impl Resident {
+    /// Follows every group of `residence`. `devices` are those of all its members.
+    pub(super) fn new(
+        shared: &Rc<Shared>,
+        client: &mut Client,
+        devices: HashMap<Did, Device>,
+        residence: &Residence,
+    ) -> Self {
+        let mut groups = HashMap::<_, Followed>::default();
+        for &(group, member) in &residence.memberships {
+            let did = shared.records.borrow_mut().device(member).author;
+            let seat = Seat {
+                standing: Some(Standing::Active),
+                ..Seat::default()
+            };
+            let followed = groups.entry(shared.group_id(group)).or_default();
+            followed.subscription.seats.insert(did, seat);
+        }
+        for &group in &residence.watched {
+            let followed = groups.entry(shared.group_id(group)).or_default();
+            followed.watcher = Some(Box::new(Watcher::new(group)));
+        }
+        let mut resident = Self {
+            shared: Rc::clone(shared),
+            devices,
+            groups,
+            questions: Questions::default(),
+            moving_in: true,
+            behind: HashSet::default(),
+        };
+        for group in Vec::from_iter(resident.groups.keys().copied()) {
+            resident.follow(client, group);
+        }
+        resident.catch_up(client);
+        resident
+    }
+
+    /// Starts to wait until every view is current. The probes that tell are sent in any case.
+    pub(super) fn catch_up(&mut self, client: &mut Client) {
+        for (&group, followed) in &mut self.groups {
+            followed.current = false;
+            client.sync(group);
+        }
+        let behind = self.groups.iter().filter(|(_, it)| !it.is_caught_up());
+        self.behind = behind.map(|(&group, _)| group).collect();
+    }
+
+    pub(super) fn is_catching_up(&self) -> bool {
+        !self.behind.is_empty()
+    }
+
+    /// A followed group whose view is short of its head, and the view's number.
+    pub(super) fn short_of(
+        &self,
+        client: &Client,
+        heads: &HashMap<GroupId, (Group, Seq)>,
+    ) -> Option<(Group, Seq)> {
+        self.groups.keys().find_map(|id| {
+            let ((group, head), seq) = (heads[id], client.status(*id)?.seq);
+            (seq < head).then_some((group, seq))
+        })
+    }
+
+    pub(super) fn take_watches(&mut self) -> Vec<Watch> {
+        let watchers = self.groups.values_mut().filter_map(|it| it.watcher.take());
+        watchers.map(|watcher| watcher.watch).collect()
+    }
+
+    /// Does what the real server does about an event.
+    pub(super) fn on_event(&mut self, client: &mut Client, event: &Event) {
+        let duties = Duties::of(client, event, |did| self.devices.contains_key(did));
+        if duties.epoch.is_some() {
+            client.set_epoch(duties.epoch);
+        }
+        let group = self.note(client, event);
+        if let Some(group) = duties.doubt {
+            self.doubt_all_records(client, group);
+        }
+        if let Some(group) = duties.warm
+            && let Some(followed) = self.groups.get_mut(&group)
+        {
+            followed.subscription.warm(client, group);
+        }
+        if let Some((group, only)) = duties.inquire {
+            self.inquire(client, group, only);
+        }
+        if let Some(group) = group.filter(|it| self.groups[it].is_caught_up()) {
+            self.behind.remove(&group);
+        }
+    }
+
+    /// One of its members' edits has a verdict.
+    pub(super) fn on_verdict(
+        &mut self,
+        client: &mut Client,
+        (group, author): (GroupId, Did),
+        verdict: Verdict,
+        moves_to: Option<Standing>,
+    ) {
+        if !self.devices.contains_key(&author) {
+            return;
+        }
+        if let Some((to, since)) = standing_after(verdict, moves_to) {
+            self.learn_standing(client, group, author, to, since);
+        }
+        if let Verdict::Saved(seq) = verdict {
+            self.doubt_records(client, group, author, seq);
+        }
+    }
+
+    /// Takes in an event, and returns the followed group that it is about.
+    fn note(&mut self, client: &mut Client, event: &Event) -> Option<GroupId> {
+        let group = match *event {
+            Event::Advanced { group, .. }
+            | Event::Reset { group, .. }
+            | Event::Loaded { group }
+            | Event::Bodies { group, .. }
+            | Event::Fresh { group, .. }
+            | Event::Current { group, .. }
+            | Event::Ended { group, .. } => group,
+            Event::Reply { token, ref reply } => {
+                self.on_reply(client, token, reply.clone());
+                return None;
+            }
+            _ => return None,
+        };
+        let (followed, now) = (self.groups.get_mut(&group)?, self.shared.clock.now());
+        if let Some(watcher) = &mut followed.watcher {
+            watcher.observe(event, now);
+        }
+        match event {
+            Event::Advanced { bytes, entries, .. } => {
+                followed.subscription.problem = None;
+                self.weigh(client, group, *bytes, now);
+                for entry in entries.iter().map(|it| &it.entry) {
+                    if let Effect::Standing { did, to, .. } = entry.effect
+                        && self.devices.contains_key(&did)
+                    {
+                        self.learn_standing(client, group, did, to, entry.seq);
+                    }
+                }
+            }
+            // After a jump the real server fetches pages and asks questions, which takes a view.
+            Event::Reset { .. } if followed.outline.take().is_some() => {
+                followed.subscription.began_anew();
+                followed.subscription.reader = None;
+                self.follow(client, group);
+                client.sync(group);
+            }
+            Event::Reset { .. } => followed.subscription.began_anew(),
+            Event::Fresh { .. } => followed.subscription.problem = None,
+            Event::Current { .. } => followed.current = true,
+            Event::Ended { problem, .. } => self.ended(client, group, problem),
+            _ => {}
+        }
+        Some(group)
+    }
+
+    /// Counts a frame, and drops the view if the group is busy.
+    fn weigh(&mut self, client: &mut Client, group: GroupId, bytes: usize, now: Micros) {
+        let followed = self.groups.get_mut(&group).expect("it is followed");
+        if now - followed.traffic.0 > BUSY_SPAN {
+            followed.traffic = (now, 0);
+        }
+        followed.traffic.1 += bytes;
+        let is_needed = followed.watcher.is_some() || followed.subscription.warming;
+        if followed.traffic.1 > BUSY_BYTES
+            && !is_needed
+            && let Some(view) = client.view(group)
+        {
+            followed.outline = Some(Box::new(view.outline()));
+            client.lighten(group);
+        }
+    }
+
+    fn follow(&mut self, client: &mut Client, group: GroupId) {
+        let followed = self.groups.entry(group).or_default();
+        let device_of = |did: &Did| self.devices.get(did).cloned();
+        if !(followed.subscription).follow(client, group, None, ROOM, device_of) {
+            client.unfollow(group);
+            followed.outline = None;
+            self.behind.remove(&group);
+            if let Some(watcher) = &mut followed.watcher {
+                (watcher.watch.shut_out).get_or_insert(self.shared.clock.now());
+            }
+        }
+    }
+
+    pub(super) fn seat(&mut self, group: GroupId, member: Did) -> &mut Seat {
+        let followed = self.groups.entry(group).or_default();
+        followed.subscription.seats.entry(member).or_default()
+    }
+
+    pub(super) fn learn_standing(
+        &mut self,
+        client: &mut Client,
+        group: GroupId,
+        member: Did,
+        to: Standing,
+        since: Seq,
+    ) {
+        let seat = self.seat(group, member);
+        if seat.since < since {
+            (seat.standing, seat.since, seat.refused) = (Some(to), since, false);
+            if self.groups[&group].subscription.needs_another_try() {
+                self.follow(client, group);
+            }
+        }
+    }
+
+    fn ended(&mut self, client: &mut Client, group: GroupId, problem: &Problem) {
+        let refused = self.groups[&group].subscription.refused_by(problem);
+        if let Some(member) = refused {
+            self.hear_refusal(client, group, member, problem);
+        }
+        let followed = self.groups.get_mut(&group).expect("it is followed");
+        followed.subscription.problem = Some(problem.clone());
+        if refused.is_some() {
+            self.follow(client, group);
+            self.doubt_all_records(client, group);
+        }
+    }
+
+    pub(super) fn hear_refusal(
+        &mut self,
+        client: &mut Client,
+        group: GroupId,
+        member: Did,
+        problem: &Problem,
+    ) {
+        if let Some(asker) = problem.asker.as_deref().filter(|it| it.did == member) {
+            self.learn_standing(client, group, member, asker.standing, asker.since);
+        }
+        self.seat(group, member).refused = true;
+    }
+}

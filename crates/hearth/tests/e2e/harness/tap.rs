@@ -1,0 +1,90 @@
+//! Counts what a client and its host say to each other over plain WebSockets.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+/// What has passed a tap. Each pair is towards the host, and then from it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Traffic {
+    pub(crate) bytes: [usize; 2],
+    pub(crate) messages: [usize; 2],
+    pub(crate) connections: usize,
+}
+
+/// An address that leads to a group server.
+pub(crate) struct Tap {
+    pub(crate) address: SocketAddr,
+    traffic: Arc<Mutex<Traffic>>,
+}
+
+impl Tap {
+    pub(crate) fn to(target: SocketAddr) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, traffic) = (
+            listener.local_addr().unwrap(),
+            Arc::<Mutex<Traffic>>::default(),
+        );
+        let shared = traffic.clone();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(target) else {
+                    continue;
+                };
+                shared.lock().unwrap().connections += 1;
+                for (way, ends) in [[&near, &far], [&far, &near]].into_iter().enumerate() {
+                    let ([from, to], traffic) =
+                        (ends.map(|it| it.try_clone().unwrap()), shared.clone());
+                    thread::spawn(move || {
+                        let _ = pass_on(from, &to, way, &traffic);
+                        to.shutdown(Shutdown::Both)
+                    });
+                }
+            }
+        });
+        Self { address, traffic }
+    }
+
+    /// What has passed since the last call.
+    pub(crate) fn take(&self) -> Traffic {
+        std::mem::take(&mut self.traffic.lock().unwrap())
+    }
+}
+
+fn pass_on(
+    from: TcpStream,
+    mut to: &TcpStream,
+    way: usize,
+    traffic: &Mutex<Traffic>,
+) -> io::Result<()> {
+    to.set_nodelay(true)?;
+    let (mut from, mut bytes) = (BufReader::new(from), Vec::new());
+    while !bytes.ends_with(b"\r\n\r\n") && from.read_until(b'\n', &mut bytes)? > 0 {}
+    loop {
+        to.write_all(&bytes)?;
+        traffic.lock().unwrap().bytes[way] += bytes.len();
+        bytes = frame(&mut from)?;
+        let is_last_part = bytes[0] & 0x80 != 0;
+        traffic.lock().unwrap().messages[way] += usize::from(is_last_part);
+    }
+}
+
+/// The next WebSocket frame, with its heading.
+fn frame(from: &mut impl Read) -> io::Result<Vec<u8>> {
+    let mut read = |count| {
+        let mut bytes = vec![0; count];
+        from.read_exact(&mut bytes).map(|()| bytes)
+    };
+    let start = read(2)?;
+    let (long, length) = match start[1] & 0x7f {
+        126 => (read(2)?, 0),
+        127 => (read(8)?, 0),
+        short => (Vec::new(), usize::from(short)),
+    };
+    let length = long
+        .iter()
+        .fold(length, |sum, &byte| sum << 8 | usize::from(byte));
+    let mask = if start[1] & 0x80 == 0 { 0 } else { 4 };
+    Ok([start, long, read(mask + length)?].concat())
+}

@@ -1,0 +1,86 @@
+//! The load tool's simulated personal servers cost a host what real ones do.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use hearth_core::{Blob, GroupId, Record, Salt};
+use hearth_load::Specimen;
+
+use crate::harness::{Dev, Fields, Tap, eventually, post};
+
+/// Probes are sent at random times, so it takes many groups for their counts to be close.
+const GROUPS: usize = 16;
+const POSTS: usize = 40;
+
+#[test]
+fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
+    let mut dev = Dev::start();
+    let (founder, member) = dev.members();
+    let found = |place| {
+        let kind = ["--open", "--public"][place % 2];
+        let group = founder.ok(&["group", "create", "Kiln", kind]).text("group");
+        member.ok(&["join", &group]);
+        group
+    };
+    let groups: Vec<_> = (0..GROUPS).map(found).collect();
+    let ids: Vec<GroupId> = groups.iter().map(|it| it.parse().unwrap()).collect();
+    let channels = [0, 1].map(|place| {
+        let shown = founder.fresh(&["channel", "list", &groups[place]]);
+        shown["channels"][0].text("id").parse().unwrap()
+    });
+    let host = dev.xrpc("describeServer").text("host").parse().unwrap();
+    let node = dev.process("node-1").address.parse().unwrap();
+    let taps = [Tap::to(node), Tap::to(node)];
+    dev.reroute("home-b", taps[0].address);
+    let mut simulated = Specimen::start(&taps[1].address.to_string(), host, &ids).unwrap();
+    sleep(Duration::from_secs(3));
+    taps.iter().for_each(|tap| _ = tap.take());
+
+    sleep(Duration::from_secs(12));
+    compare("idle", &taps);
+
+    let text = "The kiln is lit. ".repeat(6);
+    let bytes = Blob::of(&Record::post(text.clone(), Salt([7; _]))).len() as u32;
+    let api = member.api();
+    for place in (0..POSTS).map(|number| number % 2) {
+        api.call(&post(&groups[place], &text)).unwrap();
+        sleep(Duration::from_millis(60));
+        simulated.post(place, channels[place], bytes).unwrap();
+        sleep(Duration::from_millis(60));
+    }
+    compare("writing", &taps);
+
+    simulated.leave(0, channels[0], bytes, POSTS).unwrap();
+    dev.go_offline("home-b");
+    let api = member.api();
+    for number in 0..POSTS {
+        api.call(&post(&groups[0], &text)).unwrap();
+        founder.post(&groups[number % 4], &text);
+    }
+    taps.iter().for_each(|tap| _ = tap.take());
+    dev.reroute("home-b", taps[0].address);
+    simulated.come_back().unwrap();
+    eventually("the real one's outbox is empty", || {
+        !member
+            .ok(&["outbox"])
+            .column("edits", "status")
+            .contains(&"pending".into())
+    });
+    sleep(Duration::from_secs(4));
+    compare("returning", &taps);
+}
+
+fn compare(phase: &str, taps: &[Tap; 2]) {
+    let [real, simulated] = taps.each_ref().map(Tap::take);
+    println!("{phase}\n  real      {real:?}\n  simulated {simulated:?}");
+    assert!(real.messages.iter().all(|&count| count >= GROUPS));
+    let counts =
+        [real, simulated].map(|it| [&it.bytes[..], &it.messages, &[it.connections]].concat());
+    for (real, simulated) in counts[0].iter().zip(&counts[1]) {
+        let difference = real.abs_diff(*simulated);
+        assert!(
+            difference == 0 || 5 * difference < *real,
+            "{phase}: {real} and {simulated}"
+        );
+    }
+}
