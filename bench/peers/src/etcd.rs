@@ -15,17 +15,18 @@ fn url(port: u16) -> String {
     format!("http://127.0.0.1:{port}")
 }
 
-impl Peer for Etcd {
-    type Writer = Client;
-    const PIPELINE: usize = 4;
+fn link_url(port: u16) -> String {
+    format!("https://127.0.0.1:{port}")
+}
 
-    async fn start(nodes: &mut Nodes) -> Result<Self> {
+impl Etcd {
+    pub async fn start(nodes: &mut Nodes) -> Result<Self> {
         let (ports, links) = (free_ports(), free_ports());
         let members: Vec<_> = (0..COUNT)
-            .map(|node| format!("n{node}={}", url(links[node])))
+            .map(|node| format!("n{node}={}", link_url(links[node])))
             .collect();
         for node in 0..COUNT {
-            let (client, link) = (url(ports[node]), url(links[node]));
+            let (client, link) = (url(ports[node]), link_url(links[node]));
             nodes.keep(nodes.command(node, "etcd")?.args([
                 format!("--name=n{node}"),
                 format!("--data-dir={}", nodes.path(node, "")),
@@ -35,6 +36,7 @@ impl Peer for Etcd {
                 format!("--initial-advertise-peer-urls={link}"),
                 format!("--initial-cluster={}", members.join(",")),
                 format!("--quota-backend-bytes={}", 8u64 << 30),
+                "--peer-auto-tls".into(),
                 "--max-txn-ops=10000".into(),
                 "--max-request-bytes=8000000".into(),
                 "--log-level=error".into(),
@@ -57,6 +59,11 @@ impl Peer for Etcd {
         let leader = leader.await?;
         Ok(Self { ports, leader })
     }
+}
+
+impl Peer for Etcd {
+    type Writer = Client;
+    const PIPELINE: usize = 4;
 
     async fn writer(&self, _: usize) -> Result<Client> {
         Ok(Client::connect([url(self.ports[self.leader])], None).await?)

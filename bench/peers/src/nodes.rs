@@ -1,4 +1,4 @@
-//! A peer's three processes, each pinned to two cores of its own.
+//! A peer's three processes, each pinned to cores of its own.
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -9,35 +9,32 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, geteuid, kill_process_group};
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
 
+use crate::tls;
+
 pub const COUNT: usize = 3;
-const CORES_EACH: usize = 2;
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65534;
 
 pub struct Nodes {
     bin: PathBuf,
+    cores: Vec<usize>,
     children: Vec<Child>,
     folder: TempDir,
 }
 
 impl Nodes {
-    /// Also moves this program off the nodes' cores, so call it before starting any thread.
-    pub fn new(bin: &Path) -> Result<Self> {
-        let mut cores = sched_getaffinity(None)?;
-        (0..COUNT * CORES_EACH).for_each(|core| cores.unset(core));
+    pub fn new(bin: &Path, cores: &[usize]) -> Result<Self> {
         ensure!(
-            cores.count() > 0,
-            "this needs more than {} cores",
-            COUNT * CORES_EACH
+            cores.len().is_multiple_of(COUNT),
+            "the cores must divide by {COUNT}"
         );
-        sched_setaffinity(None, &cores)?;
         let folder = tempfile::tempdir()?;
         fs::set_permissions(&folder, fs::Permissions::from_mode(0o777))?;
         Ok(Self {
-            bin: bin.canonicalize()?,
+            bin: bin.canonicalize().context("install.sh has not been run")?,
+            cores: cores.to_vec(),
             children: Vec::new(),
             folder,
         })
@@ -48,19 +45,42 @@ impl Nodes {
         format!("{}/{node}{suffix}", self.folder.path().display())
     }
 
+    /// Writes a certificate and its key, for the links between the nodes, and returns their paths.
+    pub fn certificate(&self) -> Result<(String, String)> {
+        let (made, certificate, key) = (
+            tls::certificate()?,
+            self.path(0, ".crt"),
+            self.path(0, ".key"),
+        );
+        fs::write(&certificate, made.cert.pem())?;
+        fs::write(&key, made.signing_key.serialize_pem())?;
+        fs::set_permissions(&key, fs::Permissions::from_mode(0o600))?;
+        if geteuid().is_root() {
+            std::os::unix::fs::chown(&key, Some(NOBODY), None)?;
+        }
+        Ok((certificate, key))
+    }
+
     /// A command that runs `program` on the cores of `node`.
     pub fn command(&self, node: usize, program: &str) -> Result<Command> {
-        let cores = format!("{}-{}", node * CORES_EACH, (node + 1) * CORES_EACH - 1);
+        let each = self.cores.len() / COUNT;
+        let cores: Vec<_> = self.cores[node * each..][..each]
+            .iter()
+            .map(usize::to_string)
+            .collect();
         let log = File::options()
             .create(true)
             .append(true)
             .open(self.path(node, ".log"))?;
-        let mut command = Command::new("taskset");
+        // The signal also ends a node if this program is killed.
+        let mut command = Command::new("setpriv");
         command
-            .args(["-c", &cores])
+            .args(["--pdeathsig", "QUIT", "taskset"])
+            .args(["-c", &cores.join(",")])
             .arg(self.bin.join(program).canonicalize()?);
         command
             .current_dir(&self.folder)
+            .env("HOME", self.folder.path())
             .stdout(log.try_clone()?)
             .stderr(log)
             .process_group(0);

@@ -5,14 +5,14 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use tokio_postgres::{Client, NoTls, Statement};
 
 use crate::nodes::{COUNT, Nodes, free_ports, once_up};
 use crate::{Entry, HOT_GROUP, Peer};
 
-/// How long a reader waits between polls.
-const POLL: Duration = Duration::from_millis(20);
-const SETTINGS: [&str; 8] = [
+const GOLDEN_RATIO: f64 = 1.618;
+const SETTINGS: [&str; 9] = [
     "listen_addresses=127.0.0.1",
     "unix_socket_directories=",
     "max_connections=1000",
@@ -20,35 +20,23 @@ const SETTINGS: [&str; 8] = [
     "max_wal_size=16GB",
     "wal_keep_size=4GB",
     "autovacuum=off",
+    "ssl=on",
     "synchronous_standby_names=ANY 1 (*)",
 ];
 
 pub struct Postgres {
     ports: [u16; COUNT],
+    poll: Duration,
 }
 
 impl Postgres {
-    async fn connect(&self, node: usize) -> Result<Client> {
-        let address = format!(
-            "host=127.0.0.1 port={} user=postgres",
-            self.ports[node % COUNT]
-        );
-        let (client, connection) = tokio_postgres::connect(&address, NoTls).await?;
-        tokio::spawn(connection);
-        Ok(client)
-    }
-}
-
-impl Peer for Postgres {
-    type Writer = (Client, Statement);
-    /// With two, a reader could see a later batch first, and skip the earlier.
-    const PIPELINE: usize = 1;
-
-    async fn start(nodes: &mut Nodes) -> Result<Self> {
+    pub async fn start(nodes: &mut Nodes, poll: Duration) -> Result<Self> {
         let postgres = Self {
             ports: free_ports(),
+            poll,
         };
         let primary = postgres.ports[0].to_string();
+        let (certificate, key) = nodes.certificate()?;
         for node in 0..COUNT {
             let data = nodes.path(node, "");
             let mut create =
@@ -57,15 +45,20 @@ impl Peer for Postgres {
                 0 => create.args(["--auth=trust", "--no-locale"]),
                 _ => create.args(["-R", "-c", "fast", "-h", "127.0.0.1", "-p", &primary]),
             };
+            // The standbys keep this for their links to the primary.
+            create.env("PGSSLMODE", "require");
             ensure!(
                 create
                     .args(["-U", "postgres", "-D", &data])
                     .status()?
                     .success(),
-                "cannot create node {node}"
+                "cannot create node {node}: {}",
+                std::fs::read_to_string(nodes.path(node, ".log"))?
             );
             let mut server = nodes.command(node, "postgres")?;
             server.args(["-D", &data, "-p", &postgres.ports[node].to_string()]);
+            server.args(["-c", &format!("ssl_cert_file={certificate}")]);
+            server.args(["-c", &format!("ssl_key_file={key}")]);
             nodes.keep(server.args(SETTINGS.iter().flat_map(|setting| ["-c", setting])))?;
             once_up(async || postgres.connect(node).await).await?;
         }
@@ -83,6 +76,22 @@ impl Peer for Postgres {
         }
         Ok(postgres)
     }
+
+    async fn connect(&self, node: usize) -> Result<Client> {
+        let address = format!(
+            "host=127.0.0.1 port={} user=postgres",
+            self.ports[node % COUNT]
+        );
+        let (client, connection) = tokio_postgres::connect(&address, NoTls).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+}
+
+impl Peer for Postgres {
+    type Writer = (Client, Statement);
+    /// With two, a reader could see a later batch first, and skip the earlier.
+    const PIPELINE: usize = 1;
 
     async fn writer(&self, _: usize) -> Result<Self::Writer> {
         let client = self.connect(0).await?;
@@ -113,13 +122,17 @@ impl Peer for Postgres {
         let newer =
             format!("SELECT seq, bytes FROM log WHERE grp = {HOT_GROUP} AND seq > $1 ORDER BY seq");
         let (newer, mut cursor) = (client.prepare(&newer).await?, 0i64);
+        // Readers are spread evenly over the period, and one that is late does not poll twice.
+        let phase = self.poll.mul_f64((reader as f64 * GOLDEN_RATIO).fract());
+        let mut polls = interval_at(Instant::now() + phase, self.poll);
+        polls.set_missed_tick_behavior(MissedTickBehavior::Skip);
         ready();
         loop {
+            polls.tick().await;
             for row in client.query(&newer, &[&cursor]).await? {
                 cursor = row.get(0);
                 got(row.get(1));
             }
-            tokio::time::sleep(POLL).await;
         }
     }
 }

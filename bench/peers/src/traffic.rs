@@ -1,209 +1,191 @@
 //! Open-loop traffic, and what is measured of it. Every delay counts from the scheduled time.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Once, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use hdrhistogram::Histogram;
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rand_distr::{Exp, Zipf};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use rand_distr::Exp;
+use serde::Serialize;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::{Entry, HOT_GROUP, Options, Peer};
+use crate::samples::{Arrivals, Shared, Stamp, Summary, payload};
+use crate::writers::Writers;
+use crate::{Peer, storm};
 
-/// Less than one of Hearth's edits with its body.
-const ENTRY_BYTES: usize = 300;
-const GROUPS: u32 = 3000;
-const STORM_AFTER: Duration = Duration::from_secs(5);
-/// How long readers get to catch up at the end.
-const SETTLE: Duration = Duration::from_secs(20);
-/// Readers whose delays are recorded. All count their entries.
+/// Live traffic runs this long before it is timed, since Hearth too is warm from loading.
+const WARM_UP: Duration = Duration::from_secs(2);
+/// Readers whose delays are recorded, as in `hearth-load`. All count their entries.
 const TIMED_READERS: usize = 200;
+const DIALS_AT_ONCE: usize = 16;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-type Delays = Arc<Mutex<Histogram<u64>>>;
-
-fn delays() -> Delays {
-    Arc::new(Mutex::new(Histogram::new(3).expect("3 digits are allowed")))
+#[derive(clap::Args)]
+pub struct Traffic {
+    /// Live entries a second, in one group.
+    #[arg(long, default_value_t = 4000.0)]
+    rate: f64,
+    /// How long they are timed. A storm ends the run sooner, or is given up after this long.
+    #[arg(long, default_value_t = 30)]
+    duration_s: u64,
+    /// What is not saved or read this long after the end counts as infinite.
+    #[arg(long, default_value_t = 10)]
+    settle_s: u64,
+    /// Readers of that group, each with a connection of its own.
+    #[arg(long, default_value_t = 3)]
+    readers: usize,
+    /// The size of an entry.
+    #[arg(long, default_value_t = 273, value_parser = clap::value_parser!(u16).range(Stamp::BYTES as i64..))]
+    pub entry_bytes: u16,
+    /// The least time between two live batches. Longer batches cost less to send to readers.
+    #[arg(long, default_value_t = 0)]
+    linger_ms: u64,
+    /// Entries over all groups, offered at once.
+    #[arg(long, default_value_t = 0)]
+    pub storm: usize,
+    /// The groups of the storm.
+    #[arg(long, default_value_t = 3000)]
+    pub groups: u32,
+    /// Batches of the storm that are under way at once.
+    #[arg(long, default_value = "4")]
+    pub storm_writers: NonZeroUsize,
+    /// The most entries in a batch.
+    #[arg(long, default_value = "1000")]
+    batch: NonZeroUsize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
 }
 
-/// An entry that begins with its scheduled time in microseconds, or with zeros if it is not timed.
-fn entry(group: u32, seq: u64, due: Duration, rng: &mut SmallRng) -> Entry {
-    let mut bytes = vec![0; ENTRY_BYTES];
-    rng.fill(&mut bytes[8..]);
-    bytes[..8].copy_from_slice(&(due.as_micros() as u64).to_le_bytes());
-    Entry {
-        group,
-        seq,
-        bytes: bytes.into(),
-    }
+/// What one run measured.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    /// `None` if there was no storm, or it was given up.
+    drain_s: Option<f64>,
+    saved_ms: Summary,
+    visible_ms: Summary,
+    /// Readers, timed or not, that lacked an entry at the end.
+    readers_short: usize,
+    /// How late the readers' threads were for their timers. If it is large, the tool was the limit.
+    reader_lag_ms: Summary,
 }
 
-fn record(delays: &Delays, start: Instant, bytes: &[u8]) {
-    let due_us = u64::from_le_bytes(*bytes.first_chunk().expect("an entry of ours"));
-    if due_us > 0 {
-        let delay_us = (start.elapsed().as_micros() as u64).saturating_sub(due_us);
-        delays
-            .lock()
-            .expect("no holder panics")
-            .record(delay_us)
-            .expect("it grows");
-    }
-}
+impl Traffic {
+    /// Each live entry is handed over `held` after its scheduled time. Readers run on `threads`.
+    pub async fn run<P: Peer>(&self, peer: P, held: Duration, threads: &Handle) -> Result<Figures> {
+        let (peer, start) = (Arc::new(peer), Instant::now());
+        let mut rng = SmallRng::seed_from_u64(self.seed);
+        let mut shares = Vec::new();
+        if self.storm > 0 {
+            for (number, share) in (1..).zip(storm::plan(self, &mut rng)?) {
+                shares.push((peer.writer(number).await?, share));
+            }
+        }
+        let readers: Vec<_> = stream::iter(0..self.readers)
+            .map(|reader| start_reader(peer.clone(), reader, start, threads))
+            .buffered(DIALS_AT_ONCE)
+            .try_collect()
+            .await?;
+        let linger = Duration::from_millis(self.linger_ms);
+        let Writers {
+            live,
+            backlog,
+            saved,
+        } = Writers::start(&*peer, self.batch.get(), linger, start).await?;
 
-fn p99_ms(all: &[Delays]) -> f64 {
-    let mut sum = Histogram::<u64>::new(3).expect("3 digits are allowed");
-    all.iter()
-        .for_each(|one| sum += &*one.lock().expect("no holder panics"));
-    sum.value_at_quantile(0.99) as f64 / 1000.0
-}
+        let timed_from = start.elapsed() + WARM_UP;
+        let end = Arc::new(OnceLock::new());
+        let schedule = {
+            let (gaps, length) = (Exp::new(self.rate)?, self.entry_bytes.into());
+            let end = end.clone();
+            thread::spawn(move || {
+                let (mut due, mut number) = (start.elapsed(), 0);
+                loop {
+                    due += Duration::from_secs_f64(rng.sample(gaps));
+                    thread::sleep((due + held).saturating_sub(start.elapsed()));
+                    if end.get().is_some_and(|&end| due > end) {
+                        return number;
+                    }
+                    number += u64::from(due >= timed_from);
+                    let stamp = (number > 0).then_some(Stamp { number, due });
+                    live.send(payload(stamp, length, &mut rng)).ok();
+                }
+            })
+        };
 
-pub async fn run<P: Peer>(peer: P, options: &Options) -> Result<String> {
-    let (peer, start) = (Arc::new(peer), Instant::now());
-    let mut rng = SmallRng::seed_from_u64(options.seed);
-    let storm = plan_storm(options, &mut rng)?;
+        sleep_until((start + timed_from).into()).await;
+        let (lag, duration) = (watch_lag(threads), Duration::from_secs(self.duration_s));
+        let drained = if shares.is_empty() {
+            sleep(duration).await;
+            None
+        } else {
+            let drain = storm::drain::<P>(shares, self.batch.get(), backlog);
+            timeout(duration, drain).await.ok()
+        };
+        end.get_or_init(|| start.elapsed());
+        let sent = tokio::task::spawn_blocking(|| schedule.join()).await?;
+        let sent = sent.expect("the schedule does not panic");
 
-    let (mut readers, mut visible, mut counts) = (JoinSet::new(), Vec::new(), Vec::new());
-    for reader in 0..options.readers {
-        let (peer, delays, count) = (peer.clone(), delays(), Arc::new(AtomicU64::new(0)));
-        visible.push(delays.clone());
-        counts.push(count.clone());
-        let got = move |bytes: &[u8]| {
-            count.fetch_add(1, Relaxed);
-            if reader < TIMED_READERS {
-                record(&delays, start, bytes);
+        let is_short = |place: &&Shared| place.lock().count() < sent;
+        let settled = async {
+            while readers.iter().chain([&saved]).any(|it| is_short(&it)) {
+                sleep(LOOK_EVERY).await;
             }
         };
-        let (ready, following) = oneshot::channel();
-        readers.spawn(async move {
-            peer.follow(reader, || ready.send(()).unwrap_or(()), got)
-                .await
-        });
-        if following.await.is_err() {
-            readers.join_next().await.expect("it has ended")??;
-        }
+        // Whatever is still missing after this is counted below.
+        let _ = timeout(Duration::from_secs(self.settle_s), settled).await;
+        let timed = &readers[..self.readers.min(TIMED_READERS)];
+        let mut visible = Arrivals::default();
+        timed.iter().for_each(|it| visible.add_delays(&it.lock()));
+        Ok(Figures {
+            drain_s: drained.map(|time| time.as_secs_f64()),
+            readers_short: readers.iter().filter(is_short).count(),
+            visible_ms: visible.summary_of(sent * timed.len() as u64),
+            saved_ms: saved.lock().summary_of(sent),
+            reader_lag_ms: lag.lock().summary(),
+        })
     }
+}
 
-    let (live, due) = mpsc::unbounded_channel();
-    let (due, saved) = (Arc::new(tokio::sync::Mutex::new(due)), delays());
-    let mut writers = JoinSet::new();
-    for _ in 0..P::PIPELINE {
-        let (mut writer, due, saved, limit) = (
-            peer.writer(0).await?,
-            due.clone(),
-            saved.clone(),
-            options.batch,
-        );
-        writers.spawn(async move {
-            let mut batch = Vec::new();
-            while due.lock().await.recv_many(&mut batch, limit).await > 0 {
-                P::append(&mut writer, &batch).await?;
-                batch
-                    .drain(..)
-                    .for_each(|entry: Entry| record(&saved, start, &entry.bytes));
-            }
-            anyhow::Ok(())
-        });
-    }
-
-    let is_storm = options.storm > 0;
-    let timed_from = start.elapsed()
-        + if is_storm {
-            STORM_AFTER
-        } else {
-            Duration::ZERO
-        };
-    let until = timed_from + Duration::from_secs(options.duration_s);
-    let (stop, stopped) = std::sync::mpsc::channel::<()>();
-    let gaps = Exp::new(options.rate)?;
-    let schedule = std::thread::spawn(move || {
-        let (mut at, mut sent) = (start.elapsed(), 0);
-        while if is_storm {
-            stopped.try_recv().is_err()
-        } else {
-            at < until
-        } {
-            at += Duration::from_secs_f64(rng.sample(gaps));
-            std::thread::sleep(at.saturating_sub(start.elapsed()));
-            sent += 1;
-            let due = if at < timed_from { Duration::ZERO } else { at };
-            live.send(entry(HOT_GROUP, sent, due, &mut rng)).ok();
-        }
-        sent
+/// Returns once the reader follows. If it fails later, what it has not read stays unfinished.
+async fn start_reader<P: Peer>(
+    peer: Arc<P>,
+    reader: usize,
+    start: Instant,
+    threads: &Handle,
+) -> Result<Shared> {
+    static SAID: Once = Once::new();
+    let (arrivals, (ready, following)) = (Shared::default(), oneshot::channel());
+    let its_own = arrivals.clone();
+    let got = move |bytes: &[u8]| {
+        let now = (reader < TIMED_READERS).then(|| start.elapsed());
+        its_own.lock().note(bytes, now);
+    };
+    let task = threads.spawn(async move {
+        let ended = peer.follow(reader, || ready.send(()).unwrap_or(()), got);
+        ended.await.inspect_err(|error| {
+            SAID.call_once(|| eprintln!("the first reader that failed: {error:#}"));
+        })
     });
-
-    let mut figures = String::new();
-    if is_storm {
-        tokio::time::sleep(STORM_AFTER).await;
-        let drain_s = drain(&*peer, storm, options.batch).await?.as_secs_f64();
-        stop.send(())?;
-        figures = format!(
-            "drain {drain_s:.1} s ({:.0}/s), ",
-            options.storm as f64 / drain_s
-        );
+    if following.await.is_err() {
+        task.await?.context("a reader could not start")?;
     }
-    writers
-        .join_all()
-        .await
-        .into_iter()
-        .collect::<Result<()>>()?;
-    let sent = schedule.join().expect("the schedule does not panic");
-    let (behind, settling) = (
-        || {
-            counts
-                .iter()
-                .filter(|count| count.load(Relaxed) < sent)
-                .count()
-        },
-        Instant::now(),
-    );
-    while behind() > 0 && settling.elapsed() < SETTLE {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    let (saved_ms, visible_ms) = (p99_ms(&[saved]), p99_ms(&visible));
-    Ok(format!(
-        "{figures}saved p99 {saved_ms:.1} ms, visible p99 {visible_ms:.1} ms, {} readers unfinished",
-        behind()
-    ))
+    Ok(arrivals)
 }
 
-/// Each writer's entries. A group has one writer, so that its order holds. The hot group gets none,
-/// so the live traffic and its readers never queue behind the storm in the same log.
-fn plan_storm(options: &Options, rng: &mut SmallRng) -> Result<Vec<Vec<Entry>>> {
-    let mut shares: Vec<Vec<Entry>> = (0..options.storm_writers).map(|_| Vec::new()).collect();
-    let (groups, mut heads) = (
-        Zipf::new(f64::from(GROUPS), 1.0)?,
-        vec![0; GROUPS as usize + 1],
-    );
-    for _ in 0..options.storm {
-        heads[rng.sample(groups) as usize] += 1;
-    }
-    for (group, count) in (HOT_GROUP..).zip(heads) {
-        let lightest = shares
-            .iter_mut()
-            .min_by_key(|share| share.len())
-            .expect("there is a writer");
-        lightest.extend((1..=count).map(|seq| entry(group, seq, Duration::ZERO, rng)));
-    }
-    Ok(shares)
-}
-
-async fn drain<P: Peer>(peer: &P, shares: Vec<Vec<Entry>>, batch: usize) -> Result<Duration> {
-    let (mut writers, start) = (JoinSet::new(), Instant::now());
-    for (number, share) in (1..).zip(shares) {
-        let mut writer = peer.writer(number).await?;
-        writers.spawn(async move {
-            for batch in share.chunks(batch) {
-                P::append(&mut writer, batch).await?;
-            }
-            anyhow::Ok(())
-        });
-    }
-    writers
-        .join_all()
-        .await
-        .into_iter()
-        .collect::<Result<()>>()?;
-    Ok(start.elapsed())
+fn watch_lag(threads: &Handle) -> Shared {
+    let lag = Shared::default();
+    let its_own = lag.clone();
+    threads.spawn(async move {
+        loop {
+            let due = Instant::now() + LOOK_EVERY;
+            sleep_until(due.into()).await;
+            its_own.lock().add_delay(due.elapsed());
+        }
+    });
+    lag
 }
