@@ -86,7 +86,7 @@ fn a_small_credit_is_spent_on_whole_runs_in_few_messages() {
     let is_ping = |message: &&_| matches!(message, ClientMessage::Ping(_));
     let pings = world.sent.iter().filter(is_ping).count();
     assert_eq!((lengths(&world).len(), world.sent.len() - pings), (30, 18));
-    assert!(pings < 18, "{pings}");
+    assert_eq!(pings, 11);
 }
 
 #[test]
