@@ -61,12 +61,22 @@ impl Group {
         self.readers.start(&timeline, &outages, findings);
 
         let mut next = log.next(findings)?;
-        let mut head = 0;
+        let (mut head, mut before_ms) = (0, 0);
         while let Some(entry) = next {
             next = log.next(findings)?;
             head = entry.seq;
-            self.replay(&entry, &mut model, &timeline, part, findings)?;
-            let next_ms = next.as_ref().map_or(u64::MAX, |next| next.time_ms);
+            if !entry.is_reset() {
+                self.replay(&entry, &mut model, &timeline, part, findings)?;
+            } else if !model.apply_reset(&entry, before_ms) {
+                findings.add(
+                    Property::Rules,
+                    format_args!("entry {head} is a false reset"),
+                );
+            }
+            before_ms = entry.time_ms;
+            // A reset says nothing of how late it was by the clock before it.
+            let dated = next.as_ref().filter(|next| !next.is_reset());
+            let next_ms = dated.map_or(u64::MAX, |next| next.time_ms);
             if next_ms < entry.time_ms {
                 findings.add(Property::Rules, format_args!("time falls after {head}"));
             }

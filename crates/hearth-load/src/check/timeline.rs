@@ -7,6 +7,9 @@ use hearth_core::{Seq, Verdict};
 
 use super::fates::{Fates, NEVER};
 
+/// The entries of resets that one group's log is taken to have, at most.
+const RESET_ENTRIES: usize = 1024;
+
 pub(super) struct Timeline {
     clock_error_us: i64,
     /// For each number from 1, when it or a later one was first acknowledged. It never falls.
@@ -17,8 +20,8 @@ pub(super) struct Timeline {
 
 impl Timeline {
     pub(super) fn new(fates: &Fates, clock_error_us: i64) -> Self {
-        // A true number is at most the count of edits; the replay reports any other.
-        let count = fates.all().len();
+        // Only resets take a true number past the count of edits; the replay reports any other.
+        let count = fates.all().len() + RESET_ENTRIES;
         let mut reached_by_us = vec![NEVER; count];
         let mut not_before_us = vec![i64::MIN; count];
         for fate in fates.all() {

@@ -20,6 +20,18 @@ pub(super) struct Guards {
     names: HashMap<Print, String>,
 }
 
+impl Guards {
+    /// Forgets what is dated after `now_ms`, and restates the door.
+    pub(super) fn reset(&mut self, now_ms: u64) -> Effect {
+        self.arrivals_ms.retain(|then_ms| *then_ms <= now_ms);
+        self.turns_ms.retain(|_, then_ms| *then_ms <= now_ms);
+        Effect::Door {
+            approval: self.approval,
+            joins_per_minute: self.joins_per_minute,
+        }
+    }
+}
+
 impl Model {
     /// The limits that bind `who` in a channel.
     fn limits(&self, who: Print, channel: &EditId) -> (Option<Seq>, u16) {

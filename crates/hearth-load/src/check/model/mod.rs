@@ -8,6 +8,7 @@ mod guards;
 mod judgment;
 mod people;
 mod posts;
+mod resets;
 mod settings;
 
 use std::ops::RangeInclusive;
@@ -117,6 +118,8 @@ pub(super) struct Model {
     settings: Settings,
     posts: Posts,
     guards: Guards,
+    /// The last entry of the latest reset, and the time from which that fell.
+    reset: Option<(Seq, u64)>,
 
     /// What each member has taken back, and by which entry.
     withdrawn: HashMap<(Print, Own), Seq>,

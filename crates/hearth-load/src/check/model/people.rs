@@ -28,6 +28,19 @@ struct Person {
 }
 
 impl People {
+    /// Gives a member's timeout another end, by the entry `seq`.
+    pub(super) fn move_timeout(
+        &mut self,
+        member: MemberNo,
+        seq: Seq,
+        moved: impl Fn(u64) -> u64,
+    ) -> Option<Effect> {
+        let person = self.all.values_mut().find(|it| it.number == member)?;
+        let until = moved(person.timeout?.0);
+        person.timeout = Some((until, seq));
+        Some(Effect::Timeout { member, until })
+    }
+
     pub(super) fn knows(&self, who: Print) -> bool {
         self.all.contains_key(&who)
     }

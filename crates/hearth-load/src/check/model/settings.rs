@@ -31,6 +31,24 @@ struct Invite {
     seq: Seq,
 }
 
+impl Settings {
+    /// Gives the invite with this key another end.
+    pub(super) fn move_invite(
+        &mut self,
+        key: PublicKey,
+        moved: impl Fn(u64) -> u64,
+    ) -> Option<Effect> {
+        let invite = (self.invites.values_mut()).find(|it| it.key == key && it.uses > 0)?;
+        invite.expires_ms = moved(invite.expires_ms);
+        Some(Effect::CreateInvite {
+            key,
+            uses: invite.uses,
+            expires: invite.expires_ms,
+            maker: None,
+        })
+    }
+}
+
 pub(super) struct Channel {
     pub(super) number: ChannelNo,
     name: String,

@@ -2,6 +2,7 @@
 
 mod random;
 mod reactions;
+mod resets;
 mod stories;
 
 use hearth_core::rules::{self, Ledger, MemoryLedger};
@@ -21,6 +22,8 @@ struct World {
     ledger: MemoryLedger,
     records: Vec<Record>,
     now_us: i64,
+    /// How far the host's clock is ahead of that.
+    ahead_ms: u64,
     drafted: u64,
 }
 
@@ -59,6 +62,7 @@ impl World {
             ledger: MemoryLedger::default(),
             records: Vec::new(),
             now_us: 0,
+            ahead_ms: 0,
             drafted: 0,
         };
         world.submit(founder, &[&draft]);
@@ -90,7 +94,7 @@ impl World {
         let Ok(answers) = rules::admit(
             &mut self.ledger,
             &run,
-            rules::Terms::at(self.now_us as u64 / 1000),
+            rules::Terms::at(self.now_us as u64 / 1000 + self.ahead_ms),
         );
         let verdicts: Vec<_> = answers.into_iter().map(|answer| answer.verdict()).collect();
         // Only the attempt that is decided is recorded, which leaves a rejection no slack.
