@@ -358,3 +358,43 @@ fn the_door_for_peers_survives_noise_and_only_the_named_key_is_believed() {
             .contains("KEY@HOST:PORT")
     );
 }
+
+#[test]
+fn a_view_that_a_housemate_keeps_goes_to_no_peer_or_device_of_a_banned_member() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let c = b.housemate("c");
+    let group = &a.found_private_with(&[&b, &c]);
+    let (id, banned) = (group.parse().unwrap(), b.root());
+    let laptop = dev.add_paired(&b, "laptop");
+    dev.kill("laptop");
+    a.post(group, "before the ban");
+    let shares = |server: &Cli, device: &Device| {
+        let mut peer = MockPeer::dial(server, device, &[id]).unwrap();
+        let posts = vec![PostAt {
+            channel: 0,
+            index: 0,
+        }];
+        let bodies: Vec<Body> = peer.ask(Question::Bodies { group: id, posts });
+        !bodies.is_empty()
+    };
+    assert_eq!(b.texts(group), ["before the ban"]);
+    assert!(shares(&b, &a.root()) && shares(&c, &banned));
+
+    dev.kill("home-b");
+    a.ok(&["ban", group, &banned.author.to_string()]);
+    let text = "said behind a closed door";
+    a.post(group, text);
+    dev.restart("home-b");
+    assert_eq!(c.texts(group), ["before the ban", text]);
+    assert!(shares(&c, &a.root()));
+    for _ in ["online", "offline"] {
+        assert!(!tells(&b, &a.root(), id, &[]) && !tells(&c, &banned, id, &[]));
+        dev.go_offline("home-b");
+    }
+
+    dev.restart_offline("laptop");
+    laptop.add_peer(&b);
+    assert!(!laptop.run(&["read", group]).out.contains(text));
+    assert!(dev.files_holding("laptop", text).is_empty());
+}
