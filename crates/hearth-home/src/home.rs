@@ -85,7 +85,8 @@ impl Home {
         for (record, stored) in pending.await? {
             link.send(&stored, record, true)?;
         }
-        Ok(Arc::new(Self {
+        let residents = Vec::from_iter(members.iter().map(|member| member.did));
+        let home = Arc::new(Self {
             db,
             keys,
             members: RwLock::new(members),
@@ -97,7 +98,11 @@ impl Home {
             settled: Notify::new(),
             peers,
             site,
-        }))
+        });
+        for did in residents {
+            home.erase_retracted(did).await?;
+        }
+        Ok(home)
     }
 }
 

@@ -61,8 +61,16 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: RetractAll| async move { home.retract_all(&me, it).await })
             .member(|home, me, it: Settle| async move { home.settle(&me, it).await })
             .member(|home, me, it: ListOutbox| async move { home.outbox(&me, it).await })
-            .member(|home, me, it: ListRecords| async move { home.records(&me, it).await })
-            .member(|home, me, it: Export| async move { home.export(&me, it).await })
+            .member(|home, me, it: ListRecords| async move {
+                home.sweep_unseen(me.did).await;
+                home.records(&me, it).await
+            })
+            .member(|home, me, it: Export| async move {
+                if it.from.is_none() {
+                    home.sweep_unseen(me.did).await;
+                }
+                home.export(&me, it).await
+            })
             .member(|home, me, it: Import| async move { home.import(&me, it).await })
             .member(|home, me, _: GetStatus| async move { home.status(&me).await })
             .member(|home, me, _: ListGroups| async move { home.groups(&me).await })

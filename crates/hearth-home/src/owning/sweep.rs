@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::home::Home;
 use crate::link::{Link, Note};
-use crate::store::sweeps;
+use crate::store::{records, sweeps};
 use crate::views::CONFIRM_PATIENCE;
 
 /// How often the records are swept of a group that has no view to tell of retractions.
@@ -59,6 +59,33 @@ impl Home {
             (idle || link.trouble().is_some()).then_some(())
         };
         self.until(Instant::now() + CONFIRM_PATIENCE, idle).await;
+    }
+
+    /// Sweeps a member's groups that have no view to tell of retractions, as far as can be done in a
+    /// moment, so that what they are about to list or export holds no retracted text.
+    pub(crate) async fn sweep_unseen(&self, owner: Did) {
+        let unseen = {
+            let mut link = self.link.lock();
+            let groups = link.memberships(&owner).into_iter().map(|it| it.group);
+            let is_online = link.trouble().is_none();
+            Vec::from_iter(groups.filter(|&it| is_online && link.view_for(it, &owner).is_none()))
+        };
+        let sweep = async |group| _ = self.sweep(group, owner).await;
+        let sweeps = stream::iter(unseen).for_each_concurrent(SWEEPS_AT_ONCE, sweep);
+        tokio::time::timeout(CONFIRM_PATIENCE, sweeps).await.ok();
+    }
+
+    /// Erases from the views what a member is known to have retracted. A view that comes from the
+    /// disk or from another device may be older than that.
+    pub(crate) async fn erase_retracted(&self, owner: Did) -> Result<(), Error> {
+        let retracted = (self.db)
+            .read(move |db| records::tombstones(db, &owner))
+            .await?;
+        let mut link = self.link.lock();
+        for (group, post) in retracted {
+            link.erase(group, PostUri { owner, post });
+        }
+        Ok(())
     }
 
     async fn sweep(&self, group: GroupId, owner: Did) -> Result<(), Error> {

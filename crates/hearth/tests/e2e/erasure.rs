@@ -128,3 +128,47 @@ fn a_retraction_from_a_paired_device_leaves_the_view_too_with_no_host_in_reach()
         dev.until_erased(name, VERSIONS[0]);
     }
 }
+
+#[test]
+fn a_server_that_dies_just_after_a_retraction_shows_no_text_when_it_returns_offline() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let uri = &a.post(group, VERSIONS[0]);
+    assert_eq!(a.texts(group), [VERSIONS[0]]);
+    let path = a.home.join("home.db");
+    let sql =
+        "SELECT count(*) FROM slots JOIN views USING (slot) WHERE instr(bytes, CAST(? AS BLOB))";
+    eventually("the view on disk holds it", || {
+        let db = rusqlite::Connection::open(&path).unwrap();
+        db.query_row(sql, [VERSIONS[0]], |row| row.get(0)) == Ok(1)
+    });
+    dev.go_offline("home-a");
+    a.queue(&["retract", uri]);
+    dev.go_offline("home-a");
+    assert!(!a.run(&["read", group]).out.contains(VERSIONS[0]));
+    dev.until_erased("home-a", VERSIONS[0]);
+}
+
+#[test]
+fn what_a_banned_member_retracted_on_another_device_is_not_listed_or_exported() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_private_with(&[&b]);
+    let uris = VERSIONS.map(|text| b.post(group, text));
+    let laptop = dev.add_home("laptop");
+    add_device(&b, &laptop);
+    a.ok(&["ban", group, &b.did()]);
+    assert!(b.fails(&["read", group]).contains("private"));
+    assert_eq!(b.records(group), VERSIONS);
+
+    laptop.ok(&["retract", &uris[0], "--group", group]);
+    eventually("it is not listed", || b.records(group) == VERSIONS[1..]);
+    laptop.ok(&["retract", &uris[1], "--group", group]);
+    let export = dev.dir().join("export.jsonl");
+    eventually("it is not exported", || {
+        std::fs::remove_file(&export).ok();
+        b.ok(&["export-records", export.to_str().unwrap()]);
+        dev.files_holding("export.jsonl", VERSIONS[1]).is_empty()
+    });
+}
