@@ -8,6 +8,7 @@ mod ballast;
 mod database;
 pub(crate) mod edits;
 pub(crate) mod groups;
+pub(crate) mod guesses;
 pub(crate) mod journal;
 pub(crate) mod members;
 pub(crate) mod parcels;

@@ -38,13 +38,14 @@ impl Home {
     /// Refuses a post that is in another group than the one named. An edit that went to the named one
     /// would wait there for ever, or be saved and change nothing. Unless it `may_wait` for a post
     /// that has yet to arrive, it also refuses one that only the host could know of, and does not.
+    /// Returns whether the post was found.
     pub(crate) async fn check_group(
         &self,
         member: &Member,
         named: GroupId,
         uri: PostUri,
         may_wait: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let mut others = self.groups_of(member);
         others.retain(|group| *group != named);
         let all = [&[named], &others[..]].concat();
@@ -68,7 +69,7 @@ impl Home {
             None if is_absent && !may_wait => Err(Error::NotFound(format!(
                 "the group {named} has no post {uri}; check the address and the group"
             ))),
-            _ => Ok(()),
+            _ => Ok(found.is_some()),
         }
     }
 
@@ -162,7 +163,7 @@ impl Home {
         }
     }
 
-    async fn verdict_on(
+    pub(crate) async fn verdict_on(
         &self,
         member: &Member,
         group: GroupId,

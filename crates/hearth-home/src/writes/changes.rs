@@ -17,7 +17,7 @@ use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::peers::card_channel;
-use crate::store::resends;
+use crate::store::{guesses, resends};
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
@@ -44,7 +44,7 @@ impl Home {
                 return Ok(self.states(&made).edits.into());
             }
         }
-        let (mut secret, mut invitation) = (None, None);
+        let (mut secret, mut invitation, mut is_guess) = (None, None, false);
         let group = match (&change, group) {
             (Change::Found { profile }, _) => {
                 return self.found(member, profile.clone(), nonce).await;
@@ -57,7 +57,8 @@ impl Home {
                 let group = self.group_named(member, &text).await?;
                 let may_wait = !matches!(change, Change::Retract { .. });
                 for post in posts_named(&change) {
-                    self.check_group(member, group, post, may_wait).await?;
+                    let found = self.check_group(member, group, post, may_wait).await?;
+                    is_guess = !(found || may_wait);
                 }
                 group
             }
@@ -118,10 +119,15 @@ impl Home {
         };
         let composed = (Writing { nonce, ..asked }, parts);
         let edits = self.submit(member, group, composed).await?;
-        let invite = edits[0].id;
+        let id = edits[0].id;
+        if is_guess {
+            self.db
+                .write_urgently(move |db| guesses::add(db, id))
+                .await?;
+        }
         let code = secret.map(|secret| InviteCode {
             group,
-            invite,
+            invite: id,
             secret,
         });
         Ok(Written {

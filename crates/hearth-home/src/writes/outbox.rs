@@ -28,7 +28,7 @@ impl Home {
         let stored = self
             .db
             .read(move |db| edits::newest(db, &did, status, limit));
-        Ok(self.states(&stored.await?))
+        self.mark_guesses(self.states(&stored.await?)).await
     }
 
     pub(crate) async fn settle(&self, member: &Member, request: Settle) -> Result<Outbox, Error> {
@@ -50,6 +50,7 @@ impl Home {
                 break;
             }
         }
+        self.check_guesses(|id| request.edits.contains(id)).await?;
         let stored = self.db.read(move |db| {
             let own = |id| {
                 edits::get(db, id)?
@@ -62,7 +63,7 @@ impl Home {
                 .map(own)
                 .collect::<Result<Vec<_>, _>>()
         });
-        Ok(self.states(&stored.await?))
+        self.mark_guesses(self.states(&stored.await?)).await
     }
 
     /// Stops showing a rejected edit as one that needs attention. Its text is kept.

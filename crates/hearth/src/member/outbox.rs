@@ -122,7 +122,10 @@ impl Session {
             let group = edit.group.to_string();
             let _ = self.home.call(&ShowGroup { group });
         }
-        let exit = exit_code(edit.status);
+        let exit = match edit.why.as_deref() {
+            Some("no_such_post") => ExitCode::FAILURE,
+            _ => exit_code(edit.status),
+        };
         self.show(
             &Report { edit, code, link },
             |Report { edit, code, link }| {

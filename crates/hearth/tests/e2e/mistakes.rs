@@ -33,6 +33,31 @@ fn a_post_that_is_named_with_the_wrong_group_is_refused_on_any_device() {
     assert_eq!(b.texts(right), ["(retracted)"]);
 }
 
+#[test]
+fn a_retraction_that_is_queued_offline_for_the_wrong_group_says_so_and_finds_its_post() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (right, wrong) = (&a.found_with(&[&b]), &a.found_with(&[&b]));
+    let laptop = dev.add_home("laptop");
+    add_device(&a, &laptop);
+    for group in [right, wrong] {
+        laptop.texts(group);
+    }
+    dev.go_offline("laptop");
+    let uris = ["misplaced", "well placed"].map(|text| a.post(right, text));
+    let missed = laptop.queue(&["retract", &uris[0], "--group", wrong]);
+    let hit = laptop.queue(&["retract", &uris[1], "--group", right]);
+
+    dev.go_online("laptop");
+    eventually("both are checked", || {
+        laptop.verdict(&missed)["why"] == "no_such_post" && laptop.verdict(&hit)["why"].is_null()
+    });
+    assert!(laptop.run(&["outbox"]).out.contains("took nothing down"));
+    eventually("both posts are down", || {
+        b.texts(right) == ["(retracted)"; 2]
+    });
+}
+
 #[track_caller]
 fn check_has_no_group(member: &Cli) {
     eventually("nothing is left of the group", || {

@@ -26,6 +26,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("7-read-marks.sql"),
             // Bringing edits back after the host has lost them.
             include_str!("7-losses.sql"),
+            // Retractions whose group could not be checked.
+            include_str!("7-guesses.sql"),
         ],
     ),
 ];

@@ -1,0 +1,35 @@
+//! The retractions whose group is not known to hold their post.
+
+use std::collections::HashMap;
+
+use hearth_core::EditId;
+use rusqlite::Connection;
+
+use super::{execute, rows};
+use crate::Error;
+
+pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
+    execute(db, "INSERT OR IGNORE INTO guesses (id) VALUES (?)", [id.0]).map(drop)
+}
+
+/// Notes whether one has `missed` its post. One that has not is forgotten.
+pub(crate) fn settle(db: &Connection, id: EditId, missed: bool) -> Result<(), Error> {
+    let sql = match missed {
+        true => "UPDATE guesses SET missed = 1 WHERE id = ?",
+        false => "DELETE FROM guesses WHERE id = ?",
+    };
+    execute(db, sql, [id.0]).map(drop)
+}
+
+/// Those that have verdicts, and have yet to be checked.
+pub(crate) fn due(db: &Connection) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT id FROM guesses CROSS JOIN edits USING (id) WHERE NOT (pending OR missed)";
+    rows(db, sql, [], |row| Ok(EditId(row.get(0)?)))
+}
+
+/// Each of them, with whether it is known to have missed.
+pub(crate) fn all(db: &Connection) -> Result<HashMap<EditId, bool>, Error> {
+    let read = |row: &rusqlite::Row| Ok((EditId(row.get(0)?), row.get(1)?));
+    let all = rows(db, "SELECT id, missed FROM guesses", [], read)?;
+    Ok(all.into_iter().collect())
+}

@@ -1,0 +1,100 @@
+//! Following up a retraction whose group could not be checked.
+//!
+//! With no host in reach, a server that holds neither a post nor its page must take the member's word
+//! for its group. Any group of theirs saves that retraction, since the post may be on its way there.
+//! So once it is saved the host is asked. If the group has no such post, the outbox says so, and the
+//! post is retracted in whichever of the member's groups has it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::wire::ProblemCode;
+use hearth_core::{Action, EditId};
+use tokio::time::{sleep, timeout};
+
+use super::writing;
+use crate::Error;
+use crate::api::{Outbox, Status};
+use crate::home::Home;
+use crate::store::{edits, guesses};
+use crate::views::CONFIRM_PATIENCE;
+
+/// The pause between two rounds.
+const PAUSE: Duration = Duration::from_secs(2);
+const MISSED: &str = "This group has no such post, so this took nothing down. If another of your \
+    groups has it, it is retracted there by an edit of its own; otherwise retract it again with \
+    the right --group.";
+const UNCHECKED: &str = "The host has yet to say whether this group holds the post.";
+
+impl Home {
+    /// Checks the guesses that have verdicts, for ever.
+    pub(crate) async fn keep_checking_guesses(self: Arc<Self>) {
+        loop {
+            if let Err(error) = self.check_guesses(|_| true).await {
+                tracing::error!("{error}");
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Checks those that are `wanted`, as far as the host answers.
+    pub(super) async fn check_guesses(
+        &self,
+        wanted: impl Fn(&EditId) -> bool,
+    ) -> Result<(), Error> {
+        let mut due = self.db.read(guesses::due).await?;
+        due.retain(wanted);
+        for id in due {
+            if self.link.lock().trouble().is_some() {
+                break;
+            }
+            self.check_guess(id).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_guess(&self, id: EditId) -> Result<(), Error> {
+        let settle = |missed| (self.db).write_urgently(move |db| guesses::settle(db, id, missed));
+        let stored = self.db.read(move |db| edits::get(db, id)).await?;
+        let saved = stored.filter(|stored| stored.seq().is_some());
+        let Some((group, uri)) = saved.and_then(|it| Some((it.group, it.retracts()?))) else {
+            return settle(false).await;
+        };
+        let member = self.member(Some(uri.owner.as_str())).await?;
+        match timeout(CONFIRM_PATIENCE, self.verdict_on(&member, group, uri.post)).await {
+            Ok(Ok(reply)) if !reply.verdicts.is_empty() => return settle(false).await,
+            Ok(Ok(reply)) if !reply.stale => {}
+            // The retraction of someone who is outside a group is saved only if its post is there.
+            Ok(Err(problem)) if problem.error == ProblemCode::Forbidden => {
+                return settle(false).await;
+            }
+            _ => return Ok(()),
+        }
+        let right = self.group_of(&member, uri).await.ok();
+        let _turn = member.turn.lock().await;
+        if !self.db.read(guesses::due).await?.contains(&id) {
+            return Ok(());
+        }
+        if let Some(right) = right.filter(|right| *right != group) {
+            let again = writing(Action::Retract { post: uri.post });
+            self.submit(&member, right, (again, Vec::new())).await?;
+        }
+        settle(true).await?;
+        self.changed.notify_waiters();
+        Ok(())
+    }
+
+    /// Adds to each saved retraction what is in doubt of it.
+    pub(super) async fn mark_guesses(&self, mut outbox: Outbox) -> Result<Outbox, Error> {
+        let guesses = self.db.read(guesses::all).await?;
+        for edit in (outbox.edits.iter_mut()).filter(|edit| edit.status == Status::Saved) {
+            let (why, message) = match guesses.get(&edit.id) {
+                Some(true) => ("no_such_post", MISSED),
+                Some(false) => ("unchecked", UNCHECKED),
+                None => continue,
+            };
+            (edit.why, edit.message) = (Some(why.into()), Some(message.into()));
+        }
+        Ok(outbox)
+    }
+}
