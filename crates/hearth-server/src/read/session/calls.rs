@@ -28,6 +28,9 @@ const CALL_BYTES: usize = 4 * limits::CLIENT_MESSAGE_BYTES;
 const TASK_BYTES: usize = 2 << 10;
 /// Bytes of replies that may wait for one connection's socket.
 const UNSENT_BYTES: usize = 2 * limits::SERVER_MESSAGE_BYTES;
+/// The same for a relay's. Its clients can ask for replies faster than its socket takes them, and
+/// the node cannot close their connections, so this is all that bounds what they cost here.
+const RELAY_UNSENT_BYTES: usize = 8 * limits::SERVER_MESSAGE_BYTES;
 /// How long a reply with bodies may be held up and still be sent.
 const HOLD_UP: Duration = Duration::from_millis(100);
 /// The same on a relay's connection. Many clients share that, and would all wait for each second
@@ -62,7 +65,7 @@ pub(super) struct Calls {
     /// One permit for each byte of replies.
     room: Arc<Semaphore>,
     size_bytes: usize,
-    /// What each limit is multiplied by.
+    /// What the limits on calls are multiplied by.
     share: usize,
 }
 
@@ -80,10 +83,10 @@ impl Calls {
         }
     }
 
-    /// Multiplies each limit, once.
+    /// Gives the connection a relay's limits, once.
     pub(super) fn widen(&mut self, share: usize) {
         self.share = share;
-        self.room.add_permits(UNSENT_BYTES * (share - 1));
+        self.room.add_permits(RELAY_UNSENT_BYTES - UNSENT_BYTES);
     }
 
     pub(super) fn add(&mut self, question: Question) {
