@@ -104,7 +104,10 @@ class Facts:
         return min(times, default=inf)
 
     def needs(self, edit: Edit) -> list[str]:
-        """The edits that it names, its group's founding, and the joins of those it concerns."""
+        """The edits that it names, its group's founding, and the joins of those it concerns.
+
+        An invite lasts only as long as its maker's right to invite, so it needs what gave that.
+        """
         members = {edit.member, *(fact.partition("/")[2] for fact in edit.sets)}
         members |= {str(edit.sets.get("owner"))}
         needed = [it for it in self.history if it.group == edit.group and it.action == "found"]
@@ -114,6 +117,10 @@ class Facts:
                 needed += [it for it in joins if it.action == "join" and self.is_before(it, edit)][
                     -1:
                 ]
+        if edit.action == "create_invite":
+            for fact, gives in ((f"role/{edit.member}", True), ("owner", edit.member)):
+                earlier = [it for it in self.writes(edit.group, fact) if self.is_before(it, edit)]
+                needed += [it for it in earlier[-1:] if it.sets[fact] == gives]
         return [id for id in (*edit.names, *(it.id for it in needed)) if id != edit.id]
 
     def lacks(self, edit: Edit, passed: frozenset[str] = frozenset()) -> bool:
