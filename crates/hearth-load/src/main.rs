@@ -1,16 +1,19 @@
 //! The `hearth-load` command.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use hearth_load::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -69,16 +72,23 @@ fn main() -> ExitCode {
 /// Returns whether the run passed.
 fn run(options: &Options) -> Result<bool> {
     let abandoned = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        // The first signal lets the run clean up, and a second ends it at once.
-        signal_hook::flag::register_conditional_shutdown(signal, 2, Arc::clone(&abandoned))?;
-        signal_hook::flag::register(signal, Arc::clone(&abandoned))?;
-    }
+    let (mut signals, stop) = (Signals::new([SIGINT, SIGTERM])?, Arc::clone(&abandoned));
+    std::thread::spawn(move || {
+        signals.forever().next();
+        stop.store(true, Ordering::Relaxed);
+        eprintln!("stopping, and reporting what there is; another signal ends the run at once");
+        // `timeout` sends its signal twice, to the process and to its group.
+        std::thread::sleep(Duration::from_secs(1));
+        signals.pending().for_each(drop);
+        signals.forever().next();
+        std::process::exit(2);
+    });
     let report = hearth_load::run(options, &abandoned)?;
-    println!("{report}");
+    // Whoever read the output may have been stopped too.
+    let printed = writeln!(std::io::stdout(), "{report}");
     if let Some(path) = &options.report {
-        std::fs::write(path, serde_json::to_vec_pretty(&report)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        report.save(path)?;
     }
+    printed.context("cannot print the report")?;
     Ok(report.passed)
 }

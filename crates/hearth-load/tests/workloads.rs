@@ -2,6 +2,8 @@
 
 #[path = "workloads/faults.rs"]
 mod faults;
+#[path = "workloads/reports.rs"]
+mod reports;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

@@ -14,6 +14,8 @@ const READ_AHEAD: usize = 2;
 
 pub(super) struct Log {
     head: Seq,
+    /// Whether the log may have grown between two nodes' answers.
+    may_grow: bool,
     /// The nodes that have agreed with the first so far.
     nodes: Vec<Node>,
 }
@@ -29,6 +31,7 @@ impl Log {
         scope: &'a Scope<'a, '_>,
         logs: &'a dyn Logs,
         group: GroupId,
+        may_grow: bool,
     ) -> anyhow::Result<Self> {
         let start = |number| {
             let (sender, replies) = mpsc::sync_channel(READ_AHEAD);
@@ -53,6 +56,7 @@ impl Log {
         };
         Ok(Self {
             head: 0,
+            may_grow,
             nodes: logs.nodes(group)?.into_iter().map(start).collect(),
         })
     }
@@ -68,7 +72,9 @@ impl Log {
             .next()?;
         for row in (1..self.nodes.len()).rev() {
             let other = self.nodes[row].next()?;
-            if other != entry {
+            if self.may_grow && other.is_some() != entry.is_some() {
+                self.nodes.remove(row);
+            } else if other != entry {
                 let node = self.nodes.remove(row).number;
                 let first = self.nodes[0].number;
                 findings.add(

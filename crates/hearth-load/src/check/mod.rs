@@ -7,6 +7,7 @@
 //! Groups are independent, and are checked on all cores. Edits stay on disk and logs are streamed;
 //! memory holds about 150 bytes for each entry of the groups that are being checked.
 
+mod bodies;
 mod fates;
 mod history;
 mod log;
@@ -27,6 +28,7 @@ use std::thread;
 
 use hearth_core::{Entry, GroupId, Seq};
 
+pub(crate) use self::bodies::cached_among;
 pub use self::history::History;
 pub use self::nodes::NodeLogs;
 pub use self::record::{Record, ShownPost, View};
@@ -49,6 +51,9 @@ pub struct Conditions {
     pub clock_error_us: i64,
     /// When groups had no majority.
     pub outages: Vec<Outage>,
+    /// Whether the run ended with edits under way. Then an edit needs no verdict, logs may still
+    /// grow, and the rules are replayed only up to the first entry that has no record.
+    pub unsettled: bool,
 }
 
 /// A span in which no majority of some groups' replicas could have talked to each other.
@@ -62,7 +67,7 @@ pub struct Outage {
     pub to_us: i64,
 }
 
-/// Checks a run that has settled. An error means that the history or a log could not be read; a
+/// Checks a run that has ended. An error means that the history or a log could not be read; a
 /// broken promise is in the report.
 pub fn check(
     history: &mut History,
@@ -76,7 +81,7 @@ pub fn check(
         while let Some(mut part) = next_part() {
             for group in replay::gather(&part, &mut report)? {
                 thread::scope(|scope| {
-                    let log = log::Log::new(scope, logs, group.id)?;
+                    let log = log::Log::new(scope, logs, group.id, conditions.unsettled)?;
                     group.check(log, &mut part, conditions, &mut report)
                 })?;
             }

@@ -1,6 +1,6 @@
 //! Whether what readers applied and showed is what the log implies.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hearth_core::wire::PostStatus;
 use hearth_core::{Entry, Hash, Seq, limits};
 
@@ -93,6 +93,9 @@ impl Readers {
         findings: &mut Findings,
     ) {
         findings.report.readers += self.cursors.len() as u64;
+        let compared: HashSet<_> = self.spans.iter().map(|span| span.reader).collect();
+        findings.report.readers_compared += compared.len() as u64;
+        findings.report.readers_viewed += self.stated.len() as u64;
         findings.report.views += self.views.len() as u64;
         for view in self.views.iter().filter(|view| !view.stale) {
             // A fresh view holds a head that a majority confirmed after this time.
@@ -117,15 +120,20 @@ impl Readers {
     }
 
     /// Checks the views at `entry`, which the model has just applied.
-    pub(super) fn compare(&mut self, entry: &Entry, model: &Model, findings: &mut Findings) {
+    pub(super) fn compare(
+        &mut self,
+        entry: &Entry,
+        model: Option<&Model>,
+        findings: &mut Findings,
+    ) {
         self.digest = self.digest.wrapping_add(digest_of(entry));
         if let Some(digest) = self.digests.get_mut(&entry.seq) {
             *digest = self.digest;
         }
         let mut agreed: Option<Hash> = None;
         while let Some(view) = self.views.pop_if(|view| view.seq <= entry.seq) {
-            for post in &view.posts {
-                compare_post(&view, post, model, findings);
+            if let Some(model) = model {
+                (view.posts.iter()).for_each(|post| compare_post(&view, post, model, findings));
             }
             if let Some(root) = view.root.filter(|_| view.seq == entry.seq)
                 && *agreed.get_or_insert(root) != root

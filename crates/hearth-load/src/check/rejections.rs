@@ -103,6 +103,10 @@ impl Rejections {
         Ok(())
     }
 
+    pub(super) fn unjudged(&self) -> u64 {
+        (self.waiting.len() + self.open.len()) as u64
+    }
+
     /// Reports those that the log ended without bearing out.
     pub(super) fn finish(
         self,

@@ -61,13 +61,19 @@ impl Group {
         self.readers.start(&timeline, &outages, findings);
 
         let mut next = log.next(findings)?;
-        let (mut head, mut before_ms) = (0, 0);
+        let (mut head, mut before_ms, mut is_modelled) = (0, 0, true);
         while let Some(entry) = next {
             next = log.next(findings)?;
             head = entry.seq;
             if !entry.is_reset() {
-                self.replay(&entry, &mut model, &timeline, part, findings)?;
-            } else if !model.apply_reset(&entry, before_ms) {
+                let is_known = self
+                    .fates
+                    .get(&entry.id)
+                    .is_some_and(|it| it.offset().is_some());
+                is_modelled &= is_known || !conditions.unsettled;
+                let model_so_far = is_modelled.then_some(&mut model);
+                self.replay(&entry, model_so_far, &timeline, part, findings)?;
+            } else if is_modelled && !model.apply_reset(&entry, before_ms) {
                 findings.add(
                     Property::Rules,
                     format_args!("entry {head} is a false reset"),
@@ -80,12 +86,19 @@ impl Group {
             if next_ms < entry.time_ms {
                 findings.add(Property::Rules, format_args!("time falls after {head}"));
             }
-            rejections.judge(&entry, next_ms, &model, &self.fates, part, findings)?;
-            self.readers.compare(&entry, &model, findings);
+            match is_modelled {
+                true => rejections.judge(&entry, next_ms, &model, &self.fates, part, findings)?,
+                false => findings.report.unmodelled_entries += 1,
+            }
+            self.readers
+                .compare(&entry, is_modelled.then_some(&model), findings);
         }
         findings.report.entries += head;
-        rejections.finish(&model, &self.fates, part, findings)?;
-        self.account(&outages, part, findings)?;
+        match is_modelled {
+            true => rejections.finish(&model, &self.fates, part, findings)?,
+            false => findings.report.rejections -= rejections.unjudged(),
+        }
+        self.account(&outages, conditions.unsettled, part, findings)?;
         self.readers.finish(head, findings);
         Ok(())
     }
@@ -94,7 +107,7 @@ impl Group {
     fn replay(
         &mut self,
         entry: &Entry,
-        model: &mut Model,
+        model: Option<&mut Model>,
         timeline: &Timeline,
         part: &mut Part,
         findings: &mut Findings,
@@ -117,6 +130,9 @@ impl Group {
             }
             _ => {}
         }
+        let Some(model) = model else {
+            return Ok(());
+        };
         let Some(offset) = fate.offset() else {
             add(Property::Rules, "was never sent");
             model.skip(entry);
@@ -157,13 +173,16 @@ impl Group {
     fn account(
         &self,
         outages: &[Outage],
+        unsettled: bool,
         part: &mut Part,
         findings: &mut Findings,
     ) -> anyhow::Result<()> {
         for fate in self.fates.all() {
             let in_outage = |outage: &Outage| outage.covers(fate.sent_us, fate.answered_us);
             let (property, problem) = match fate.verdict() {
-                _ if fate.answered_us == NEVER && (fate.dropped || fate.offset().is_none()) => {
+                _ if fate.answered_us == NEVER
+                    && (unsettled || fate.dropped || fate.offset().is_none()) =>
+                {
                     continue;
                 }
                 _ if fate.answered_us == NEVER => (Property::OneVerdict, "got no verdict".into()),

@@ -53,10 +53,16 @@ pub struct Report {
     pub groups: u64,
     /// Entries replayed.
     pub entries: u64,
+    /// Those of them that followed a lost record, and were not held against the rules.
+    pub unmodelled_entries: u64,
     /// Rejections judged.
     pub rejections: u64,
-    /// Readers whose trails were compared with the log.
+    /// Readers that were checked for gaps, repeats and order.
     pub readers: u64,
+    /// Those of them whose entries were compared with the log's.
+    pub readers_compared: u64,
+    /// Those whose views were checked for content, retractions and freshness.
+    pub readers_viewed: u64,
     /// Views compared with the model.
     pub views: u64,
     /// How often each property was broken.
@@ -77,6 +83,9 @@ impl Report {
         self.rejections += other.rejections;
         self.readers += other.readers;
         self.views += other.views;
+        self.unmodelled_entries += other.unmodelled_entries;
+        self.readers_compared += other.readers_compared;
+        self.readers_viewed += other.readers_viewed;
         for (property, count) in other.broken {
             *self.broken.entry(property).or_default() += count;
         }
@@ -100,9 +109,20 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(
             f,
-            "checked {} entries, {} rejections, {} readers and {} views in {} groups: ",
-            self.entries, self.rejections, self.readers, self.views, self.groups
+            "checked {} entries and {} rejections in {} groups, the order of {} readers, the \
+             entries of {}, and {} views of {}",
+            self.entries,
+            self.rejections,
+            self.groups,
+            self.readers,
+            self.readers_compared,
+            self.views,
+            self.readers_viewed
         )?;
+        match self.unmodelled_entries {
+            0 => f.write_str(": ")?,
+            count => write!(f, ", but not the rules for the last {count} entries: ")?,
+        }
         if self.holds() {
             return f.write_str("every promise held");
         }

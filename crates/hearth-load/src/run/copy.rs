@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hearth_core::GroupId;
 
 use super::crew::Crew;
+use super::logbook::Logbook;
 use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER, SECOND};
 use crate::cluster::Usage;
 use crate::control::{Command, Notice, Op, Order, ReaderPlan, Trace};
@@ -21,6 +22,9 @@ const STALL_LIMIT: Micros = 120 * SECOND;
 
 /// How long all connected personal servers may take to get their first views.
 const MOVING_IN_LIMIT: Micros = 600 * SECOND;
+
+/// How long the workers of a stopped run have to hand in what they saw.
+const LAST_WORDS_LIMIT: Micros = 30 * SECOND;
 
 /// The most untimed operations that may be unanswered at once.
 const LOADING_WINDOW: usize = 100_000;
@@ -47,6 +51,16 @@ pub(super) struct Copy<'a> {
     pub(super) violations: Vec<String>,
     /// What each worker that has finished used.
     pub(super) usages: Vec<Usage>,
+    /// When it was stopped, from time 0, if that was before its end.
+    pub(super) stopped: Option<Micros>,
+    /// What kept it from its end.
+    pub(super) failures: Vec<String>,
+    /// Whether submissions had no verdict by the end of the settling.
+    overran: bool,
+    lost_workers: usize,
+    logbook: Logbook,
+    /// The second that is under way, and how long each block's verdicts in it took.
+    latest: (usize, Vec<Tally>),
     crew: Crew,
     clock: Clock,
     /// Time 0. While loading it is long ago, so every order is due at once.
@@ -61,10 +75,17 @@ impl<'a> Copy<'a> {
         workload: Workload,
         world: World,
         crew: Crew,
+        logbook: Logbook,
         clock: Clock,
         abandoned: &'a AtomicBool,
     ) -> Self {
         Self {
+            stopped: None,
+            failures: Vec::new(),
+            overran: false,
+            lost_workers: 0,
+            logbook,
+            latest: (0, vec![Tally::default(); workload.block_names().count()]),
             workload,
             world,
             schedule: Schedule::default(),
@@ -232,9 +253,32 @@ impl<'a> Copy<'a> {
     }
 
     /// Offers the load from `zero` on, lets the cluster settle, and collects the readers' traces.
-    /// It settles no earlier than `quiet`, when the last fault ends.
-    pub(super) fn play(&mut self, zero: Micros, quiet: Micros) -> Result<()> {
+    /// It settles no earlier than `quiet`, when the last fault ends. If the run is given up or a
+    /// worker fails, it collects what the other workers have.
+    pub(super) fn play(&mut self, zero: Micros, quiet: Micros) {
         self.zero = zero;
+        let Err(error) = self.offer(quiet) else {
+            return;
+        };
+        self.abandoned.store(true, Ordering::Relaxed);
+        let now = self.clock.now();
+        self.stopped = Some(now - zero);
+        self.failures
+            .push(format!("the run ended early: {error:#}"));
+        self.finish(now);
+        while self.usages.len() + self.lost_workers < self.crew.len() {
+            if self.clock.now() > now + LAST_WORDS_LIMIT {
+                let missing = self.crew.len() - self.usages.len();
+                return (self.failures).push(format!("workers gave no last report: {missing}"));
+            }
+            if let Err(error) = self.take_notices() {
+                self.failures.push(format!("{error:#}"));
+            }
+        }
+    }
+
+    fn offer(&mut self, quiet: Micros) -> Result<()> {
+        let zero = self.zero;
         let end = zero + clock::seconds(self.workload.duration_s);
         let deadline = end + clock::seconds(self.workload.settle_s);
         self.crew.send_all(|| Command::Start { zero, end });
@@ -242,6 +286,7 @@ impl<'a> Copy<'a> {
             let now = self.clock.now();
             self.schedule.advance(&mut self.world, now - zero);
             self.send_orders();
+            self.log_verdicts(now);
             if now >= deadline
                 || now >= end.max(quiet) && self.schedule.is_done() && self.world.unanswered() == 0
             {
@@ -254,12 +299,9 @@ impl<'a> Copy<'a> {
                 "submissions had no verdict after settling: {}",
                 self.world.unanswered()
             ));
+            self.overran = true;
         }
-        let heads = self.world.heads();
-        self.crew.send_all(|| Command::Finish {
-            heads: heads.clone(),
-            deadline,
-        });
+        self.finish(deadline);
         while self.usages.len() < self.crew.len() {
             ensure!(
                 self.clock.now() < deadline + STALL_LIMIT,
@@ -268,6 +310,35 @@ impl<'a> Copy<'a> {
             self.listen()?;
         }
         Ok(())
+    }
+
+    fn finish(&self, deadline: Micros) {
+        let heads = self.world.heads();
+        self.crew.send_all(|| Command::Finish {
+            heads: heads.clone(),
+            deadline,
+        });
+    }
+
+    /// Whether edits may have been under way at its end.
+    pub(super) fn is_unsettled(&self) -> bool {
+        self.overran || self.stopped.is_some()
+    }
+
+    pub(super) fn dismiss(&mut self) {
+        self.crew.dismiss();
+    }
+
+    fn log_verdicts(&mut self, now: Micros) {
+        let (second, waits) = &mut self.latest;
+        let ended = ((now - self.zero).max(0) / SECOND) as usize;
+        if std::mem::replace(second, ended) < ended {
+            let waits = self
+                .workload
+                .block_names()
+                .zip(waits.iter_mut().map(std::mem::take));
+            (self.logbook).verdicts(ended - 1, waits.collect(), self.world.unanswered());
+        }
     }
 
     fn send_orders(&mut self) {
@@ -294,13 +365,18 @@ impl<'a> Copy<'a> {
 
     /// Takes in the workers' notices for one tick. Sleeping through it spares a wake-up for each.
     fn listen(&mut self) -> Result<()> {
-        ensure!(
-            !self.abandoned.load(Ordering::Relaxed),
-            "the run was given up"
-        );
+        ensure!(!self.abandoned.load(Ordering::Relaxed), "it was stopped");
+        self.take_notices()
+    }
+
+    fn take_notices(&mut self) -> Result<()> {
         let until = self.clock.now() + TICK;
         while self.clock.now() < until {
-            match self.crew.receive()? {
+            match self
+                .crew
+                .receive()
+                .inspect_err(|_| self.lost_workers += 1)?
+            {
                 Some(notices) => notices
                     .into_iter()
                     .try_for_each(|notice| self.on_notice(notice))?,
@@ -318,9 +394,15 @@ impl<'a> Copy<'a> {
                 } else {
                     settled.at - self.zero
                 };
-                self.world.settle(&settled, at);
+                if let Some(timing) = self.world.settle(&settled, at) {
+                    self.latest.1[usize::from(timing.block)].add(at - timing.scheduled);
+                }
             }
-            Notice::Spent { .. } => {}
+            Notice::Spent {
+                worker,
+                second,
+                spent,
+            } => (self.logbook).spent(second, &format!("worker-{}", worker + 1), &spent),
             Notice::Lag(lag) => self.lag.add(lag),
             Notice::ReaderLag(lag) => self.reader_lag.add(lag),
             Notice::Link { home, at, up } => {
@@ -341,7 +423,10 @@ impl<'a> Copy<'a> {
             Notice::Trace(trace) => self.traces.push(from_zero(*trace, self.zero)),
             Notice::Violation(what) => self.violations.push(what),
             Notice::Done(usage) => self.usages.push(usage),
-            Notice::Unable(why) => bail!("a worker cannot go on: {why}"),
+            Notice::Unable(why) => {
+                self.lost_workers += 1;
+                bail!("a worker cannot go on: {why}")
+            }
             Notice::Hello(_) | Notice::AskTime | Notice::Record(_) => {
                 bail!("a worker started again")
             }

@@ -131,6 +131,11 @@ impl Crew {
         (0..self.len()).for_each(|worker| self.send(worker, command()));
     }
 
+    /// Ends the workers, so that they send the cluster nothing more.
+    pub(super) fn dismiss(&mut self) {
+        self.commands.clear();
+    }
+
     /// The next notices, if any have come. A worker that goes before it is done is an error.
     pub(super) fn receive(&self) -> Result<Option<Vec<Notice>>> {
         self.notices.try_recv().ok().transpose()

@@ -13,16 +13,29 @@ use crate::clock::{self, Micros, NEVER, SECOND};
 use crate::cluster::{self, Usage};
 use crate::keys;
 use crate::measure::{Outcome, Scoreboard, Tally};
-use crate::report::ProcessReport;
+use crate::report::{ProcessReport, Work};
 use crate::worker::Servers;
+use crate::workload::Metric;
 
 /// How long a node that a fault set back may take to answer again, once the run has settled.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
+
+/// The same, if the run has not settled.
+const SHORT_RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 
 /// The clocks of two hosts drift apart by at most one part in this many.
 const DRIFT_PARTS: Micros = 10_000;
 
 const MIB: f64 = 1024.0 * 1024.0;
+
+impl Copy<'_> {
+    fn outcome(&self) -> Outcome<'_> {
+        let (seed, traces) = (self.workload.seed, &self.traces);
+        let mut outcome = Outcome::new(seed, &self.world, &self.schedule, &self.plans, traces);
+        outcome.is_stopped = self.stopped.is_some();
+        outcome
+    }
+}
 
 impl Run<'_> {
     /// What each node and then each relay has used so far.
@@ -53,10 +66,9 @@ impl Run<'_> {
             let nodes = nodes.map(|node| (&node.process, Some(&node.data)));
             let mib = |path: &Path| cluster::disk_bytes(path) as f64 / MIB;
             let processes = nodes.chain(cluster.relays.iter().map(|relay| (relay, None)));
-            for ((process, data), (usage, before)) in processes.zip(usages.into_iter().zip(at_zero))
-            {
+            for (place, ((process, data), usage)) in processes.zip(usages).enumerate() {
                 rows.push(ProcessReport {
-                    timed_cpu_s: Some(usage.cpu_s - before.cpu_s),
+                    timed_cpu_s: at_zero.get(place).map(|before| usage.cpu_s - before.cpu_s),
                     disk_mib: data.map(|data| mib(data)),
                     bodies_mib: data.map(|data| mib(&data.join("bodies"))),
                     ..row(process.name.clone(), usage)
@@ -74,8 +86,16 @@ impl Run<'_> {
     }
 
     pub(super) fn judge(&mut self, copies: &[Copy], played: &Played) -> Result<()> {
+        let (seconds, failure) = self.logbook.close();
+        (self.report.work, self.report.work_by_second) = (Work::total(&seconds), seconds);
+        let failure = failure.map(|error| format!("not every second was written: {error}"));
+        self.report.incomplete.extend(failure);
         self.measure(copies, played);
         self.count(copies);
+        if let Some(path) = &self.options.report {
+            // Checking takes minutes, and may be cut short.
+            self.report.save(path)?;
+        }
         if let Err(error) = self.check_promises(copies, played) {
             self.report
                 .incomplete
@@ -101,15 +121,12 @@ impl Run<'_> {
 
     fn measure(&mut self, copies: &[Copy], played: &Played) {
         let mut board = Scoreboard::new(&self.workload);
+        board.stopped = self.report.stopped_at_s.map_or(NEVER, clock::seconds);
         let outages = played.faults.excuses();
         for copy in copies {
-            let outcome = Outcome::new(
-                copy.workload.seed,
-                &copy.world,
-                &copy.schedule,
-                &copy.plans,
-                &copy.traces,
-            );
+            let outcome = copy.outcome();
+            outcome.cover(&mut self.report.readers);
+            self.report.incomplete.extend(copy.failures.iter().cloned());
             outcome.score(&mut board);
             self.report.violations.extend(
                 copy.violations
@@ -125,6 +142,17 @@ impl Run<'_> {
             .iter()
             .filter(|process| process.disk_mib.is_some() && process.peak_mib > 0.0);
         nodes.for_each(|node| board.add_peak_memory(node.peak_mib));
+        for (start, work) in (0..)
+            .step_by(SECOND as usize)
+            .zip(&self.report.work_by_second)
+        {
+            board.add_value(
+                Metric::DialsPerS,
+                None,
+                start,
+                work.clients.of("dials") as f64,
+            );
+        }
         (self.report.checks, self.report.metrics) = (board.checks(), board.metrics());
     }
 
@@ -132,7 +160,9 @@ impl Run<'_> {
         let report = &mut self.report;
         let (mut lag, mut reader_lag) = (Tally::default(), Tally::default());
         report.history_per_s = copies[0].history_per_s.clone();
-        let mut last = clock::seconds(self.workload.duration_s);
+        let duration_s = self.workload.duration_s;
+        let mut last =
+            clock::seconds(duration_s.min(report.stopped_at_s.unwrap_or(duration_s))).max(1);
         for copy in copies {
             let blocks = self
                 .workload
@@ -173,10 +203,35 @@ impl Run<'_> {
             [lag, reader_lag].map(|lag| (lag.samples() > 0).then(|| lag.summary()));
     }
 
-    fn check_promises(&mut self, copies: &[Copy], played: &Played) -> Result<()> {
-        if let Some(cluster) = &mut self.cluster {
-            cluster.wait_until_ready(RECOVERY_LIMIT)?;
+    /// The nodes whose logs can be read. One that has died is started again, since what it
+    /// acknowledged must still be there.
+    fn readable_nodes(&mut self, limit: Duration) -> Result<Vec<String>> {
+        let Some(cluster) = &mut self.cluster else {
+            return Ok(self.nodes.clone());
+        };
+        self.report.violations.extend(cluster.deaths());
+        for node in cluster
+            .nodes
+            .iter_mut()
+            .filter(|it| !it.process.is_running())
+        {
+            node.process.start()?;
         }
+        let Err(error) = cluster.wait_until_ready(limit) else {
+            return Ok(self.nodes.clone());
+        };
+        (self.report.incomplete).add(format!("not every node's log was read: {error:#}"));
+        let nodes = cluster.nodes.iter().zip(&self.nodes);
+        let ready = nodes.filter(|(node, _)| node.is_ready());
+        Ok(ready.map(|(_, url)| url.clone()).collect())
+    }
+
+    fn check_promises(&mut self, copies: &[Copy], played: &Played) -> Result<()> {
+        let unsettled = copies.iter().any(Copy::is_unsettled);
+        let readable = self.readable_nodes(match unsettled {
+            true => SHORT_RECOVERY_LIMIT,
+            false => RECOVERY_LIMIT,
+        })?;
         let age = clock::seconds(self.report.loading_s) + self.clock.now() - played.zero;
         let drift = if self.options.outside.listen.is_some() {
             age / DRIFT_PARTS
@@ -186,6 +241,7 @@ impl Run<'_> {
         let conditions = Conditions {
             clock_error_us: self.clock_error + drift,
             outages: played.faults.outages.clone(),
+            unsettled,
         };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -193,7 +249,7 @@ impl Run<'_> {
             .build()?;
         let alone =
             |node| Ok(Servers::new(std::slice::from_ref(node), self.roots.as_deref())?.direct());
-        let nodes: Vec<_> = self.nodes.iter().map(alone).collect::<Result<_>>()?;
+        let nodes: Vec<_> = readable.iter().map(alone).collect::<Result<_>>()?;
         for (copy, history) in copies.iter().zip(&self.histories) {
             let groups = copy.world.group_ids().unwrap_or_default();
             let founder = |(group, id)| {
@@ -213,6 +269,10 @@ impl Run<'_> {
                 &logs,
                 &conditions,
             )?);
+            let overdue = copy.outcome().overdue_bodies(&played.faults.excuses());
+            let kept_back =
+                check::cached_among(&logs, &copy.world.group_ids().unwrap_or_default(), overdue)?;
+            self.report.violations.extend(kept_back);
         }
         Ok(())
     }

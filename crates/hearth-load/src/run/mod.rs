@@ -8,12 +8,12 @@ mod crew;
 mod faults;
 mod folder;
 mod judge;
+mod logbook;
 mod meeting;
 mod options;
 mod outside;
 mod site;
 pub(crate) mod stage;
-mod unbuilt;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,6 +28,7 @@ use self::copy::Copy;
 use self::crew::Crew;
 use self::faults::Faults;
 use self::folder::{Folder, Manifest};
+use self::logbook::{Gauges, Logbook};
 use self::meeting::Meeting;
 pub use self::options::Options;
 use self::outside::Locator;
@@ -51,8 +52,8 @@ const NOTICE: Micros = 200 * MILLISECOND;
 /// The planner's state, in a kept folder.
 const WORLD_FILE: &str = "world";
 
-/// Runs a workload. Setting `abandoned` ends it early, with an error. Faults of the network start
-/// the whole program afresh, in a network namespace.
+/// Runs a workload. Setting `abandoned` ends it early, with a report of what there is. Faults of
+/// the network start the whole program afresh, in a network namespace.
 pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let mut workload = Workload::read(&options.file)?;
     workload.seed = options.seed.unwrap_or(workload.seed);
@@ -82,9 +83,15 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     };
     let mut copies = run.staff(own)?;
 
-    let groups = run
-        .side_by_side(&mut copies, Copy::load, None)?
-        .swap_remove(0);
+    let groups = match run.side_by_side(&mut copies, Copy::load, None) {
+        Ok(mut groups) => groups.swap_remove(0),
+        Err(error) => {
+            run.report.loading_s = began.elapsed().as_secs_f64();
+            (run.report.incomplete).add(format!("loading did not finish: {error:#}"));
+            run.note_processes(&[], &copies);
+            return Ok(run.report);
+        }
+    };
     // What loading left unwritten must not slow the nodes' syncs in the first seconds.
     rustix::fs::sync();
     run.report.loading_s = began.elapsed().as_secs_f64();
@@ -96,7 +103,7 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     run.judge(&copies, &played)?;
     run.keep(copies)?;
     run.report.conclude();
-    if options.outside.copy.is_some() {
+    if options.outside.copy.is_some() && run.report.stopped_at_s.is_none() {
         let outcomes = run.meeting.pool(run.report.outcome());
         run.report.include(outcomes);
     }
@@ -116,6 +123,9 @@ struct Run<'a> {
     report: Report,
     office: Office,
     meeting: Meeting,
+    logbook: Logbook,
+    /// They run from time 0 until the workers have finished.
+    gauges: Option<Gauges>,
     locator: Option<Locator>,
     /// Absent if the cluster is someone else's.
     cluster: Option<Cluster>,
@@ -175,6 +185,10 @@ impl<'a> Run<'a> {
                 )
             }
         };
+        let logbook = Logbook::create(&match &options.report {
+            Some(report) => report.with_extension("seconds.jsonl"),
+            None => folder.path.join("seconds.jsonl"),
+        })?;
         let ended = folder.kept.as_ref().map_or(0, |kept| kept.ended);
         let mut report = Report {
             name: workload.name.clone(),
@@ -188,7 +202,6 @@ impl<'a> Run<'a> {
         report
             .incomplete
             .extend(site::beyond_reach(&workload, options));
-        report.incomplete.extend(unbuilt::keys(&workload));
         Ok(Self {
             options,
             abandoned,
@@ -202,6 +215,8 @@ impl<'a> Run<'a> {
             report,
             office: Office::open(options.outside.listen)?,
             meeting: Meeting::Chair(Vec::new()),
+            logbook,
+            gauges: None,
             locator: Locator::new(options, roots.as_deref())?,
             cluster,
             nodes,
@@ -280,7 +295,14 @@ impl<'a> Run<'a> {
         if self.folder.kept.is_some() {
             world.restore(&self.folder.path.join(WORLD_FILE))?;
         }
-        Ok(Copy::new(workload, world, crew, self.clock, self.abandoned))
+        Ok(Copy::new(
+            workload,
+            world,
+            crew,
+            self.logbook.clone(),
+            self.clock,
+            self.abandoned,
+        ))
     }
 
     fn play(&mut self, copies: &mut [Copy], groups: &[GroupId]) -> Result<Played> {
@@ -299,7 +321,26 @@ impl<'a> Run<'a> {
         }
         let quiet = zero + faults::quiet_time(&self.workload);
         let mut faults = Faults::new(&self.workload, groups, self.clock, zero);
-        self.side_by_side(copies, |copy| copy.play(zero, quiet), Some(&mut faults))?;
+        self.gauges = Some(Gauges::start(
+            self.cluster.as_ref(),
+            &self.logbook,
+            self.clock,
+            zero,
+        ));
+        let play = |copy: &mut Copy| {
+            copy.play(zero, quiet);
+            Ok(())
+        };
+        if let Err(error) = self.side_by_side(copies, play, Some(&mut faults)) {
+            self.report.incomplete.add(format!("{error:#}"));
+        }
+        self.gauges = None;
+        copies.iter_mut().for_each(Copy::dismiss);
+        if let Some(stopped) = copies.iter().filter_map(|copy| copy.stopped).min() {
+            self.report.stopped_at_s = Some(stopped as f64 / 1e6);
+            // The other copies go on without this one.
+            self.meeting = Meeting::Chair(Vec::new());
+        }
         self.note_processes(&before, copies);
         if let Some(cluster) = &mut self.cluster {
             faults.finish(cluster, &mut self.report);
@@ -347,6 +388,7 @@ impl<'a> Run<'a> {
                         None => deaths.drain(..).for_each(give_up),
                     }
                     self.report.violations.extend(deaths);
+                    self.gauges.iter().for_each(|gauges| gauges.follow(cluster));
                 }
                 thread::sleep(self.clock.until(next.min(self.clock.now() + WATCH)));
             }
@@ -368,7 +410,7 @@ impl<'a> Run<'a> {
         else {
             return Ok(());
         };
-        if !self.report.promises_held() {
+        if !self.report.promises_held() || copy.is_unsettled() {
             return Ok(());
         }
         cluster.stop()?;

@@ -400,6 +400,7 @@ fn settled_views_must_be_at_the_end_with_one_root() {
 
 fn outage(from_us: i64, to_us: i64) -> Conditions {
     Conditions {
+        unsettled: false,
         clock_error_us: 0,
         outages: vec![Outage {
             groups: None,
@@ -426,4 +427,32 @@ fn a_view_that_stays_fresh_without_a_majority_is_caught() {
     let world = story.world;
     let report = world.check(&world.logs(), &outage(SECOND, 20 * SECOND));
     assert_only(&report, Property::Freshness);
+}
+
+#[test]
+fn an_unsettled_run_needs_no_verdicts_and_is_checked_as_far_as_its_records_go() {
+    let unsettled = Conditions {
+        unsettled: true,
+        ..Conditions::default()
+    };
+    let mut story = story();
+    story.forget_answer(story.rejected);
+    let mut logs = story.world.logs();
+    logs.0[2].pop();
+    assert!(story.world.check(&logs, &unsettled).holds());
+    logs.0[1][3].time_ms += 1;
+    assert_only(&story.world.check(&logs, &unsettled), Property::OneLog);
+
+    // The worker that sent entry 5 is lost, with its records.
+    let lost = story.posts[1];
+    story.forget_answer(lost);
+    let is_lost = |event: &Event| matches!(event, Event::Sent(sent) if sent.id == lost);
+    (story.world.records).retain(|record| !is_lost(&record.event));
+    story.breaks(Property::Rules);
+    let report = story.world.check(&story.world.logs(), &unsettled);
+    assert!(report.holds() && report.unmodelled_entries == 3, "{report}");
+
+    story.rewrite(|log| drop(log.pop()));
+    let report = story.world.check(&story.world.logs(), &unsettled);
+    assert_only(&report, Property::SavedMeansNumbered);
 }

@@ -139,6 +139,7 @@ impl Scene {
         }
 
         let conditions = Conditions {
+            unsettled: false,
             clock_error_us: 0,
             outages: self.outages.clone(),
         };
