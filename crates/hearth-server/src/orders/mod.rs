@@ -37,7 +37,8 @@ const SPREAD_WAIT: Duration = Duration::from_secs(2);
 pub(crate) struct Orders {
     host: PublicKey,
     path: PathBuf,
-    /// It is locked while `obeyed` is replaced, so that never goes back.
+    /// It is locked while `obeyed` is replaced, so that never goes back. Never lock it while
+    /// either catalog is borrowed: the consensus thread holds it while it waits to replace them.
     book: Mutex<OrderBook>,
     /// What the file holds. It is locked while that is written.
     saved: Mutex<OrderBook>,
@@ -70,6 +71,13 @@ impl Orders {
     /// Every order that this node knows of.
     pub(crate) fn book(&self) -> OrderBook {
         self.book.lock().clone()
+    }
+
+    /// The orders that the replicated catalog lacks, cut into messages.
+    fn unreplicated(&self) -> Vec<Vec<Given>> {
+        let book = self.book.lock();
+        let catalog = self.replicated.borrow();
+        book::parts(book.iter().filter(|it| catalog.lacks_order(*it)))
     }
 
     /// Takes a new copy of the replicated catalog.
@@ -147,15 +155,12 @@ pub(crate) fn start(node: &Arc<Node>) {
 }
 
 async fn keep_pressing(node: Arc<Node>) {
-    let mut catalogs = node.orders.replicated.subscribe();
     let mut ticks = tokio::time::interval(PRESS_PERIOD);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
         node.orders.clone().take(Vec::new()).await;
-        let (catalog, book) = (catalogs.borrow_and_update().clone(), node.orders.book());
-        let lacking = book::parts(book.iter().filter(|it| catalog.lacks_order(*it)));
-        if let Some(part) = lacking.into_iter().next() {
+        if let Some(part) = node.orders.unreplicated().into_iter().next() {
             node.change_catalog(Change::Orders(part.clone()));
             spread(&node, part).await;
         }
@@ -196,4 +201,33 @@ pub(crate) async fn unite(node: &Node) -> Result<(), Unreachable> {
 
 fn everyone(node: &Node) -> impl Iterator<Item = NodeId> {
     node.peers().linked().into_iter().chain([node.id()])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use hearth_core::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn looking_for_unreplicated_orders_never_locks_out_a_new_catalog() {
+        let (folder, host) = (tempfile::tempdir().unwrap(), SecretKey::from_seed(&[1; 32]));
+        let orders = Arc::new(Orders::open(folder.path(), host.public(), Arc::default()));
+        let look: fn(&Orders) = |orders| assert!(orders.unreplicated().is_empty());
+        let (done, ended) = mpsc::channel();
+        for step in [look, |orders| orders.take_catalog(Arc::default())] {
+            let (orders, done) = (orders.clone(), done.clone());
+            std::thread::spawn(move || {
+                (0..100_000).for_each(|_| step(&orders));
+                done.send(()).ok();
+            });
+        }
+        for _ in 0..2 {
+            ended
+                .recv_timeout(Duration::from_secs(60))
+                .expect("no deadlock");
+        }
+    }
 }
