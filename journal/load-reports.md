@@ -31,6 +31,9 @@ The checker's model needs every edit's record, and a lost worker takes its last 
 broken that were not. Skipping the group would hide a lost acknowledgment. So the model stops at the first unknown entry, while numbers, order
 and agreement between nodes are checked to the end, and the report says how many entries that left out.
 
+That was not enough. The first stop in the middle of a storm reported two false reasons among 47,882 rejections. Both were `dependency_rejected`, which the
+model believes only if it knows that the other edit was rejected, and a stop can come before that verdict arrives. Such cases are now left out of the count.
+
 `timeout` signals both the process and its group, so one stop can arrive as two signals. A second signal counts only after a second.
 
 ## Bodies for readers without views

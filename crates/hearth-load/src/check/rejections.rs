@@ -33,6 +33,7 @@ impl Rejections {
         timeline: &Timeline,
         part: &mut Part,
         model: &mut Model,
+        unsettled: bool,
         findings: &mut Findings,
     ) -> anyhow::Result<Self> {
         let rejected = fates.all().filter_map(|fate| match fate.verdict()? {
@@ -45,6 +46,13 @@ impl Rejections {
         for (offset, rejection, fate) in rejected {
             let request = Request::decode(part.sent_at(offset)?)?;
             model.note_rejected(&request, rejection.reason);
+            // The edit that it depended on may have a rejection that had not arrived by the end.
+            if unsettled
+                && rejection.reason == Reason::DependencyRejected
+                && (request.awaited()).any(|awaited| fates.verdict(&awaited).is_none())
+            {
+                continue;
+            }
             let mut first = timeline.at_least(fate.sent_us);
             first = first.max(rejection.cause.unwrap_or(0));
             if waits(&request.edit.action, rejection.reason)

@@ -57,7 +57,14 @@ impl Group {
         let outages = conditions.certain_outages(self.id);
         let timeline = Timeline::new(&self.fates, conditions.clock_error_us);
         let mut model = Model::default();
-        let mut rejections = Rejections::new(&self.fates, &timeline, part, &mut model, findings)?;
+        let mut rejections = Rejections::new(
+            &self.fates,
+            &timeline,
+            part,
+            &mut model,
+            conditions.unsettled,
+            findings,
+        )?;
         self.readers.start(&timeline, &outages, findings);
 
         let mut next = log.next(findings)?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::HashMap;
+use hearth_core::wire::call::GetBodies;
 
 use super::copy::Copy;
 use super::{Played, Run};
@@ -269,9 +270,10 @@ impl Run<'_> {
                 &logs,
                 &conditions,
             )?);
+            let ask = |call: GetBodies| Ok(logs.call(0, call)?.bodies);
             let overdue = copy.outcome().overdue_bodies(&played.faults.excuses());
             let kept_back =
-                check::cached_among(&logs, &copy.world.group_ids().unwrap_or_default(), overdue)?;
+                check::cached_among(ask, &copy.world.group_ids().unwrap_or_default(), overdue)?;
             self.report.violations.extend(kept_back);
         }
         Ok(())

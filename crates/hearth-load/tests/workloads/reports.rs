@@ -85,6 +85,25 @@ fn so_does_a_run_that_loses_a_node_and_a_worker() {
 }
 
 #[test]
+fn a_cluster_that_never_settles_fails_the_run_and_is_checked_all_the_same() {
+    let workload = small("channels")
+        .replace("settle_s = 120", "settle_s = 1")
+        .replace("count = 210", "count = 5");
+    let fault = "[[fault]]\nat_s = 2\nfor_s = 600\nkind = \"pause\"\nwho = \"majority\"\n";
+    let outcome = Bench::new().run(&(workload + fault), &[]);
+    let printed = &outcome.printed;
+    assert_eq!(outcome.code, Some(1), "{printed}");
+    assert!(
+        printed.contains("had no verdict after settling"),
+        "{printed}"
+    );
+    let promises = &outcome.report["promises"][0];
+    assert!(number(&promises["entries"]) > 60.0, "{printed}");
+    assert_eq!(promises["violations"], Value::Array(Vec::new()));
+    assert!(number(&outcome.report["work"]["clients"]["probes.first"]) > 0.0);
+}
+
+#[test]
 fn readers_of_one_channel_are_timed_on_it_and_all_work_is_counted() {
     let report = Bench::new().pass(&small("channels"), &[]);
     let samples = |name, of| number(&metric(&report, name, of)["samples"]);

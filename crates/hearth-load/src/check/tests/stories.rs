@@ -456,3 +456,20 @@ fn an_unsettled_run_needs_no_verdicts_and_is_checked_as_far_as_its_records_go() 
     let report = story.world.check(&story.world.logs(), &unsettled);
     assert_only(&report, Property::SavedMeansNumbered);
 }
+
+#[test]
+fn an_unsettled_run_may_lack_the_rejection_that_another_depends_on() {
+    let (mut story, on) = (story(), true);
+    let (post, emoji) = (story.rejected, "👍".into());
+    story
+        .world
+        .write(&member(1), Action::React { post, emoji, on });
+    story.forget_answer(post);
+    story.breaks(Property::TrueReasons);
+    let unsettled = Conditions {
+        unsettled: true,
+        ..Conditions::default()
+    };
+    let report = story.world.check(&story.world.logs(), &unsettled);
+    assert!(report.holds() && report.rejections == 0, "{report}");
+}
