@@ -9,6 +9,7 @@ mod clock;
 pub mod cluster;
 mod control;
 mod draw;
+pub mod fleet;
 mod gauge;
 mod keys;
 mod measure;

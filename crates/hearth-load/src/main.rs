@@ -24,6 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Run(Box<Options>),
     Peers(hearth_load::peers::Options),
+    #[command(subcommand)]
+    Fleet(hearth_load::fleet::Fleet),
     /// Hosts simulated clients for a run that was started with --listen. Set HEARTH_LOAD_TOKEN as it is set there.
     Worker {
         /// Where the run listens.
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
             println!("{outcome}");
             outcome.passed()
         }),
+        Command::Fleet(fleet) => stop_on_signal().and_then(|stop| fleet.run(&stop)),
         Command::Worker { coordinator } => hearth_load::work(&coordinator).map(|()| true),
         Command::Launch {
             cores,
@@ -69,8 +72,8 @@ fn main() -> ExitCode {
     }
 }
 
-/// Returns whether the run passed.
-fn run(options: &Options) -> Result<bool> {
+/// A flag that the first signal sets.
+fn stop_on_signal() -> Result<Arc<AtomicBool>> {
     let abandoned = Arc::new(AtomicBool::new(false));
     let (mut signals, stop) = (Signals::new([SIGINT, SIGTERM])?, Arc::clone(&abandoned));
     std::thread::spawn(move || {
@@ -83,7 +86,12 @@ fn run(options: &Options) -> Result<bool> {
         signals.forever().next();
         std::process::exit(2);
     });
-    let report = hearth_load::run(options, &abandoned)?;
+    Ok(abandoned)
+}
+
+/// Returns whether the run passed.
+fn run(options: &Options) -> Result<bool> {
+    let report = hearth_load::run(options, &*stop_on_signal()?)?;
     // Whoever read the output may have been stopped too.
     let printed = writeln!(std::io::stdout(), "{report}");
     if let Some(path) = &options.report {

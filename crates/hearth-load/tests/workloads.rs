@@ -2,6 +2,8 @@
 
 #[path = "workloads/faults.rs"]
 mod faults;
+#[path = "workloads/fleet.rs"]
+mod fleet;
 #[path = "workloads/reports.rs"]
 mod reports;
 

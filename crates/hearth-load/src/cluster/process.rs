@@ -15,6 +15,7 @@ use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
 use super::cores;
+use crate::control::TOKEN_VARIABLE;
 
 /// How many of a log's last lines explain a failure.
 const LOG_TAIL_LINES: usize = 12;
@@ -93,6 +94,24 @@ impl Process {
             past_lives,
             this_life,
         }
+    }
+
+    /// Prepares a worker, which will call the coordinator at `office`.
+    pub(crate) fn worker(
+        number: usize,
+        tool: &Path,
+        folder: &Path,
+        office: &str,
+        token: &str,
+    ) -> Self {
+        let mut worker = Self::new(format!("worker-{number}"), Some(tool), tool, &[], folder);
+        let command = worker.command();
+        command
+            .args(["worker", "--coordinator", office])
+            .env(TOKEN_VARIABLE, token);
+        // Fresh memory is slow to touch, huge pages above all, and that would delay clients.
+        command.envs([("MIMALLOC_PURGE_DELAY", "-1"), ("MIMALLOC_ALLOW_THP", "0")]);
+        worker
     }
 
     /// For adding the program's arguments and environment.

@@ -3,6 +3,9 @@
 //! Nothing stands in the packets' way until a fault begins. Filters on the device then turn them
 //! aside: into a queue that holds nothing, or into a token bucket over one queue for each link.
 
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
+
 use std::io::{Seek, Write};
 use std::net::SocketAddr;
 use std::process::Command;
@@ -20,8 +23,9 @@ const HOOKS: [&str; 2] = ["egress", "ingress"];
 /// The device that loses whatever it is given.
 const VOID: &str = "hearth-void";
 
-/// A throttle hashes its links into 2 to this power queues each way.
-const QUEUE_BITS: u32 = 8;
+/// A throttle hashes its links into 2 to this power queues each way. The time to make them grows
+/// faster than their square.
+const QUEUE_BITS: u32 = 11;
 
 /// Packets that one link's queue holds. One burst of 64 KiB fits.
 const QUEUE_PACKETS: u32 = 64;
@@ -200,12 +204,12 @@ fn build_queues(bucket: &str) -> Result<()> {
     let program = link_hash();
     let top = [
         unlimited("replace", bucket),
-        format!("qdisc add dev {bucket} parent 1:1 handle 2: htb"),
-        format!("filter add dev {bucket} parent 2: bpf bytecode \"{program}\""),
+        format!("qdisc add dev {bucket} parent 1:1 handle 3: htb"),
+        format!("filter add dev {bucket} parent 3: bpf bytecode \"{program}\""),
     ];
     let queues = (1..=1 << QUEUE_BITS).map(|queue: u32| {
         let share = format!("rate {UNLIMITED} burst 10m cburst 10m quantum {ETHERNET_MTU}");
-        format!("class add dev {bucket} parent 2: classid 2:{queue:x} htb {share}")
+        format!("class add dev {bucket} parent 3: classid 3:{queue:x} htb {share}")
     });
     batch("tc", top.into_iter().chain(queues))
 }
@@ -226,7 +230,7 @@ fn link_hash() -> String {
     /// Offsets from here count from the IP header.
     const IP_HEADER: u32 = 0xfff0_0000;
     const GOLDEN_RATIO: u32 = 0x9e37_79b1;
-    const FIRST_QUEUE: u32 = 0x2_0001;
+    const FIRST_QUEUE: u32 = 0x3_0001;
 
     let mut steps = vec![(LOAD, IP_HEADER + 12), (MULTIPLY, GOLDEN_RATIO)];
     for offset in [16, 20] {

@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::control::socket;
 
+const ARRIVAL_LIMIT: Duration = Duration::from_secs(300);
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -39,23 +40,7 @@ impl Meeting {
             socket::send(&mut chair, &(token, copy))?;
             return Ok(Self::Guest(chair));
         }
-        let listener = TcpListener::bind(address)
-            .with_context(|| format!("cannot listen for the other copies at {address}"))?;
-        listener.set_nonblocking(true)?;
-        let mut seats: Vec<Option<TcpStream>> = (1..copies).map(|_| None).collect();
-        while seats.iter().any(Option::is_none) {
-            ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
-            match listener.accept() {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(POLL),
-                accepted => {
-                    let (guest, caller) = accepted?;
-                    if let Err(error) = seat(guest, &token, &mut seats) {
-                        eprintln!("turned {caller} away: {error}");
-                    }
-                }
-            }
-        }
-        Ok(Self::Chair(seats.into_iter().flatten().collect()))
+        admit(address, copies - 1, &token, abandoned).map(Self::Chair)
     }
 
     /// Waits for every copy to bring something, and gives what each brought. One that has failed
@@ -77,6 +62,37 @@ impl Meeting {
     }
 }
 
+/// Listens until each guest has called with the token and its number, from 1. They come in that order.
+pub(super) fn admit(
+    address: &str,
+    guests: usize,
+    token: &str,
+    abandoned: &AtomicBool,
+) -> Result<Vec<TcpStream>> {
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen for the other machines at {address}"))?;
+    listener.set_nonblocking(true)?;
+    let mut seats: Vec<Option<TcpStream>> = (0..guests).map(|_| None).collect();
+    let began = Instant::now();
+    while seats.iter().any(Option::is_none) {
+        ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
+        ensure!(
+            began.elapsed() < ARRIVAL_LIMIT,
+            "not every machine called {address}"
+        );
+        match listener.accept() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(POLL),
+            accepted => {
+                let (guest, caller) = accepted?;
+                if let Err(error) = seat(guest, token, &mut seats) {
+                    eprintln!("turned {caller} away: {error}");
+                }
+            }
+        }
+    }
+    Ok(seats.into_iter().flatten().collect())
+}
+
 fn seat(mut guest: TcpStream, token: &str, seats: &mut [Option<TcpStream>]) -> Result<()> {
     guest.set_nonblocking(false)?;
     guest.set_nodelay(true)?;
@@ -86,6 +102,6 @@ fn seat(mut guest: TcpStream, token: &str, seats: &mut [Option<TcpStream>]) -> R
     guest.set_read_timeout(None)?;
     let seat = seats.get_mut(copy.wrapping_sub(1));
     let seat = seat.filter(|seat| seat.is_none());
-    *seat.context("its --copy is taken, or is not one of this workload's")? = Some(guest);
+    *seat.context("its number is taken, or is not one of this run's")? = Some(guest);
     Ok(())
 }

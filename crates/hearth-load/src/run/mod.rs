@@ -13,7 +13,8 @@ mod meeting;
 mod options;
 mod outside;
 mod site;
-pub(crate) mod stage;
+mod stage;
+pub(crate) mod stewards;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,6 +34,8 @@ use self::meeting::Meeting;
 pub use self::options::Options;
 use self::outside::Locator;
 use self::site::{Office, Programs, Staffing};
+use self::stage::Stage;
+use self::stewards::Stewards;
 use crate::check::History;
 use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
 use crate::cluster::Cluster;
@@ -129,6 +132,8 @@ struct Run<'a> {
     locator: Option<Locator>,
     /// Absent if the cluster is someone else's.
     cluster: Option<Cluster>,
+    /// Present if the cluster is on a plan's machines, and this run makes its faults.
+    stewards: Option<Stewards>,
     nodes: Vec<String>,
     relays: Vec<String>,
     roots: Option<String>,
@@ -219,6 +224,7 @@ impl<'a> Run<'a> {
             gauges: None,
             locator: Locator::new(options, roots.as_deref())?,
             cluster,
+            stewards: Stewards::open(options, abandoned)?,
             nodes,
             relays,
             roots,
@@ -346,7 +352,7 @@ impl<'a> Run<'a> {
             faults.finish(cluster, &mut self.report);
         }
         // Checking reads every log, which would weigh on copies that are still being timed.
-        self.meeting.pool(());
+        self.share_faults(&mut faults, zero);
         if let Some(file) = &self.options.outside.outages {
             match outside::outages(file, self.clock) {
                 Ok(outages) => faults.outages = outages,
@@ -381,14 +387,17 @@ impl<'a> Run<'a> {
                 .collect();
             while !threads.iter().all(|thread| thread.is_finished()) {
                 let mut next = NEVER;
-                if let Some(cluster) = &mut self.cluster {
-                    let mut deaths = cluster.deaths();
+                let near = self.cluster.as_mut().map(|it| it as &mut dyn Stage);
+                if let Some(stage) = near.or(self.stewards.as_mut().map(|it| it as _)) {
+                    let mut deaths = stage.deaths();
                     match &mut faults {
-                        Some(faults) => next = faults.advance(cluster, &mut self.report),
+                        Some(faults) => next = faults.advance(stage, &mut self.report),
                         None => deaths.drain(..).for_each(give_up),
                     }
                     self.report.violations.extend(deaths);
-                    self.gauges.iter().for_each(|gauges| gauges.follow(cluster));
+                }
+                if let Some((gauges, cluster)) = self.gauges.as_ref().zip(self.cluster.as_ref()) {
+                    gauges.follow(cluster);
                 }
                 thread::sleep(self.clock.until(next.min(self.clock.now() + WATCH)));
             }

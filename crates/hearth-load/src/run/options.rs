@@ -67,6 +67,9 @@ pub struct Outside {
     /// When you left no group a majority: lines of two Unix times. It is read after the timed part.
     #[arg(long, value_name = "FILE", requires = "nodes")]
     pub outages: Option<PathBuf>,
+    /// The plan of `hearth-load fleet` that this run is a part of.
+    #[arg(long, hide = true, requires = "nodes")]
+    pub plan: Option<PathBuf>,
     /// Waits here for `hearth-load worker` processes, instead of starting its own.
     #[arg(long, value_name = "IP:PORT", requires = "workers")]
     pub listen: Option<SocketAddr>,

@@ -69,7 +69,15 @@ impl Locator {
             }
             None => String::new(),
         };
-        let pem = ureq::tls::parse_pem(roots.unwrap_or_default().as_bytes());
+        let nodes = options.outside.nodes.len();
+        let locator = Self::at(url, &token, roots.unwrap_or_default(), nodes, REPLY_WAIT);
+        // A wrong address or token should not cost a whole run.
+        locator.get("/status")?;
+        Ok(Some(locator))
+    }
+
+    pub(super) fn at(url: &str, token: &str, roots: &str, nodes: usize, limit: Duration) -> Self {
+        let pem = ureq::tls::parse_pem(roots.as_bytes());
         let roots = pem.filter_map(|item| match item {
             Ok(PemItem::Certificate(certificate)) => Some(certificate),
             _ => None,
@@ -81,22 +89,25 @@ impl Locator {
         let config = ureq::Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
-            .timeout_global(Some(REPLY_WAIT))
+            .timeout_global(Some(limit))
             .tls_config(tls.build());
-        let locator = Self {
+        Self {
             agent: config.build().into(),
             url: url.trim_end_matches('/').into(),
             token: token.trim().into(),
-            nodes: options.outside.nodes.len(),
-        };
-        // A wrong address or token should not cost a whole run.
-        locator.get("/status")?;
-        Ok(Some(locator))
+            nodes,
+        }
+    }
+
+    pub(super) fn placement(&self, group: GroupId) -> Result<Placement> {
+        Ok(serde_json::from_str(
+            &self.get(&format!("/groups/{group}"))?,
+        )?)
     }
 
     /// The places in `--node` of the nodes that hold `group`.
     pub(super) fn replicas(&self, group: GroupId) -> Result<Vec<usize>> {
-        let placement: Placement = serde_json::from_str(&self.get(&format!("/groups/{group}"))?)?;
+        let placement = self.placement(group)?;
         let place = |number: usize| {
             let place = number.checked_sub(1).filter(|place| *place < self.nodes);
             place.with_context(|| format!("node {number} holds {group}, and is not in --node"))
@@ -104,7 +115,7 @@ impl Locator {
         placement.replicas.into_iter().map(place).collect()
     }
 
-    fn get(&self, path: &str) -> Result<String> {
+    pub(super) fn get(&self, path: &str) -> Result<String> {
         let request = self.agent.get(format!("{}{path}", self.url));
         let reply = request
             .header("Authorization", format!("Bearer {}", self.token))

@@ -14,7 +14,7 @@ use super::crew::Recruit;
 use crate::clock::Clock;
 use crate::cluster::cores::Cores;
 use crate::cluster::{Process, Spec, sandbox};
-use crate::control::{TOKEN_VARIABLE, socket};
+use crate::control::socket;
 use crate::worker::Servers;
 use crate::workload::{Fault, FaultKind, Part, Who, Workload};
 
@@ -100,7 +100,7 @@ pub(super) fn beyond_reach(workload: &Workload, options: &Options) -> Vec<String
             limits::BODY_BYTES
         ));
     }
-    if nodes > 0 && !workload.fault.is_empty() {
+    if nodes > 0 && options.outside.plan.is_none() && !workload.fault.is_empty() {
         unmet.push("faults were not injected: the cluster is not the tool's own".into());
     }
     let mut urls = options.outside.nodes.iter().chain(&options.outside.relays);
@@ -236,19 +236,8 @@ impl Office {
 
     pub(super) fn start_workers(&mut self, count: usize, tool: &Path, folder: &Path) -> Result<()> {
         for number in 1..=count {
-            let mut worker =
-                Process::new(format!("worker-{number}"), Some(tool), tool, &[], folder);
-            worker
-                .command()
-                .args([
-                    "worker",
-                    "--coordinator",
-                    &self.listener.local_addr()?.to_string(),
-                ])
-                .env(TOKEN_VARIABLE, &self.token);
-            // Fresh memory is slow to touch, huge pages above all, and that would delay clients.
-            let allocator = [("MIMALLOC_PURGE_DELAY", "-1"), ("MIMALLOC_ALLOW_THP", "0")];
-            worker.command().envs(allocator);
+            let office = self.listener.local_addr()?.to_string();
+            let mut worker = Process::worker(number, tool, folder, &office, &self.token);
             worker.start()?;
             self.workers.push(worker);
         }

@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, Placement};
 use crate::workload::Fault;
 
 /// Nodes and relays that can be struck. A *place* counts the nodes from 0, and then the relays.
-pub(crate) trait Stage {
+pub(super) trait Stage {
     fn nodes(&self) -> usize;
 
     /// How many sockets each relay has open. Nearly all are its readers'.
@@ -36,6 +36,9 @@ pub(crate) trait Stage {
 
     /// Does what faults in force need done now, and says how soon there is more.
     fn pace(&mut self) -> Result<Option<Duration>>;
+
+    /// Describes each process that has ended without being told to, since the last call.
+    fn deaths(&mut self) -> Vec<String>;
 }
 
 impl Stage for Cluster {
@@ -73,6 +76,10 @@ impl Stage for Cluster {
 
     fn time_to_ready(&self, node: usize, began: Instant) -> Arc<OnceLock<Duration>> {
         self.nodes[node].time_to_ready(began)
+    }
+
+    fn deaths(&mut self) -> Vec<String> {
+        self.deaths()
     }
 
     fn pace(&mut self) -> Result<Option<Duration>> {

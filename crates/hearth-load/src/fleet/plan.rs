@@ -1,0 +1,288 @@
+//! The machines of a run, and the one file that tells each what to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Component, Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::layout::{self, CERTIFICATE};
+use crate::cluster::process::run_to_end;
+use crate::workload::Workload;
+
+/// The relays' credentials, among a plan's files.
+pub(super) const RELAY_CREDENTIALS: &str = "relay-credentials";
+
+/// What to run, and where.
+#[derive(Debug, clap::Args)]
+pub struct Recipe {
+    /// The workload, in the format of workloads/SCHEMA.md.
+    file: PathBuf,
+    /// The machines: see docs/load-testing.md.
+    #[arg(long, value_name = "FILE")]
+    machines: PathBuf,
+    /// Replaces the workload's seed.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Applies the workload's `scale`. The load machines are shared out among its copies.
+    #[arg(long)]
+    scale: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Machines {
+    port: Option<u16>,
+    machine: Vec<Machine>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Machine {
+    pub(super) role: Role,
+    pub(super) address: Ipv4Addr,
+    /// The words that run a command there.
+    #[serde(default)]
+    pub(super) prefix: Vec<String>,
+    #[serde(default = "tool")]
+    pub(super) program: String,
+    /// The network device that faults may cut and slow.
+    pub(super) device: Option<String>,
+    #[serde(default)]
+    pub(super) workers: usize,
+}
+
+fn tool() -> String {
+    "hearth-load".into()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Role {
+    Node,
+    Relay,
+    Load,
+}
+
+/// The ports of a run, counted from its first.
+#[derive(Clone, Copy)]
+pub(crate) enum Port {
+    Client,
+    Peer,
+    Admin,
+    Workers,
+    Copies,
+    Stewards,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Plan {
+    /// The workload's file.
+    pub(super) text: String,
+    pub(super) seed: Option<u64>,
+    pub(super) scale: bool,
+    /// The word by which the run's processes know each other.
+    pub(crate) token: String,
+    first_port: u16,
+    pub(super) machines: Vec<Machine>,
+    /// The folder in which `files` were made, which the nodes' configurations name.
+    made_in: String,
+    files: BTreeMap<PathBuf, Vec<u8>>,
+}
+
+impl Plan {
+    pub(super) fn make(recipe: &Recipe) -> Result<Self> {
+        let read = |path: &Path| {
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let given: Machines =
+            toml::from_str(&read(&recipe.machines)?).context("the machines file is not valid")?;
+        let folder = tempfile::tempdir()?;
+        let made_in = folder.path().canonicalize()?;
+        let mut plan = Self {
+            text: read(&recipe.file)?,
+            seed: recipe.seed,
+            scale: recipe.scale,
+            token: format!("{:032x}", rand::random::<u128>()),
+            first_port: given.port.unwrap_or(7700),
+            machines: given.machine,
+            made_in: made_in.display().to_string(),
+            files: BTreeMap::new(),
+        };
+        plan.validate()?;
+        plan.found_cluster(&made_in)?;
+        plan.pack(&made_in)?;
+        Ok(plan)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let (workload, nodes) = (self.workload()?, self.all(Role::Node).count());
+        let wanted = workload.population.group_servers as usize;
+        ensure!(
+            nodes == wanted,
+            "the workload needs {wanted} nodes, not {nodes}"
+        );
+        let (loads, copies) = (self.all(Role::Load).count(), self.copies()?);
+        ensure!(
+            loads > 0 && loads % copies == 0,
+            "the load machines must be a multiple of the {copies} copies"
+        );
+        ensure!(
+            self.all(Role::Load).all(|machine| machine.workers > 0),
+            "each load machine needs `workers`"
+        );
+        let addresses: BTreeSet<_> = self.machines.iter().map(|it| it.address).collect();
+        ensure!(
+            addresses.len() == self.machines.len(),
+            "two machines have one address"
+        );
+        ensure!(
+            (1..=65_530).contains(&self.first_port),
+            "port must be from 1 to 65530"
+        );
+        Ok(())
+    }
+
+    fn found_cluster(&self, folder: &Path) -> Result<()> {
+        layout::certify(folder, self.servers().map(|it| it.address.into()))?;
+        let mut init = Command::new(super::hearth()?);
+        init.args(["cluster", "init", "--anyone-may-found", "--dir"]);
+        init.arg(folder).args(layout::tls_arguments(folder));
+        init.arg(format!(
+            "--replicas={}",
+            self.workload()?.population.replicas
+        ));
+        for node in self.all(Role::Node) {
+            let ports = [Port::Client, Port::Peer, Port::Admin];
+            let addresses = ports.map(|port| self.socket(node, port).to_string());
+            init.arg("--node").arg(addresses.join(","));
+        }
+        run_to_end(&mut init)?;
+        let mut relay = Command::new(super::hearth()?);
+        relay.args(["relay", "credentials", "--authority", "authority"]);
+        run_to_end(relay.args(["--out", RELAY_CREDENTIALS]).current_dir(folder)).map(drop)
+    }
+
+    fn pack(&mut self, folder: &Path) -> Result<()> {
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.is_dir() {
+                self.pack(&path)?;
+            } else {
+                let name = path.strip_prefix(&self.made_in)?;
+                self.files.insert(name.into(), fs::read(&path)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the cluster's files into `folder`.
+    pub(super) fn unpack(&self, folder: &Path) -> Result<()> {
+        for (name, bytes) in &self.files {
+            let is_inside = name
+                .components()
+                .all(|it| matches!(it, Component::Normal(_)));
+            ensure!(is_inside, "the plan names a file outside its folder");
+            let path = folder.join(name);
+            fs::create_dir_all(path.parent().unwrap_or(folder))?;
+            if name.ends_with("config.toml") {
+                let text = String::from_utf8_lossy(bytes);
+                let text = text.replace(&self.made_in, &folder.display().to_string());
+                write_secret(&path, text.as_bytes())?;
+            } else {
+                write_secret(&path, bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn write(&self, path: &Path) -> Result<()> {
+        write_secret(path, &serde_json::to_vec(self)?)
+    }
+
+    /// Reads a plan from a file, or from standard input.
+    pub(crate) fn read(path: Option<&Path>) -> Result<Self> {
+        let text = match path {
+            Some(path) => fs::read_to_string(path),
+            None => std::io::read_to_string(std::io::stdin()),
+        };
+        serde_json::from_str(&text.context("cannot read the plan")?).context("this is not a plan")
+    }
+
+    pub(super) fn workload(&self) -> Result<Workload> {
+        let workload = Workload::parse(&self.text).context("the workload is not valid")?;
+        Ok(if self.scale {
+            workload.scaled()
+        } else {
+            workload
+        })
+    }
+
+    pub(super) fn copies(&self) -> Result<usize> {
+        let copies = self.workload()?.scale.copies as usize;
+        Ok(if self.scale { copies } else { 1 })
+    }
+
+    pub(crate) fn all(&self, role: Role) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(move |it| it.role == role)
+    }
+
+    /// The nodes and then the relays, in the order of their places.
+    pub(crate) fn servers(&self) -> impl Iterator<Item = &Machine> {
+        self.all(Role::Node).chain(self.all(Role::Relay))
+    }
+
+    pub(super) fn port(&self, port: Port) -> u16 {
+        self.first_port + port as u16
+    }
+
+    pub(super) fn socket(&self, machine: &Machine, port: Port) -> SocketAddr {
+        (machine.address, self.port(port)).into()
+    }
+
+    /// Where the first copy's coordinator listens.
+    pub(crate) fn chair(&self, port: Port) -> Result<SocketAddr> {
+        let first = self.all(Role::Load).next().context("no load machine")?;
+        Ok(self.socket(first, port))
+    }
+
+    pub(super) fn urls(&self, role: Role) -> Vec<String> {
+        let url = |machine| format!("wss://{}", self.socket(machine, Port::Client));
+        self.all(role).map(url).collect()
+    }
+
+    /// Each node's admin port, which is plain on loopback.
+    pub(crate) fn admin_urls(&self) -> Vec<String> {
+        let url = |node: &Machine| {
+            let scheme = if node.address.is_loopback() {
+                "http"
+            } else {
+                "https"
+            };
+            format!("{scheme}://{}", self.socket(node, Port::Admin))
+        };
+        self.all(Role::Node).map(url).collect()
+    }
+
+    /// The admin token, and the certificate to trust.
+    pub(crate) fn admin_keys(&self) -> Result<[String; 2]> {
+        let text = |name: &str| {
+            let bytes = self.files.get(Path::new(name));
+            let bytes = bytes.with_context(|| format!("the plan has no {name}"))?;
+            anyhow::Ok(String::from_utf8_lossy(bytes).into_owned())
+        };
+        Ok([text("node-1/credentials/admin.token")?, text(CERTIFICATE)?])
+    }
+}
+
+fn write_secret(path: &Path, bytes: &[u8]) -> Result<()> {
+    let mut options = File::options();
+    let file = options.write(true).create(true).truncate(true).mode(0o600);
+    let written = file.open(path).and_then(|mut file| file.write_all(bytes));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
