@@ -159,6 +159,10 @@ def may_be(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
         bans = facts.writes(edit.group, f"standing/{facts.edits[subject].member}")
         if any(it.action == "ban_and_hide" for it in bans):
             return True
+    if what == "reaction" and not actual:
+        bans = facts.writes(edit.group, f"standing/{edit.member}")
+        if any(it.action == "ban_and_hide" and it.id in facts.final for it in bans):
+            return True
     is_unban = edit.action == "ban"
     if value in STRICT.get(what, ()) and not is_unban:
         return actual in STRICT[what] or (

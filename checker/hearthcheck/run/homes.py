@@ -251,29 +251,18 @@ class Homes:
         for home in self.homes:
             outbox = {edit["id"]: edit for edit in (await home.must("outbox"))["edits"]}
             hosts = await self._look_up(list(home.edits))
-            lost_any = False
             for id, earlier in home.edits.items():
                 now = outbox.get(id, {"status": "missing"})
-                if now.get("why") == "waiting" and lost_any:
-                    await self._abandon_if_lost(home, now)
                 verdict = verdict_of(now)
-                # A rejection is not sent again in a new epoch, so the host may have lost it.
-                lost = self._is_rewound and now["status"] == "rejected" and id not in hosts
-                lost_any |= lost
-                held = verdict and (lost or verdict == hosts.get(id))
-                held = held and verdict_of(earlier) in (None, verdict)
+                # A rejection that is taken back after a loss has no cause, which was a lost number.
+                allowed = [earlier, *[earlier | {"cause": None}] * self._is_rewound]
+                held = verdict and verdict == hosts.get(id)
+                held = held and any(verdict_of(it) in (None, verdict) for it in allowed)
                 what = f"{home.process.name} said {earlier}, says {now}; the host: {hosts.get(id)}"
                 findings.append((Promise.ONE_VERDICT, held, what))
                 if held:
                     earlier.update(now)
         return findings
-
-    async def _abandon_if_lost(self, home: Home, waiting: Map) -> None:
-        """As the manual says for an edit that was chained to a rejection which the host lost."""
-        pending = (await home.must("--wait=1", "flush"))["edits"]
-        if pending and (pending[0]["id"], pending[0]["why"]) == (waiting["id"], "waiting"):
-            log.info("  %s abandons %s", home.process.name, waiting["id"])
-            await home.ask("--wait=1", "abandon", waiting["id"])
 
     async def _look_up(self, ids: list[str]) -> dict[str, Map]:
         verdicts = {}

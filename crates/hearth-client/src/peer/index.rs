@@ -25,6 +25,9 @@ impl Stamp {
     pub const WITHDRAWS: u8 = 1;
     /// Its body can be had.
     pub const BODY: u8 = 2;
+    /// Between one member's servers instead: it is saved, in an epoch after the first. One of them may
+    /// hold a rejection which that overruled.
+    pub const SAVED_LATE: u8 = 2;
     /// It has a verdict.
     pub const DECIDED: u8 = 4;
     /// It made or revised a post that is retracted.

@@ -28,7 +28,7 @@ use std::io;
 
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Device, EditId, GroupId, Hash, Invalid, Verdict};
+use hearth_core::{Device, EditId, GroupId, Hash, Invalid, Receipt};
 
 pub use self::access::warm_members;
 pub use self::card::{Card, Endpoint, is_foreign, is_global};
@@ -95,9 +95,9 @@ pub trait Site: Sync {
         group: GroupId,
         refs: Vec<BodyRef>,
     ) -> impl Future<Output = io::Result<Vec<Body>>> + Send;
-    /// Takes verdicts that the host signed in `epoch`, on edits of the member's. That is the view's
-    /// epoch, and the site may know of a later one.
-    fn settle(&self, group: GroupId, epoch: u32, verdicts: &[(EditId, Verdict)]);
+    /// Takes receipts that the host signed, for edits of the member's. They are of the view's epoch,
+    /// and the site may know of a later one.
+    fn settle(&self, receipts: &[&Receipt]);
     /// Makes durable what has changed in the cargo and the views.
     fn save(&self) -> impl Future<Output = io::Result<()>> + Send;
 }

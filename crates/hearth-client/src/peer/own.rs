@@ -19,7 +19,7 @@ pub trait Archive: Site {
     /// Waits until no other session is taking for this member, and keeps any from doing so while
     /// the result is held. Two would fetch the same edits.
     fn intake(&self) -> impl Future<Output = impl Send> + Send;
-    /// Every edit of theirs, with the marks `WITHDRAWS`, `DECIDED` and `ERASED`.
+    /// Every edit of theirs, with the marks `WITHDRAWS`, `SAVED_LATE`, `DECIDED` and `ERASED`.
     fn index(&self) -> impl Future<Output = io::Result<Arc<Index>>> + Send;
     /// Stores edits of theirs durably, or adds to what is known of them. Verdicts are of `epoch`.
     fn keep(

@@ -21,6 +21,8 @@ impl<L: Line> Session<L> {
     pub(super) async fn take(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
         let (site, taken_before, mut left) = (access.site, self.tally.taken, 0);
         for group in access.shared.clone() {
+            // An edit that a frame settles still needs its receipt, for the attestation in that.
+            let own = site.queued(group).await?;
             // Frames come first: they may show that the peer has joined, or is banned.
             let fresh = site.with(|client, _| client.status(group).is_some_and(|it| it.fresh));
             let behind = access.cut_off || !fresh;
@@ -29,7 +31,7 @@ impl<L: Line> Session<L> {
             }
             let clearance = access.clearance(group).await;
             if clearance != Clearance::Outsider {
-                left += self.take_edits(access, group, clearance).await?;
+                left += self.take_edits(access, group, clearance, own).await?;
             }
             if behind {
                 self.take_bodies(site, group).await?;
@@ -92,9 +94,9 @@ impl<L: Line> Session<L> {
         access: &mut Access<'_, impl Site>,
         group: GroupId,
         clearance: Clearance,
+        own: Vec<Stamp>,
     ) -> Result<u64, Failure> {
         let (site, from) = (access.site, access.peer.did);
-        let own = site.queued(group).await?;
         if !access.entrusts(clearance) {
             self.tally.withheld += own.len() as u64;
         }
@@ -166,16 +168,8 @@ impl<L: Line> Session<L> {
                 }
             }
             self.tally.verdicts += proven.len() as u64;
-            let verdicts = proven
-                .iter()
-                .map(|(receipt, _)| (receipt.id, receipt.verdict));
-            site.settle(
-                group,
-                epoch,
-                &verdicts
-                    .filter(|(id, _)| own.contains(id))
-                    .collect::<Vec<_>>(),
-            );
+            let receipts = proven.iter().map(|(receipt, _)| receipt);
+            site.settle(&Vec::from_iter(receipts.filter(|it| own.contains(&it.id))));
             site.with(|_, cargo| {
                 proven
                     .into_iter()

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EditId, GroupId, Signable, Verdict};
+use crate::{Attestation, EditId, GroupId, Signable, Signed, Verdict};
 
 /// Lets a carrier bring a verdict back to an author who cannot reach the host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// The format version.
     pub v: u8,
@@ -17,6 +17,9 @@ pub struct Receipt {
     pub id: EditId,
     /// Its verdict.
     pub verdict: Verdict,
+    /// What the author will need to bring the edit back, should the host lose it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attestation: Option<Signed<Attestation>>,
 }
 
 impl Signable for Receipt {

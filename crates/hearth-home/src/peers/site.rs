@@ -8,11 +8,12 @@ use hearth_client::Client;
 use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Item, Site, Stamp};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Device, EditId, GroupId, Verdict};
+use hearth_core::{Device, EditId, GroupId, Receipt};
 use rusqlite::Connection;
 
 use crate::Error;
 use crate::home::Home;
+use crate::link::Note;
 use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Stored};
@@ -103,10 +104,13 @@ impl Site for Resident {
             .await?)
     }
 
-    fn settle(&self, group: GroupId, epoch: u32, verdicts: &[(EditId, Verdict)]) {
+    fn settle(&self, receipts: &[&Receipt]) {
         let mut link = self.home.link.lock();
-        for &(id, verdict) in verdicts {
-            link.proven(Some(epoch), group, self.member.did, id, verdict);
+        for it in receipts {
+            link.proven(Some(it.epoch), it.group, self.member.did, it.id, it.verdict);
+            if let Some(attestation) = it.attestation.clone() {
+                link.note(Note::Attested(attestation));
+            }
         }
     }
 

@@ -221,8 +221,8 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
     Ok(added)
 }
 
-/// Records what the host said of an edit. Its verdict replaces hearsay, and after a loss a rejection
-/// can be overruled.
+/// Records what the host said of an edit. Its verdict replaces hearsay. After a loss it also replaces
+/// a rejection, as does hearsay that an attestation bears out.
 pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
     set_fate(db, id, fate, false)
 }
@@ -238,8 +238,10 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
     let cause = rejection.and_then(|rejection| rejection.cause);
     let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5,
                    checked = 0
-               WHERE id = ? AND (seq IS NULL AND (reason IS NULL OR ?1 IS NOT NULL AND NOT ?5)
-                   OR hearsay AND NOT ?5 AND ?4 IS NULL)";
+               WHERE id = ?6 AND (coalesce(seq, reason) IS NULL
+                   OR NOT ?5 AND ?4 IS NULL AND (hearsay OR seq IS NULL)
+                   OR seq IS NULL AND ?1 IS NOT NULL
+                       AND EXISTS (SELECT 1 FROM attested WHERE id = ?6 AND saved))";
     execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0)).map(drop)
 }
 

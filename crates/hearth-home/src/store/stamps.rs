@@ -7,7 +7,7 @@ use hearth_client::peer::Stamp;
 use hearth_core::{Did, EditId, GroupId};
 use rusqlite::{Connection, Row};
 
-use super::{execute, rows};
+use super::{execute, rows, settings};
 use crate::Error;
 
 /// Run at every start.
@@ -37,10 +37,19 @@ pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error
         false => "author = ?1",
     };
     let sql = format!(
-        "SELECT id, withdraws, coalesce(seq, reason) IS NOT NULL, {ERASED} FROM edits WHERE {only}"
+        "SELECT id, withdraws, seq IS NOT NULL AND ?2, coalesce(seq, reason) IS NOT NULL, {ERASED}
+         FROM edits WHERE {only}"
     );
-    let read = |row: &Row| stamp(row, &[Stamp::WITHDRAWS, Stamp::DECIDED, Stamp::ERASED]);
-    let stamps = rows(db, &sql, [author.as_str()], read)?;
+    let marks = [
+        Stamp::WITHDRAWS,
+        Stamp::SAVED_LATE,
+        Stamp::DECIDED,
+        Stamp::ERASED,
+    ];
+    let is_late = settings::host(db)?.epoch > Some(1);
+    let stamps = rows(db, &sql, (author.as_str(), is_late), |row| {
+        stamp(row, &marks)
+    })?;
     execute(
         db,
         "DELETE FROM touched WHERE author = ?",

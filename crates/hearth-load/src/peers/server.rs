@@ -284,11 +284,11 @@ impl Site for Server {
         Ok(refs.iter().filter_map(|it| state.record(it)).collect())
     }
 
-    fn settle(&self, _: GroupId, _: u32, verdicts: &[(EditId, Verdict)]) {
+    fn settle(&self, receipts: &[&hearth_core::Receipt]) {
         let mut state = self.state.lock();
-        verdicts
+        receipts
             .iter()
-            .for_each(|&(id, verdict)| state.settle(id, verdict));
+            .for_each(|it| state.settle(it.id, it.verdict));
     }
 
     async fn save(&self) -> io::Result<()> {

@@ -134,7 +134,7 @@ impl Applier {
             group: id,
             first: first.seq,
             time_ms: first.time_ms,
-            readers: attest::readers(&group, 0, 1).ok()?,
+            readers: attest::readers(&group, 0, attest::PUSHED_CLOSINGS).ok()?,
         })
     }
 }

@@ -13,8 +13,8 @@ use hearth_core::wire::call::{
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
-    Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Receipt, Run,
-    Seq, Signed, SigningKey, limits,
+    Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run, Seq,
+    Signed, SigningKey, limits,
 };
 use hearth_replica::ShardId;
 use hearth_replica::machine::GroupReader;
@@ -369,20 +369,10 @@ impl Answerer<'_> {
             Some(EditVerdict { id, verdict })
         });
         let verdicts: Vec<_> = verdicts.collect();
-        let sign = |&EditVerdict { id, verdict }: &EditVerdict| {
-            let receipt = Receipt {
-                v: FORMAT_VERSION,
-                group: self.id,
-                epoch: self.epoch,
-                id,
-                verdict,
-            };
-            Signed::new(&receipt, self.host)
-        };
         Ok(Verdicts {
             seq,
             stale: self.stale,
-            receipts: verdicts.iter().filter(|_| get.signed).map(sign).collect(),
+            receipts: self.receipts(if get.signed { &verdicts } else { &[] })?,
             verdicts,
         })
     }

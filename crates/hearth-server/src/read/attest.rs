@@ -1,12 +1,14 @@
 //! Attesting verdicts, and telling an author who can read what they saved.
 
+use std::collections::HashMap;
+
 use hearth_core::format::admitted;
 use hearth_core::rules::{Closing, ClosingAt, LastClosing};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
 use hearth_core::{
-    Attestation, Attested, Blob, FORMAT_VERSION, GroupId, Invalid, Run, Seq, Signed, SigningKey,
-    Verdict,
+    Attestation, Attested, Blob, Did, FORMAT_VERSION, GroupId, Invalid, Receipt, Run, Seq, Signed,
+    SigningKey, Verdict,
 };
 use hearth_replica::machine::GroupReader;
 use hearth_store::Error;
@@ -17,6 +19,8 @@ use super::{Asker, access};
 
 /// The most closings in one reply.
 const CLOSINGS: usize = 256;
+/// The newest closings, which go with a verdict. An author who has missed more must ask.
+pub(crate) const PUSHED_CLOSINGS: usize = 4;
 
 /// Signs for the verdicts on one author's edits.
 pub(crate) fn sign(
@@ -101,8 +105,46 @@ impl Answerer<'_> {
             Err(_) => None,
         };
 
+        let attested = self.attested(&verdicts, Some(pass.author))?;
+        Ok(Attestations {
+            stale: self.stale,
+            epoch: self.epoch,
+            verdicts,
+            attestations: sign(self.id, self.epoch, &attested, self.host),
+            readers,
+        })
+    }
+
+    /// Signs each verdict on its own.
+    pub(super) fn receipts(
+        &self,
+        verdicts: &[EditVerdict],
+    ) -> Result<Vec<Signed<Receipt>>, Problem> {
+        let attested = self.attested(verdicts, None)?.into_iter();
+        let attested: HashMap<_, _> = attested.map(|it| (it.id, [it])).collect();
+        let receipt = |&EditVerdict { id, verdict }: &EditVerdict| Receipt {
+            v: FORMAT_VERSION,
+            group: self.id,
+            epoch: self.epoch,
+            id,
+            verdict,
+            attestation: (attested.get(&id))
+                .and_then(|it| sign(self.id, self.epoch, it, self.host).pop()),
+        };
+        Ok(verdicts
+            .iter()
+            .map(|it| Signed::new(&receipt(it), self.host))
+            .collect())
+    }
+
+    /// What can be attested of some verdicts: of the saved ones only `author`'s, if one is given.
+    fn attested(
+        &self,
+        verdicts: &[EditVerdict],
+        author: Option<Did>,
+    ) -> Result<Vec<Attested>, Problem> {
         let (mut seqs, mut attested) = (Vec::new(), Vec::new());
-        for &EditVerdict { id, verdict } in &verdicts {
+        for &EditVerdict { id, verdict } in verdicts {
             match verdict {
                 Verdict::Saved(seq) => seqs.push(seq),
                 Verdict::Rejected(_) => attested.push(Attested {
@@ -113,21 +155,17 @@ impl Answerer<'_> {
             }
         }
         seqs.sort_unstable();
+        seqs.dedup();
         // A void entry's number says nothing of where its edit belongs among the others.
         let entries = self.group.entries(&seqs).map_err(unreadable)?.into_iter();
-        let own = entries.filter(|entry| entry.author == pass.author && !entry.is_void());
+        let own =
+            entries.filter(|it| author.is_none_or(|author| author == it.author) && !it.is_void());
         attested.extend(own.map(|entry| Attested {
             id: entry.id,
             verdict: Verdict::Saved(entry.seq),
             time_ms: entry.time_ms,
         }));
-        Ok(Attestations {
-            stale: self.stale,
-            epoch: self.epoch,
-            verdicts,
-            attestations: sign(self.id, self.epoch, &attested, self.host),
-            readers,
-        })
+        Ok(attested)
     }
 
     /// Someone who has gone from a private group learns nothing past `end`, the entry that closed it

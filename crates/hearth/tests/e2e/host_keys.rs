@@ -160,6 +160,7 @@ fn a_peer_who_holds_the_old_signing_key_is_no_longer_believed() {
         epoch: header.epoch,
         id: queued.text("id").parse().unwrap(),
         verdict: Verdict::Saved(99),
+        attestation: None,
     };
     let tell = |key: &SigningKey| {
         let frame = Frame {

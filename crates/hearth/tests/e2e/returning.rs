@@ -6,10 +6,13 @@ use std::time::Duration;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::Network;
 use hearth_core::wire::{ClientMessage, Follow};
+use hearth_core::{Did, PublicKey};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::disasters::{restore, start_restored};
-use crate::harness::{Cli, Dev, Fields, NODES, eventually};
+use crate::false_peers::Lies;
+use crate::harness::{Cli, Dev, Fields, MockPeer, NODES, Question, eventually};
 
 impl Dev {
     pub(crate) fn back_up_host(&self) {
@@ -86,7 +89,8 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     let post = member.ok(&["post", group, "general", "between us"]);
     assert_eq!(member.texts(group), ["between us"]);
     dev.kill("home-a");
-    dev.kill("home-b");
+    // Its open connection keeps the relay's feed alive.
+    dev.signal("home-b", Signal::STOP);
     dev.lose_all_since_the_backup();
 
     // The relay's feed still held the post, and the restored group lets anyone follow.
@@ -99,6 +103,7 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     });
     assert!(!heard.windows(10).any(|it| it == b"between us"));
 
+    dev.kill("home-b");
     dev.restart("home-b");
     until(&member, &post, "why", "withheld");
     let stranger = dev.add_home("stranger");
@@ -216,9 +221,17 @@ fn a_peers_receipt_from_before_the_loss_settles_nothing() {
     author.meet_once(&carrier);
     dev.kill("author");
     eventually("it is saved", || founder.texts(group) == ["carried"]);
-    eventually("the carrier knows", || carrier.texts(group) == ["carried"]);
+    let (id, ids) = (
+        group.parse().unwrap(),
+        vec![post.text("id").parse().unwrap()],
+    );
+    let receipts: Vec<_> = MockPeer::dial(&carrier, &founder.root(), &[id])
+        .unwrap()
+        .ask(Question::Verdicts { group: id, ids });
+    assert_eq!(receipts.len(), 1);
+    let peer = carrier.root();
     dev.kill("home-a");
-    dev.go_offline("home-b");
+    dev.kill("home-b");
     dev.lose_all_since_the_backup();
 
     // The host has no such group now, so the author's view stays in the old epoch.
@@ -226,6 +239,36 @@ fn a_peers_receipt_from_before_the_loss_settles_nothing() {
     dev.go_online("author");
     until(&author, &post, "why", "unknown_group");
     dev.go_offline("author");
-    author.add_peer(&carrier);
+    let old = Lies {
+        receipts,
+        ..Lies::default()
+    };
+    assert!(old.tell(&author, &peer, id));
     assert_eq!(author.edit(&post)["status"], "pending");
+}
+
+#[test]
+fn an_edit_that_only_a_carrier_reported_saved_comes_back() {
+    let mut dev = Dev::start();
+    let (owner, carrier) = dev.members();
+    let author = dev.add_home("author");
+    let group = &owner.found_with(&[&carrier, &author]);
+    dev.back_up_host();
+    owner.ok(&["group", "hand-over", group, &author.did()]);
+    author.fresh(&["members", group]);
+    dev.kill("home-a");
+    dev.go_offline("author");
+    let ban = author.queue(&["ban", group, &Did::of(&PublicKey([7; 32])).to_string()]);
+    eventually("the carrier brings the verdict", || {
+        author.meet_once(&carrier);
+        author.edit(&ban)["status"] == "saved"
+    });
+    dev.kill("author");
+    dev.lose_all_since_the_backup();
+
+    // The hand-over is lost, so a new ban by this author would be rejected.
+    dev.restart_offline("author");
+    dev.go_online("author");
+    dev.until_noticed("author");
+    eventually("it has its new number", || author.edit(&ban)["seq"] == 5);
 }
