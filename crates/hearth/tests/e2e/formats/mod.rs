@@ -204,7 +204,16 @@ fn a_nodes_folder_and_a_members_export_give_the_same_roots_verdicts_and_bodies()
 
 #[test]
 fn a_personal_servers_folder_is_whole_and_its_outbox_drains() {
-    for (mut dev, expected) in releases() {
+    for (mut dev, mut expected) in releases() {
+        // The first release left a text in the view until its retraction was saved.
+        let posts = (expected.offline.iter_mut())
+            .filter_map(|read| read.output.get_mut("posts")?.as_array_mut());
+        for post in posts
+            .flatten()
+            .filter(|it| it["text"] == "to be retracted offline")
+        {
+            (post["status"], post["text"]) = ("unavailable".into(), Value::Null);
+        }
         dev.add_lone_node(NODE);
         let member = dev.add_home(HOME);
         for read in expected.offline.iter().chain([&expected.records]) {
