@@ -148,6 +148,6 @@ impl Specimen {
             let more = self.notices.recv_timeout(PATIENCE);
             self.unread = more.context("the simulated server has stopped")?.into();
         }
-        Ok(socket::receive(&mut self.unread)?)
+        socket::receive(&mut self.unread)
     }
 }
