@@ -9,12 +9,16 @@ pub(crate) mod steward;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::sync::atomic::AtomicBool;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
 
-use self::plan::{Plan, Recipe};
+use self::plan::{Plan, Recipe, Role};
+
+const POLL: Duration = Duration::from_millis(50);
 
 /// Runs a workload on machines of your own.
 #[derive(Debug, clap::Subcommand)]
@@ -57,7 +61,7 @@ impl Fleet {
     /// Carries the command out, and returns whether all went well.
     pub fn run(&self, abandoned: &AtomicBool) -> Result<bool> {
         match self {
-            Self::Run { recipe, out } => run(&Plan::make(recipe)?, out),
+            Self::Run { recipe, out } => run(&Plan::make(recipe)?, out, abandoned),
             Self::Plan { recipe, out } => Plan::make(recipe)?.write(out).map(|()| true),
             Self::Play { plan, machine } => {
                 let part = play::play(&Plan::read(plan.as_deref())?, *machine, abandoned)?;
@@ -69,7 +73,7 @@ impl Fleet {
     }
 }
 
-fn run(plan: &Plan, out: &Path) -> Result<bool> {
+fn run(plan: &Plan, out: &Path, abandoned: &AtomicBool) -> Result<bool> {
     fs::create_dir_all(out)?;
     let file = out.join("plan.json");
     plan.write(&file)?;
@@ -85,10 +89,24 @@ fn run(plan: &Plan, out: &Path) -> Result<bool> {
         children.push(child.with_context(|| format!("cannot start machine {number}"))?);
         results.push(result);
     }
-    for mut child in children {
-        child.wait()?;
+    let mut is_stopping = false;
+    while children.iter_mut().any(is_running) {
+        if !is_stopping && abandoned.load(Ordering::Relaxed) {
+            is_stopping = true;
+            // The servers stay, so that their logs can be checked.
+            for (child, machine) in children.iter_mut().zip(&plan.machines) {
+                if machine.role == Role::Load && is_running(child) {
+                    kill_process(Pid::from_child(child), Signal::TERM)?;
+                }
+            }
+        }
+        std::thread::sleep(POLL);
     }
     gather::gather(&results)
+}
+
+fn is_running(child: &mut Child) -> bool {
+    matches!(child.try_wait(), Ok(None))
 }
 
 /// The `hearth` program beside this one.

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 
 use super::gather::Part;
 use super::plan::{Machine, Plan, Port, Role};
-use super::steward;
+use super::{POLL, steward};
 use crate::cluster::Process;
 use crate::cluster::layout::CERTIFICATE;
 use crate::control::TOKEN_VARIABLE;
@@ -18,8 +18,6 @@ use crate::run::stewards::Admins;
 
 /// How long the machines may take to start, the first to the last.
 const START_LIMIT: Duration = Duration::from_secs(100);
-
-const POLL: Duration = Duration::from_millis(50);
 
 /// Plays the part of machine `number`, from 1. What goes wrong on the way is in the result.
 pub(super) fn play(plan: &Plan, number: usize, abandoned: &AtomicBool) -> Result<Part> {

@@ -1,5 +1,8 @@
 //! Injects a workload's faults at their times, and undoes them.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 

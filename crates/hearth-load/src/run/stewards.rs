@@ -210,9 +210,14 @@ impl Run<'_> {
         if let Some(stewards) = &mut self.stewards {
             faults.finish(stewards, &mut self.report);
             processes = stewards.weigh();
+            // A run that was stopped is checked too, so it also waits, but not as long.
+            let limit = match self.abandoned.load(Ordering::Relaxed) {
+                true => RECOVERY_LIMIT / 10,
+                false => RECOVERY_LIMIT,
+            };
             if let Err(error) = stewards
                 .admins
-                .wait_until_ready(RECOVERY_LIMIT, self.abandoned)
+                .wait_until_ready(limit, &AtomicBool::new(false))
             {
                 self.report.incomplete.add(format!("{error:#}"));
             }
