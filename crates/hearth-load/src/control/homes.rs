@@ -14,6 +14,8 @@ pub(crate) struct Residence {
     pub(crate) memberships: Vec<(Group, Member)>,
     /// The groups in which it is timed.
     pub(crate) watched: Vec<Group>,
+    /// Those that are known beforehand to be busy.
+    pub(crate) busy: Vec<Group>,
 }
 
 /// What is known of one copy's connected personal servers.

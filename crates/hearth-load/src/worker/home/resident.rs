@@ -26,8 +26,8 @@ const ROOM: Room = Room {
     frame_bytes: 0,
 };
 
-/// A group is busy once its frames bring this much in so long. Without a view, a server leaves out
-/// only its check of eight pages in about 20 s, which is then at most a hundredth of its bytes.
+/// A group also turns busy once its frames bring this much in so long. Without a view, a server leaves out
+/// only its check of eight pages in about 20 s, a few hundredths of its bytes at most.
 const BUSY_BYTES: usize = 2 << 20;
 const BUSY_SPAN: Micros = 5 * SECOND;
 
@@ -49,6 +49,7 @@ pub(super) struct Followed {
     outline: Option<Box<View>>,
     /// When the present count of its frames' bytes began, and that count.
     traffic: (Micros, usize),
+    is_busy: bool,
     /// Whether the host has confirmed the view since the server last returned.
     current: bool,
     watcher: Option<Box<Watcher>>,
@@ -57,6 +58,26 @@ pub(super) struct Followed {
 impl Followed {
     pub(super) fn view<'a>(&'a self, client: &'a Client, group: GroupId) -> Option<&'a View> {
         self.outline.as_deref().or_else(|| client.view(group))
+    }
+
+    fn weigh(&mut self, frame_bytes: usize, now: Micros) {
+        if now - self.traffic.0 > BUSY_SPAN {
+            self.traffic = (now, 0);
+        }
+        self.traffic.1 += frame_bytes;
+        self.is_busy |= self.traffic.1 > BUSY_BYTES;
+    }
+
+    /// Drops the view of a busy group, once it has all that it asks for unbidden.
+    fn lighten(&mut self, client: &mut Client, group: GroupId) {
+        if self.is_busy
+            && self.watcher.is_none()
+            && !self.subscription.warming
+            && let Some(view) = client.view(group).filter(|view| view.core().is_some())
+        {
+            self.outline = Some(Box::new(view.outline()));
+            client.lighten(group);
+        }
     }
 
     fn is_caught_up(&self) -> bool {
@@ -85,6 +106,9 @@ impl Resident {
         for &group in &residence.watched {
             let followed = groups.entry(shared.group_id(group)).or_default();
             followed.watcher = Some(Box::new(Watcher::new(group)));
+        }
+        for &group in &residence.busy {
+            groups.entry(shared.group_id(group)).or_default().is_busy = true;
         }
         let mut resident = Self {
             shared: Rc::clone(shared),
@@ -150,8 +174,13 @@ impl Resident {
         if let Some((group, only)) = duties.inquire {
             self.inquire(client, group, only);
         }
-        if let Some(group) = group.filter(|it| self.groups[it].is_caught_up()) {
-            self.behind.remove(&group);
+        if let Some(group) = group
+            && let Some(followed) = self.groups.get_mut(&group)
+        {
+            followed.lighten(client, group);
+            if followed.is_caught_up() {
+                self.behind.remove(&group);
+            }
         }
     }
 
@@ -197,7 +226,7 @@ impl Resident {
         match event {
             Event::Advanced { bytes, entries, .. } => {
                 followed.subscription.problem = None;
-                self.weigh(client, group, *bytes, now);
+                followed.weigh(*bytes, now);
                 for entry in entries.iter().map(|it| &it.entry) {
                     if let Effect::Standing { did, to, .. } = entry.effect
                         && self.devices.contains_key(&did)
@@ -220,23 +249,6 @@ impl Resident {
             _ => {}
         }
         Some(group)
-    }
-
-    /// Counts a frame, and drops the view if the group is busy.
-    fn weigh(&mut self, client: &mut Client, group: GroupId, bytes: usize, now: Micros) {
-        let followed = self.groups.get_mut(&group).expect("it is followed");
-        if now - followed.traffic.0 > BUSY_SPAN {
-            followed.traffic = (now, 0);
-        }
-        followed.traffic.1 += bytes;
-        let is_needed = followed.watcher.is_some() || followed.subscription.warming;
-        if followed.traffic.1 > BUSY_BYTES
-            && !is_needed
-            && let Some(view) = client.view(group)
-        {
-            followed.outline = Some(Box::new(view.outline()));
-            client.lighten(group);
-        }
     }
 
     fn follow(&mut self, client: &mut Client, group: GroupId) {

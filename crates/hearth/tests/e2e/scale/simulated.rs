@@ -33,6 +33,10 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     let taps = [Tap::to(node), Tap::to(node)];
     dev.reroute("home-b", taps[0].address);
     let mut simulated = Specimen::start(&taps[1].address.to_string(), host, &ids).unwrap();
+    // A view that has had a frame shows it to the host on returning.
+    groups
+        .iter()
+        .for_each(|group| drop(founder.post(group, "Welcome.")));
     sleep(Duration::from_secs(3));
     taps.iter().for_each(|tap| _ = tap.take());
 
@@ -55,7 +59,7 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     let api = member.api();
     for number in 0..POSTS {
         api.call(&post(&groups[0], &text)).unwrap();
-        founder.post(&groups[number % 4], &text);
+        founder.post(&groups[number % 2], &text);
     }
     taps.iter().for_each(|tap| _ = tap.take());
     dev.reroute("home-b", taps[0].address);
