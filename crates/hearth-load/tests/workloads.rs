@@ -4,6 +4,8 @@
 mod faults;
 #[path = "workloads/fleet.rs"]
 mod fleet;
+#[path = "workloads/homes.rs"]
+mod homes;
 #[path = "workloads/reports.rs"]
 mod reports;
 

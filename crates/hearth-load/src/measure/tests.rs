@@ -110,6 +110,17 @@ fn a_body_withheld_for_five_seconds_is_a_violation_unless_nothing_was_reachable(
 }
 
 #[test]
+fn a_body_is_owed_while_its_holder_is_connected_only_to_send_its_queue() {
+    let mut story = Story::new();
+    story.delay_body(6 * SECOND);
+    let home = story.run.sent[100].1;
+    story.run.world.attendance.stay_on_demand(home);
+    assert!(story.outcome().violations(&[]).is_empty());
+    story.run.world.attendance.note_link(home, 0, true);
+    assert!(story.outcome().violations(&[])[0].contains("unavailable"));
+}
+
+#[test]
 fn a_body_is_owed_until_the_host_has_saved_the_edit_that_outdates_it() {
     for (saved_after, violations) in [(4 * SECOND, 0), (6 * SECOND, 1)] {
         let mut story = Story::new();

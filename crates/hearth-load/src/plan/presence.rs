@@ -210,6 +210,12 @@ impl Attendance {
         offline.map_or(NEVER, |(start, _)| start.max(from))
     }
 
+    /// Makes it so that the server was never told to keep a connection open.
+    #[cfg(test)]
+    pub(crate) fn stay_on_demand(&mut self, home: Home) {
+        self.homes[home as usize].told.clear();
+    }
+
     /// The server has got a connection, or has lost it.
     pub(crate) fn note_link(&mut self, home: Home, at: Micros, up: bool) {
         let links = &mut self.homes[home as usize].links;

@@ -59,7 +59,8 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     let api = member.api();
     for number in 0..POSTS {
         api.call(&post(&groups[0], &text)).unwrap();
-        founder.post(&groups[number % 2], &text);
+        // Each server checks some pages at a random time, and what it missed must outweigh those.
+        founder.post(&groups[number % 2], &text.repeat(20));
     }
     taps.iter().for_each(|tap| _ = tap.take());
     dev.reroute("home-b", taps[0].address);
