@@ -86,12 +86,12 @@ impl Homes {
         (0..).zip(heads).map(head).collect()
     }
 
-    /// Lets the connected servers reach these heads.
+    /// Lets the returning servers get their views, and the connected ones reach these heads.
     pub(super) async fn settle(&self, heads: &[Seq], deadline: Micros) {
         let heads = self.by_id(heads);
         let mut short: Vec<_> = self.homes.values().collect();
         loop {
-            short.retain(|home| home.borrow().short_of(&heads).is_some());
+            short.retain(|home| !home.borrow().has_settled(&heads));
             if short.is_empty() || self.shared.clock.now() >= deadline {
                 break;
             }

@@ -70,8 +70,12 @@ impl PersonalServer {
         }
     }
 
+    pub(in crate::worker) fn has_settled(&self, heads: &Heads) -> bool {
+        !self.storm.is_catching_up() && self.short_of(heads).is_none()
+    }
+
     /// A group whose head it is online for and has not reached, and where it has got to.
-    pub(in crate::worker) fn short_of(&self, heads: &Heads) -> Option<(Group, Seq)> {
+    fn short_of(&self, heads: &Heads) -> Option<(Group, Seq)> {
         let resident = self.resident.as_ref().filter(|_| self.linked)?;
         resident.short_of(self.connection.peek(), heads)
     }

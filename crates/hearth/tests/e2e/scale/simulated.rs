@@ -40,7 +40,7 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     sleep(Duration::from_secs(3));
     taps.iter().for_each(|tap| _ = tap.take());
 
-    sleep(Duration::from_secs(12));
+    sleep(Duration::from_secs(18));
     compare("idle", &taps);
 
     let text = "The kiln is lit. ".repeat(6);
