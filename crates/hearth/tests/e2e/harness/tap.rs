@@ -17,6 +17,8 @@ pub(crate) struct Traffic {
 pub(crate) struct Tap {
     pub(crate) address: SocketAddr,
     traffic: Arc<Mutex<Traffic>>,
+    /// The clients' sockets, unless the way is cut.
+    open: Arc<Mutex<Option<Vec<TcpStream>>>>,
 }
 
 impl Tap {
@@ -26,12 +28,15 @@ impl Tap {
             listener.local_addr().unwrap(),
             Arc::<Mutex<Traffic>>::default(),
         );
-        let shared = traffic.clone();
+        let open = Arc::new(Mutex::new(Some(Vec::new())));
+        let (shared, listed) = (traffic.clone(), open.clone());
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
-                let Ok(far) = TcpStream::connect(target) else {
+                let mut listed = listed.lock().unwrap();
+                let (Some(listed), Ok(far)) = (listed.as_mut(), TcpStream::connect(target)) else {
                     continue;
                 };
+                listed.push(near.try_clone().unwrap());
                 shared.lock().unwrap().connections += 1;
                 for (way, ends) in [[&near, &far], [&far, &near]].into_iter().enumerate() {
                     let ([from, to], traffic) =
@@ -43,7 +48,26 @@ impl Tap {
                 }
             }
         });
-        Self { address, traffic }
+        Self {
+            address,
+            traffic,
+            open,
+        }
+    }
+
+    /// Ends every connection, and lets no more through.
+    pub(crate) fn cut(&self) {
+        for socket in self.open.lock().unwrap().take().into_iter().flatten() {
+            socket.shutdown(Shutdown::Both).ok();
+        }
+    }
+
+    /// Undoes that, and waits for a connection.
+    pub(crate) fn mend(&self) {
+        *self.open.lock().unwrap() = Some(Vec::new());
+        super::eventually("the client is back", || {
+            self.open.lock().unwrap().iter().flatten().count() > 0
+        });
     }
 
     /// What has passed since the last call.

@@ -1,7 +1,7 @@
 //! The load tool's simulated personal servers cost a host what real ones do.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_core::{Blob, GroupId, Record, Salt};
 use hearth_load::Specimen;
@@ -40,6 +40,7 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     sleep(Duration::from_secs(3));
     taps.iter().for_each(|tap| _ = tap.take());
 
+    let began = Instant::now();
     sleep(Duration::from_secs(18));
     compare("idle", &taps);
 
@@ -55,15 +56,16 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     compare("writing", &taps);
 
     simulated.leave(0, channels[0], bytes, POSTS).unwrap();
-    dev.go_offline("home-b");
-    let api = member.api();
+    taps[0].cut();
     for number in 0..POSTS {
         api.call(&post(&groups[0], &text)).unwrap();
         // Each server checks some pages at a random time, and what it missed must outweigh those.
         founder.post(&groups[number % 2], &text.repeat(20));
     }
+    // By then both are due to check every quiet group's pages.
+    sleep(Duration::from_secs(31).saturating_sub(began.elapsed()));
     taps.iter().for_each(|tap| _ = tap.take());
-    dev.reroute("home-b", taps[0].address);
+    taps[0].mend();
     simulated.come_back().unwrap();
     eventually("the real one's outbox is empty", || {
         !member
