@@ -96,7 +96,8 @@ def add(
     record: Record, member: str, action: str, sets: State, *names: str, made: float = 160
 ) -> Edit:
     """A new edit after the disaster, which is saved."""
-    id, log = f"new-{action}", record.logs[1]["g"]
+    log = record.logs[1]["g"]
+    id = f"new-{action}-{len(log)}"
     record.edits[id] = Edit(id, "g", member, member, action, made, [*names], sets, text=id)
     log.append(Entry(id, made, made))
     record.claims.append(Claim(made, 1, member, id, "g", action, "saved", len(log)))
@@ -213,6 +214,61 @@ def a_join_overrides_a_ban(record: Record) -> None:
 def a_ban_is_lifted(record: Record) -> None:
     add(record, "ann", "ban", {"standing/fay": "out"})
     end_with(record, {"standing/fay": "out"})
+
+
+def ban_and_hide_eve(record: Record) -> None:
+    add(record, "ann", "ban_and_hide", {"standing/eve": "banned"})
+    end_with(record, {"standing/eve": "banned"})
+
+
+def unban_eve(record: Record) -> None:
+    add(record, "ann", "ban", {"standing/eve": "out"})
+    end_with(record, {"standing/eve": "out"})
+
+
+@breaks("undone")
+def a_reaction_is_gone(record: Record) -> None:
+    add(record, "eve", "react", {"reaction/notice/+": True}, "notice")
+    record.ending.views.clear()
+
+
+@breaks()
+def a_ban_hides_a_reaction(record: Record) -> None:
+    a_reaction_is_gone(record)
+    ban_and_hide_eve(record)
+
+
+@breaks("undone")
+def a_reaction_stays_hidden_after_an_unban(record: Record) -> None:
+    a_ban_hides_a_reaction(record)
+    unban_eve(record)
+
+
+@breaks("undone")
+def a_reaction_stays_hidden_under_a_later_plain_ban(record: Record) -> None:
+    a_reaction_stays_hidden_after_an_unban(record)
+    add(record, "ann", "ban", {"standing/eve": "banned"})
+    end_with(record, {"standing/eve": "banned"})
+
+
+@breaks()
+def a_second_ban_hides_a_reaction_again(record: Record) -> None:
+    a_reaction_stays_hidden_after_an_unban(record)
+    ban_and_hide_eve(record)
+
+
+@breaks()
+def a_ban_hides_a_post_that_was_shown_again(record: Record) -> None:
+    post = add(record, "eve", "post", {}).id
+    add(record, "ann", "hide", {f"hidden/{post}": False}, post)
+    ban_and_hide_eve(record)
+    end_with(record, {f"retracted/{post}": False, f"hidden/{post}": True})
+
+
+@breaks("undone")
+def a_post_stays_hidden_after_an_unban(record: Record) -> None:
+    a_ban_hides_a_post_that_was_shown_again(record)
+    unban_eve(record)
 
 
 @breaks("undone")

@@ -155,14 +155,10 @@ def may_be(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
         changes = facts.writes(edit.group, f"standing/{subject}")
         if any(not facts.had_seen(edit, it) or it.id not in facts.final for it in changes):
             return True
-    if what == "hidden" and actual:
-        bans = facts.writes(edit.group, f"standing/{facts.edits[subject].member}")
-        if any(it.action == "ban_and_hide" for it in bans):
-            return True
-    if what == "reaction" and not actual:
-        bans = facts.writes(edit.group, f"standing/{edit.member}")
-        if any(it.action == "ban_and_hide" and it.id in facts.final for it in bans):
-            return True
+    if what == "hidden" and actual and ban_hides(facts, edit.group, facts.edits[subject].member):
+        return True
+    if what == "reaction" and not actual and ban_hides(facts, edit.group, edit.member):
+        return True
     is_unban = edit.action == "ban"
     if value in STRICT.get(what, ()) and not is_unban:
         return actual in STRICT[what] or (
@@ -172,6 +168,17 @@ def may_be(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
     earlier = [it for it in writes if facts.is_before(it, edit)]
     unknown = [it for it in earlier if not facts.had_seen(edit, it) or it.id not in facts.final]
     return bool(unknown) or facts.lacks(edit)
+
+
+def ban_hides(facts: Facts, group: str, member: str) -> bool:
+    """Whether a member ends under a ban that hides. Any later change of standing ends that."""
+    fact = f"standing/{member}"
+    saved = [it for it in facts.writes(group, fact) if it.id in facts.final]
+    return facts.record.ending.states[group].get(fact) == "banned" and any(
+        not any(facts.is_before(ban, it) and facts.had_seen(it, ban) for it in saved)
+        for ban in saved
+        if ban.action == "ban_and_hide"
+    )
 
 
 def check_invites(facts: Facts) -> Iterator[str]:

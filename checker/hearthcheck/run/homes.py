@@ -99,7 +99,8 @@ class Homes:
         self.owner, self.group = self.homes[0], ""
         self._known = 0
         """The highest number that any of them has shown."""
-        self._is_rewound = False
+        self._old_rejections: set[str] = set()
+        """The edits that were rejected before the new epoch."""
 
     def _plan(self, name: str, peer_listen: str) -> Home:
         process = Process(name, [], self.cluster.folder / f"{name}.log")
@@ -225,12 +226,14 @@ class Homes:
                 with suppress(ProcessLookupError):
                     follower.kill()
                 await follower.wait()
-        self._known, self._is_rewound = 0, True
+        self._known = 0
         for home in self.homes:
             home.seq = 0
             for edit in home.edits.values():
                 if edit["status"] == "saved":
                     edit.update(status="pending", seq=None)
+                elif edit["status"] == "rejected":
+                    self._old_rejections.add(edit["id"])
 
     async def settle(self, erasure_s: float) -> None:
         """Brings them all online, and judges what they and the nodes are left with."""
@@ -255,7 +258,7 @@ class Homes:
                 now = outbox.get(id, {"status": "missing"})
                 verdict = verdict_of(now)
                 # A rejection that is taken back after a loss has no cause, which was a lost number.
-                allowed = [earlier, *[earlier | {"cause": None}] * self._is_rewound]
+                allowed = [earlier, *[earlier | {"cause": None}] * (id in self._old_rejections)]
                 held = verdict and verdict == hosts.get(id)
                 held = held and any(verdict_of(it) in (None, verdict) for it in allowed)
                 what = f"{home.process.name} said {earlier}, says {now}; the host: {hosts.get(id)}"
