@@ -49,7 +49,7 @@ that never empties looks broken, and nobody can tell whether the absent author w
 
 ## What we got wrong
 
-The first build passed 16 seeds of 16, and we thought it done. The next 94 failed nine times, and the next 200 eight times.
+The first build passed 16 seeds of 16, and we thought it done. The next 94 failed nine times, and a run of 200 on the mended build seven times.
 
 | Found by | Fault |
 |---|---|
@@ -70,3 +70,5 @@ Every one of these is an order of return that we had not pictured. The rules' ow
 faults were outside the rules, in carriers, relays and devices, where only real processes reach.
 
 100,000 lost edits of one member came back in 26 s, through four kills of their server, which peaked at 332 MB in a debug build.
+
+With all of these mended, seeds 1 to 200 hold: 22,135 edits, of which 8,695 were lost or renumbered. 50 seeds have two disasters, and in 97 someone never returns.
