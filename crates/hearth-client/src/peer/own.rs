@@ -46,11 +46,14 @@ impl<L: Line> Session<L> {
         let _alone = archive.intake().await;
         let index = archive.index().await?;
         let theirs = self.compare(None, &index, ROUNDS).await?.theirs;
+        // Until it reaches the new epoch, this side could never gain that mark.
+        let is_late = archive.with(|client, _| client.known_epoch() > Some(1));
+        let ignored = if is_late { 0 } else { Stamp::SAVED_LATE };
         let news = theirs
             .into_iter()
             .filter_map(|stamp| match index.get(stamp.id) {
                 None => Some((stamp, false)),
-                Some(ours) => stamp.has(!ours.marks).then_some((stamp, true)),
+                Some(ours) => stamp.has(!(ours.marks | ignored)).then_some((stamp, true)),
             });
         let mut news: Vec<(Stamp, bool)> = news.collect();
         // The archive changes its index in place only while nobody holds it.

@@ -54,7 +54,7 @@ pub struct Readers {
 pub struct Proof {
     /// They cover the rejected edits, and those that this very submission saved.
     pub attestations: Vec<Signed<Attestation>>,
-    /// Who could read the group just after, if a body was saved. It lists one closing at most.
+    /// Who could read the group just after, if a body was saved. It lists only the newest closings.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub readers: Option<Readers>,
 }

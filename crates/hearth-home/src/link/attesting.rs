@@ -3,7 +3,7 @@
 //! An attestation comes with each verdict. The host is asked only for the rest: edits that a carrier
 //! or another device delivered, and all of them once it has a new epoch or a new signing key.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use hearth_client::Applied;
 use hearth_core::rules::Closing;
 use hearth_core::wire::call::{EditVerdict, GetAttestations, Proof, Readers};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Did, EditId, Effect, GroupId, Verdict};
+use hearth_core::{Did, EditId, Effect, GroupId, Receipt, Verdict};
 use tokio::time::{Instant, timeout};
 
 use super::{Link, Note};
@@ -24,7 +24,32 @@ use crate::store::readers::{self, Source};
 /// How long to leave a group whose call failed, and how often to look for one.
 const PAUSE: Duration = Duration::from_secs(2);
 
+/// Where closings may have been missed while the host was out of reach.
+#[derive(Default)]
+pub(super) struct Unseen {
+    /// The edits that a receipt shows to be saved, ahead of their view.
+    edits: HashSet<EditId>,
+    /// The groups whose view jumped.
+    groups: HashSet<GroupId>,
+}
+
 impl Link {
+    /// Takes a receipt that a peer brought for an edit of `author`'s.
+    pub(crate) fn receive(&mut self, author: Did, receipt: &Receipt) {
+        let &Receipt { group, id, .. } = receipt;
+        self.proven(Some(receipt.epoch), group, author, id, receipt.verdict);
+        self.notes
+            .extend(receipt.attestation.clone().map(Note::Carried));
+        let seen = self.client().view(group).map_or(0, |view| view.seq());
+        if let Verdict::Saved(seq) = receipt.verdict
+            && (seq > seen || self.unseen.groups.contains(&group))
+            && Some(receipt.epoch) >= self.host.epoch
+        {
+            self.unseen.edits.insert(id);
+            self.notes.push(Note::Unseen(id, seq));
+        }
+    }
+
     /// Takes the proof that came with some verdicts.
     pub(super) fn proved(&mut self, group: GroupId, proof: Proof) {
         let epoch = proof
@@ -46,6 +71,14 @@ impl Link {
         group: GroupId,
         entries: Option<&[Applied]>,
     ) -> Option<()> {
+        if entries.is_none() && self.trouble().is_some() {
+            self.unseen.groups.insert(group);
+        }
+        for Applied { entry, .. } in entries.unwrap_or_default() {
+            if self.unseen.edits.remove(&entry.id) && !self.unseen.groups.contains(&group) {
+                self.notes.push(Note::Seen(entry.id));
+            }
+        }
         let view = self.connection.peek().view(group)?;
         let (core, epoch) = (view.core()?, view.epoch()?);
         let closings: Vec<_> = match entries {

@@ -71,6 +71,7 @@ pub(crate) struct Link {
     errands: Errands,
     returns: Returns,
     waits: Waits,
+    unseen: attesting::Unseen,
     pub(crate) sweeps: Sweeps,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
@@ -108,6 +109,7 @@ impl Link {
             errands: Errands::default(),
             returns: Returns::default(),
             waits: Waits::default(),
+            unseen: Default::default(),
             sweeps: Sweeps::default(),
             files: Default::default(),
             cargo: Cargo::new(quota),

@@ -46,6 +46,12 @@ pub(crate) enum Note {
     /// An entry shows that an edit is saved, in case it stands as rejected here.
     Overruled(EditId, Seq),
     Attested(Signed<Attestation>),
+    /// An attestation from a receipt, which says nothing of readers. So the host is still asked.
+    Carried(Signed<Attestation>),
+    /// A carrier saved an edit under this number, and the entries before it have not all been seen.
+    Unseen(EditId, Seq),
+    /// Now they have.
+    Seen(EditId),
     /// The host has been asked to attest these edits to a group.
     Checked(GroupId, Vec<EditId>),
     /// Who could read a group in an epoch.
@@ -235,7 +241,14 @@ impl Batch {
                         edits::settle(db, id, &Fate::Decided(Verdict::Saved(seq)))?;
                     }
                 }
-                Note::Attested(signed) => attestations::put(db, signed)?,
+                Note::Attested(signed) => attestations::put(db, signed, true)?,
+                Note::Carried(signed) => attestations::put(db, signed, false)?,
+                &Note::Unseen(id, seq) => {
+                    if let Some(stored) = edits::get(db, id)? {
+                        readers::withhold(db, &stored, Some(seq), false)?;
+                    }
+                }
+                Note::Seen(id) => readers::trust(db, *id)?,
                 Note::Checked(group, ids) => {
                     attestations::check(db, ids)?;
                     readers::give_up(db, *group)?;

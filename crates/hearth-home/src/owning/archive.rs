@@ -255,7 +255,7 @@ impl Checked {
         let (is_outdated, mut added) = (self.epoch < epoch, Vec::new());
         self.attestations
             .iter()
-            .try_for_each(|it| attestations::put(db, it))?;
+            .try_for_each(|it| attestations::put(db, it, true))?;
         for (mut edit, is_private) in self.edits.drain(..) {
             let (id, seq) = (edit.stored.id(), edit.stored.seq());
             let is_returning = match edit.stored.fate {

@@ -13,7 +13,6 @@ use rusqlite::Connection;
 
 use crate::Error;
 use crate::home::Home;
-use crate::link::Note;
 use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Stored};
@@ -107,10 +106,7 @@ impl Site for Resident {
     fn settle(&self, receipts: &[&Receipt]) {
         let mut link = self.home.link.lock();
         for it in receipts {
-            link.proven(Some(it.epoch), it.group, self.member.did, it.id, it.verdict);
-            if let Some(attestation) = it.attestation.clone() {
-                link.note(Note::Attested(attestation));
-            }
+            link.receive(self.member.did, it);
         }
     }
 

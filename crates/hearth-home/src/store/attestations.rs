@@ -7,8 +7,12 @@ use super::{damaged, did, execute, rows, settings};
 use crate::Error;
 
 /// Keeps an attestation for each edit that it covers, unless that edit has a better one. That an
-/// edit was saved is never given up for a rejection.
-pub(crate) fn put(db: &Connection, signed: &Signed<Attestation>) -> Result<(), Error> {
+/// edit was saved is never given up for a rejection. If it `suffices`, the host is not asked about them.
+pub(crate) fn put(
+    db: &Connection,
+    signed: &Signed<Attestation>,
+    suffices: bool,
+) -> Result<(), Error> {
     let host = settings::host(db)?;
     // A false one would replace the true one, and the host would then refuse the edit.
     let said = (host.key).map_or_else(|| signed.unverified(), |key| signed.verify(key));
@@ -29,7 +33,7 @@ pub(crate) fn put(db: &Connection, signed: &Signed<Attestation>) -> Result<(), E
             last_epoch = iif(?2 > saved OR ?4 >= last_epoch, ?4, last_epoch),
             saved = ?2 WHERE ?2 >= saved";
         execute(db, sql, (edit.id.0, saved, number, epoch))?;
-        if is_current {
+        if is_current && suffices {
             let sql = "UPDATE edits SET checked = 1
                        WHERE id = ? AND iif(?, seq, reason) IS NOT NULL AND NOT checked";
             execute(db, sql, (edit.id.0, saved))?;
@@ -141,7 +145,7 @@ mod tests {
         };
         let kept = db.write(move |db| {
             settings::set_host(db, &host)?;
-            all.iter().try_for_each(|it| put(db, it))?;
+            all.iter().try_for_each(|it| put(db, it, true))?;
             before(db, id, Some(2))
         });
         assert_eq!(kept.await, Ok(vec![genuine]));

@@ -156,6 +156,12 @@ pub(crate) fn withhold(
     .map(drop)
 }
 
+/// The closings before an edit have become known, so it no longer has to survive a loss.
+pub(crate) fn trust(db: &Connection, id: EditId) -> Result<(), Error> {
+    let sql = "DELETE FROM withheld WHERE id = ? AND epoch = 0 AND released";
+    execute(db, sql, [id.0]).map(drop)
+}
+
 /// Whether a record or a part may be given to nobody. Only a post's record names its parts, so those
 /// are safe while that is withheld.
 pub(crate) fn is_withheld(db: &Connection, at: &BodyRef) -> Result<bool, Error> {

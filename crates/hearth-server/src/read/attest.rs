@@ -100,7 +100,7 @@ impl Answerer<'_> {
         });
         let verdicts: Vec<_> = verdicts.collect();
         let readers = match access::check_author(self.group, self.asker, self.stale) {
-            Ok((_, end)) => Some(self.readers_until(end, get.closings_after)?),
+            Ok((_, end)) => self.readers_until(end, get.closings_after)?,
             Err(problem) if verdicts.is_empty() => return Err(problem),
             Err(_) => None,
         };
@@ -170,18 +170,27 @@ impl Answerer<'_> {
 
     /// Someone who has gone from a private group learns nothing past `end`, the entry that closed it
     /// to them.
-    fn readers_until(&self, end: Seq, after: Seq) -> Result<Readers, Problem> {
+    fn readers_until(&self, end: Seq, after: Seq) -> Result<Option<Readers>, Problem> {
         let now = readers(self.group, after, CLOSINGS).map_err(unreadable)?;
         if access::check(self.group, self.asker, self.stale).is_ok() {
-            return Ok(now);
+            return Ok(Some(now));
+        }
+        // After an unban, say, no chain begins there, and an empty list would pass for a whole one.
+        if self
+            .group
+            .memo(&ClosingAt(end))
+            .map_err(unreadable)?
+            .is_none()
+        {
+            return Ok(None);
         }
         let (closings, before) =
             closings(self.group, Some(end), after, CLOSINGS).map_err(unreadable)?;
-        Ok(Readers {
+        Ok(Some(Readers {
             seq: end,
             public: false,
             closings,
             before,
-        })
+        }))
     }
 }

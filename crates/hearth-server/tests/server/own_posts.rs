@@ -1,6 +1,6 @@
 //! An author's list of their own posts.
 
-use hearth_core::wire::call::{GetOwnPosts, OwnPost};
+use hearth_core::wire::call::{GetAttestations, GetOwnPosts, OwnPost};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Action, GroupId, Seq};
 
@@ -75,4 +75,24 @@ async fn each_call_searches_a_bounded_stretch_and_gives_a_bounded_list() {
     assert_eq!((posts[0].id, posts.len()), (early, 1 + 5 * 256));
     assert!(ends[0] <= 64 << 10, "{ends:?}");
     assert!(ends.ends_with(&[filled + 1000, head]), "{ends:?}");
+}
+
+#[tokio::test]
+async fn someone_who_was_unbanned_is_not_told_that_there_were_no_closings() {
+    let (mut paths, [gone, _]) = (Paths::private().await, two_devices());
+    let (group, writer, owner) = (paths.group, &mut paths.writer, &paths.owner);
+    (writer.act(&gone, group, Action::Join { invitation: None })).await;
+    let mut client = connect(paths.addresses[0]).await;
+    for on in [true, false] {
+        let member = gone.device.author;
+        let (_, seq) = writer.act(owner, group, Action::Ban { member, on }).await;
+        let get = GetAttestations {
+            group: group.id,
+            ids: Vec::new(),
+            closings_after: 0,
+        };
+        let readers = client.call(get, Some(&gone)).await.unwrap().readers;
+        let newest = readers.map(|it| it.closings.last().map(|it| it.seq));
+        assert_eq!(newest, on.then_some(Some(seq)));
+    }
 }

@@ -48,3 +48,39 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
     eventually("it is back", || b.edit(&reply)["status"] == "saved");
     assert_eq!(a.texts(group), ["who?"]);
 }
+
+#[test]
+fn a_carried_post_does_not_return_ahead_of_a_ban_that_its_author_never_saw() {
+    let mut dev = Dev::start();
+    let (owner, carrier) = dev.members();
+    let (author, banned) = (dev.add_home("author"), dev.add_home("banned"));
+    let group = &owner.found_private_with(&[&carrier, &author, &banned]);
+    author.fresh(&["members", group]);
+    dev.back_up_host();
+    dev.go_offline("author");
+    let post = author.queue(&["post", group, "general", "between us"]);
+    dev.kill("banned");
+    dev.restart_offline("banned");
+    owner.ok(&["ban", group, &banned.did()]);
+
+    // The two meet only while both are cut off, when a private group's frames are not given.
+    dev.go_offline("home-b");
+    assert_eq!(author.meet_once(&carrier)["given"], 1);
+    eventually("the carrier brings the receipt", || {
+        dev.go_online("home-b");
+        carrier.fresh(&["members", group]);
+        dev.go_offline("home-b");
+        author.meet_once(&carrier);
+        author.edit(&post)["status"] == "saved"
+    });
+    assert_eq!(owner.texts(group), ["between us"]);
+    ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
+    dev.lose_all_since_the_backup();
+
+    dev.go_online("author");
+    dev.go_online("banned");
+    eventually("it is back", || author.edit(&post)["why"] == "withheld");
+    eventually("it has no text", || {
+        banned.texts(group) == ["(unavailable)"]
+    });
+}
