@@ -32,7 +32,7 @@ def main(source: str, target: str) -> None:
     figure, (delay, rate) = plt.subplots(2, sharex=True, figsize=(9, 5), height_ratios=[2, 1])
     for metric, percentile, label, colour in LINES:
         delay.plot(by_second(report, metric, percentile), label=label, color=colour)
-    delay.set(ylabel="Hot group, ms", ylim=(0, None))
+    delay.set(ylabel="Hot group, ms", yscale="log")
     delay.legend(frameon=False)
     rate.plot(report["saved_by_second"], color="#444444")
     rate.set(ylabel="Edits saved a second", xlabel="Seconds", yscale="log")

@@ -4,7 +4,7 @@ Commit `0e7c3cfa756848cd362df2cf6b61dcfce22aad64`, tagged `baseline`, is the fir
 Later speed work is compared with it.
 
 One run each, with the workloads' own seeds, on a 32-vCPU Intel Xeon VM that was busy with other work (load average 110 to 150). They show
-that it works, and little about its speed: `docs/performance.md` has the same commit on a quiet machine.
+that it works, and little about its speed: `performance-0.1.0.md` has the same commit on a quiet machine.
 
 | Workload | Figure | Limit |
 |---|---|---|

@@ -33,7 +33,7 @@ With `spread.toml`, 24 nodes first did about four times as much as three, at 90%
 | 9.6 ms | 4,096 | 171,000 | 889,000 |
 
 One run each. The longer rest added 30 ms to p99 under light load and gained little. The final runs, on other machines, were slower than both;
-`docs/performance.md` has them. The slowest machine bounds the whole cluster, because its shards get as much load as any, and the balancer
+`performance-0.1.0.md` has them. The slowest machine bounds the whole cluster, because its shards get as much load as any, and the balancer
 weighs edits and not what they cost there.
 
 One run reported edits without verdicts. The tool had revised revisions that it then dropped as refused. They were gone once it stopped.
@@ -116,7 +116,7 @@ miss a replica that fails on the node itself.
 Two rehearsals came first, at four and at two copies. In the first, one-core machines could not keep up with their readers, and three waited just over 5 s
 for a body. The second gave readers more cores, and was clean. A rehearsal at ten copies would have left too little to pay for the run itself.
 
-That saving was the mistake. The run collapsed 20 s into the storm; `docs/performance.md` has the figures. Nodes sent 4 to 8% of their segments again, against about
+That saving was the mistake. The run collapsed 20 s into the storm; `performance-0.1.0.md` has the figures. Nodes sent 4 to 8% of their segments again, against about
 0.1% at most in the rehearsals, and they went on sending 150,000 segments a second when there was no load left. Four things differed from the 100 machines that
 had carried the same clients, and we cannot say which mattered:
 

@@ -52,3 +52,22 @@ A sender that wakes on a timer needs a sweep of its own, and adds the wait for t
 and sends each whatever is new has only the second wait, and its round grows with the work. It spends its whole core, which a floor may do.
 
 The round trip is a real wait before the send. As in `hearth-load`, TCP itself sees only loopback.
+
+## The first full run
+
+Seed 1603, on an idle machine. These are the 4-second trials, and the layouts that lost; [Performance](../docs/performance.md) has the winners.
+
+| Hot group | Visible, p99, ms |
+|---|---|
+| PostgreSQL, polled every 5 / 10 / 20 / 40 ms | Out of time / 3,196,101 samples unfinished / 406 / 45 |
+| NATS, with consumers / republishing / the same with writes 10 ms apart | 3,006,565 unfinished / 77 / 88 |
+| etcd, with writes as they come / 10 ms apart / 30 ms apart | 44 / 33 / 52 |
+
+| Storm | Drained in, s | Hot group saved, p99, ms |
+|---|---|---|
+| PostgreSQL, three writers and batches of 1,000 | 10.8 | 112 |
+| NATS, the same | 16.4 | 154 |
+| etcd, six and 3,000 | 13.9 | 313 |
+
+etcd, which we had left out, is the best peer for the hot group. PostgreSQL once gave 28 to 38 ms with a poll of 20 ms, and drained the storm in 5.6 s. We did not
+separate how much of its fall is the fairer method and how much the machine's hour.

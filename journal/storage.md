@@ -190,7 +190,7 @@ within a minute, by loading on from the kept history (`experiments/storage/load-
 still owed. One first million, on the build before all three mends, ran at 218,854, against which those three would be 63%. We do not
 know why it was so fast, and have no late million from that moment.
 
-[Performance](../docs/performance.md) has the other figures. The full size also showed three faults that no small test had.
+[Performance](performance-0.1.0.md) has the other figures. The full size also showed three faults that no small test had.
 
 - **A follower can end a burst seconds behind.** Only the leader's applying paces the writers. In the first run, joins took up to 3.2 s for
   the first four seconds, and then 3 ms. Verdicts were slowed over the same seconds, as they are while a node's apply thread is busy, so we

@@ -12,7 +12,7 @@ An edit crosses about ten threads on its way from a socket to its verdict. On tw
 ## How the figures were taken
 
 Three nodes with two pinned cores each, on a 32-core AMD EPYC virtual machine whose other cores were compiling (load average 20 to 40). Each is
-one run of a shortened workload with its own seed, and one build's storm varied by a third. They guided choices; `docs/performance.md` has the
+one run of a shortened workload with its own seed, and one build's storm varied by a third. They guided choices; `performance-0.1.0.md` has the
 figures to quote.
 
 ## Time slices

@@ -114,6 +114,6 @@ But timers in a node showed two larger causes. Syncs on the shared disk stalled 
 follower the hot shard's commands queued for 100 to 400 ms: every view's confirmation makes its shard live, so "live shards in turn" had become
 "all shards in turn", with one small command a turn for the hot group. The hottest shard now gets as much as all the turns together.
 
-With all of this, three full runs in a row passed every check; [Performance](../docs/performance.md#the-worst-day) has them, and two on short hardware
+With all of this, three full runs in a row passed every check; [Performance](performance-0.1.0.md#the-worst-day) has them, and two on short hardware
 that did not. In those two, a few live edits took as long as the storm. The outbox put a live chain behind the backlog if reconnecting had
 taken three seconds. A short chain now stays live for 15. That this was the cause is read from the code, and was not isolated.
