@@ -212,7 +212,7 @@ impl Report {
 
     /// Writes the JSON whole, or leaves what was there.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let draft = path.with_extension("partial");
+        let draft = path.with_extension(format!("{}.partial", std::process::id()));
         std::fs::write(&draft, serde_json::to_vec_pretty(self)?)
             .and_then(|()| std::fs::rename(&draft, path))
             .with_context(|| format!("cannot write {}", path.display()))
