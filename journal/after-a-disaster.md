@@ -64,6 +64,7 @@ The first build passed 16 seeds of 16, and we thought it done. The next 94 faile
 | 51, 65, 103, 181 | The checker was wrong: it missed a revocation, and did not know that a hiding ban takes reactions. |
 | The test of the rules alone | After two losses, a ban that had been lifted came back. One attestation was not enough: an edit needs its first and its latest. |
 | The outside checker | A restored rejection had no cause at the host, while its author still showed a number from the lost log. |
+| A review of the receipts | They say nothing of readers, so a carried post came back ahead of a ban that its author had never seen. Such a post is now withheld. |
 | A review | A timeout or an invite was void if something else returned first. A forged attestation replaced the true one. Idle servers never renewed their proofs under a new key. A banned housemate could save a withheld attachment. |
 
 Every one of these is an order of return that we had not pictured. The rules' own random test is far cheaper, but most of the
@@ -71,4 +72,7 @@ faults were outside the rules, in carriers, relays and devices, where only real 
 
 100,000 lost edits of one member came back in 26 s, through four kills of their server, which peaked at 332 MB in a debug build.
 
-With all of these mended, seeds 1 to 200 hold: 22,135 edits, of which 8,695 were lost or renumbered. 50 seeds have two disasters, and in 97 someone never returns.
+One case is left open. If the receipt never reaches the author, their server cannot tell a post that the host saved from one that was never delivered. Withholding every
+pending post that a carrier has taken would cover it, but nothing would ever release those, since only the carrier knows what they wait for.
+
+With the rest mended, seeds 1 to 200 hold: 22,135 edits, of which 8,695 were lost or renumbered. 50 seeds have two disasters, and in 97 someone never returns.

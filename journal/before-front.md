@@ -24,9 +24,9 @@ received over 1.27 MB/s, where the limit is 3 kB/s.
 
 ## `short-day` did not collapse, so we made it
 
-We expected the collapse that we had seen before: a live edit's p99 of 152 s. This time the storm drained in 46 s. In it the nodes ran 5.9 of their 6 cores,
+We expected the collapse that we had seen before: a live edit's p99 of 152 s. This time the storm drained in 46 s. In its first 20 s the nodes ran 5.9 of their 6 cores,
 and 29,847 reads timed out, so it was near the edge. These machines vary in speed by a factor of two, and we did not run 0.1.0 on this workload in the same hour,
-so we claim no gain. With `server_cores = 1`, which stands in for a slow hour, it collapses as the storm begins, 20 s before the leader is killed.
+so we claim no gain. With `server_cores = 1`, which stands in for a slow hour, it collapses as the storm begins, well before the leader is killed.
 
 Then we took out one suspect at a time. The first two of these runs shared the tool's cores with a compiler at the lowest priority; the tool stayed within 2 ms at p99.
 
@@ -40,6 +40,10 @@ Then we took out one suspect at a time. The first two of these runs shared the t
 | Edits proposed, for 3.4 million verdicts | 5.6 million | 6.4 million | 3.5 million |
 | Views asked for, and the share of use | 1,450,779; 1% | 940; 59% | 859,708; 14% |
 | A killed node was ready after | 96 s | 103 s | 1.6 s |
+
+All three broke rules of timing, and the checker found no wrong answer in any. The first was still down when its 60 s of settling ended: one edit had no verdict yet, 698 views
+had not caught up, and 7,703 servers had none. In the other two, readers jumped, and ended without 40,829 and 9,898 bodies that a node's cache had. We have not shown that
+those bodies would have come with more time.
 
 The patient client is `experiments/collapse/patient-clients.patch`. It is no design: it would take a minute to leave a dead node.
 
