@@ -75,4 +75,4 @@ faults were outside the rules, in carriers, relays and devices, where only real 
 One case is left open. If the receipt never reaches the author, their server cannot tell a post that the host saved from one that was never delivered. Withholding every
 pending post that a carrier has taken would cover it, but nothing would ever release those, since only the carrier knows what they wait for.
 
-With the rest mended, seeds 1 to 200 hold: 22,135 edits, of which 8,695 were lost or renumbered. 50 seeds have two disasters, and in 97 someone never returns.
+With the rest mended, seeds 1 to 200 hold: 22,108 edits, of which 8,647 were lost or renumbered. 50 seeds have two disasters, and in 97 someone never returns.
