@@ -13,8 +13,8 @@ use hearth_core::wire::call::{
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
-    Blob, ChannelNo, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run, Seq,
-    Signed, SigningKey, limits,
+    Blob, ChannelNo, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run,
+    Seq, Signed, SigningKey, limits,
 };
 use hearth_replica::ShardId;
 use hearth_replica::machine::GroupReader;
@@ -353,6 +353,16 @@ impl Answerer<'_> {
         })
     }
 
+    /// The last entry, and the verdicts on those of `ids` that have one.
+    pub(super) fn verdicts_on(&self, ids: &[EditId]) -> Result<(Seq, Vec<EditVerdict>), Problem> {
+        let (seq, decided) = self.group.decided(ids).map_err(unreadable)?;
+        let verdicts = ids.iter().zip(decided).filter_map(|(&id, decided)| {
+            let verdict = decided?.verdict();
+            Some(EditVerdict { id, verdict })
+        });
+        Ok((seq, verdicts.collect()))
+    }
+
     fn verdicts(&self, get: &GetVerdicts) -> Result<Verdicts, Problem> {
         let mut ids = get.ids.clone();
         for run in &get.runs {
@@ -363,12 +373,7 @@ impl Answerer<'_> {
             run.verify()?;
             ids.extend(run.edits.iter().map(|(id, _)| id));
         }
-        let (seq, decided) = self.group.decided(&ids).map_err(unreadable)?;
-        let verdicts = ids.into_iter().zip(decided).filter_map(|(id, decided)| {
-            let verdict = decided?.verdict();
-            Some(EditVerdict { id, verdict })
-        });
-        let verdicts: Vec<_> = verdicts.collect();
+        let (seq, verdicts) = self.verdicts_on(&ids)?;
         Ok(Verdicts {
             seq,
             stale: self.stale,

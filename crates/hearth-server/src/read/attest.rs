@@ -93,12 +93,7 @@ impl Answerer<'_> {
         let Asker::Member(pass) = self.asker else {
             return Err(access::unknown_group(self.stale));
         };
-        let (_, decided) = self.group.decided(&get.ids).map_err(unreadable)?;
-        let verdicts = get.ids.iter().zip(decided).filter_map(|(&id, decided)| {
-            let verdict = decided?.verdict();
-            Some(EditVerdict { id, verdict })
-        });
-        let verdicts: Vec<_> = verdicts.collect();
+        let (_, verdicts) = self.verdicts_on(&get.ids)?;
         let readers = match access::check_author(self.group, self.asker, self.stale) {
             Ok((_, end)) => self.readers_until(end, get.closings_after)?,
             Err(problem) if verdicts.is_empty() => return Err(problem),

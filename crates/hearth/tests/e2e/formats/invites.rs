@@ -9,7 +9,7 @@ use std::path::Path;
 
 use serde_json::Value;
 
-use super::{NODE, copy};
+use super::copy;
 use crate::harness::{Dev, Fields};
 
 #[test]
@@ -20,18 +20,7 @@ fn an_invite_of_the_first_release_shows_its_maker_and_ends_with_their_right() {
         dev.dir(),
     );
     let notes: Value = serde_json::from_slice(&fs::read(dev.file("notes.json")).unwrap()).unwrap();
-    let (backup, key) = (dev.file("cluster.backup"), dev.file("host.key"));
-    dev.lay_out(&[
-        "restore",
-        &backup,
-        "--host-key",
-        &key,
-        "--dir",
-        &dev.file("restored"),
-    ]);
-    fs::rename(dev.dir().join("restored").join(NODE), dev.file(NODE)).unwrap();
-    dev.add_lone_node(NODE);
-    dev.start_node();
+    dev.start_from_backup("host.key");
     let (owner, group) = (dev.add_reader(&notes.text("phrase")), &notes.text("group"));
     let (did, code) = (
         |name| notes["dids"].text(name),

@@ -110,6 +110,16 @@ fn releases() -> impl Iterator<Item = (Dev, Expected)> {
 }
 
 impl Dev {
+    /// Restores the folder's backup to one node, and starts that.
+    fn start_from_backup(&mut self, host_key: &str) {
+        let (backup, key) = (self.file("cluster.backup"), self.file(host_key));
+        let restored = self.file("restored");
+        self.lay_out(&["restore", &backup, "--host-key", &key, "--dir", &restored]);
+        fs::rename(self.dir().join("restored").join(NODE), self.file(NODE)).unwrap();
+        self.add_lone_node(NODE);
+        self.start_node();
+    }
+
     fn file(&self, name: &str) -> String {
         self.dir().join(name).to_str().unwrap().into()
     }
@@ -271,19 +281,8 @@ fn a_backup_and_a_groups_export_give_the_same_roots() {
         let nobody = Cli::new(&dev.dir().join("nobody"));
         expected.audits[0].check(&nobody.ok(&["audit", &dev.file("public.export")]));
 
-        let (backup, key) = (dev.file("cluster.backup"), dev.file("authority/host.key"));
-        dev.lay_out(&[
-            "restore",
-            &backup,
-            "--host-key",
-            &key,
-            "--dir",
-            &dev.file("restored"),
-        ]);
         fs::remove_dir_all(dev.file(NODE)).unwrap();
-        fs::rename(dev.dir().join("restored").join(NODE), dev.file(NODE)).unwrap();
-        dev.add_lone_node(NODE);
-        dev.start_node();
+        dev.start_from_backup("authority/host.key");
         dev.check_log(&expected);
         dev.check_no_errors(NODE);
     }
