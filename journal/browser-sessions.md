@@ -9,7 +9,7 @@ stranger's script, which could read the token from storage. The manual admitted 
 
 ## Options
 
-Only the last was built. The others lost on the argument, and nothing about them was measured.
+The last was built first, and the third was added later. The others lost on the argument, and nothing about them was measured.
 
 | Option | Why not |
 |---|---|
@@ -30,6 +30,30 @@ It had one socket: a challenge, the server's proof, and then the page's secret.
 - The stranger could keep the page's socket, give up the port, and pass the challenge to the server once that was back. So the secret goes
   over a second socket, which is opened only after the proof, when the port is known to be the server's. The challenge is a socket too, since a
   browser keeps the connections of requests and would use the stranger's again.
+
+## A page that lives on
+
+Ending tokens with the run did nothing against a stranger's page that outlasts the stop. Its tab hears of the next token through storage. Its service
+worker is handed the sign-in link, key and all, and can take over a tab of ours that is already open and read the token from each request. The cause is
+that it shares our origin. These were weighed by argument, and the last was built.
+
+| Option | Why not |
+|---|---|
+| Send `Clear-Site-Data` at sign-in | The worker answers the request itself, and an open tab is not closed by it. |
+| Look for workers before storing a token | The script that looks may be the stranger's. |
+| A new port for each run | There are few enough to leave a cached redirect at each. |
+| A new loopback address and port for each run | Open tabs and bookmarks lose the server. Each address is another site, so an old tab cannot store a token where its reload would find it. |
+| A new name for each run, all under `hearth.localhost` | Chosen. The port stays, an old name is sent on to the new one, and the names are one site. |
+
+It took three more things.
+
+- Such a name means `::1` as well as `127.0.0.1`, so a stranger could have had the same port on the other address while the server ran. The server holds both.
+- The C library here does not resolve such names, so scripts could not use a link that had one. A link names a random loopback address and port, where
+  the API answers and a browser is sent on. On a system with one loopback address, it has the name itself.
+- A tab that outlives the restart is still at the old origin, and moving it would lose its drafts. It keeps the new token in memory, and a frame at the
+  new origin stores it and makes the requests. A worker sees neither sockets nor another origin's frame.
+
+A proxy's name cannot change, so there the fault remains. A wildcard name, or a Unix socket between the proxy and the server, would end it, and neither was built.
 
 ## The command line
 

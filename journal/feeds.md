@@ -112,7 +112,7 @@ The second row had mended relays in a large cluster (`growth.md`), and checked e
 | Choice | Tried | Result |
 |---|---|---|
 | Send threads' priority, 1,000 readers | Not moved; moved at nice 0, **5** and 15; one thread at nice 19 | Saved p50 11.0; 8.3, **7.0** and 5.6; 3.5 ms. The last raised visible p99 to 208 ms. |
-| `sendfile` for frames of 32 KiB or more, 5,000 readers | Off, **on** | A relay's CPU in 10 s, in three pairs of runs: 19.1 and 17.8, 18.4 and 13.2, 17.6 and 16.5 s. No clear change in delay. It does nothing under TLS. |
+| `sendfile` for frames of 32 KiB or more, 5,000 readers | Off, **on** | A relay's CPU in 10 s, in three pairs of runs: 19.1 and 17.8, 18.4 and 13.2, 17.6 and 16.5 s. No clear change in delay. It does nothing under TLS, and was [later removed](sends.md#sendfile). |
 | Waking a crowd | In random order; **in the order last served** | No difference beyond the noise. Kept, because it bounds a reader's wait under overload to one round. |
 | Congestion control | The machine's BBR; CUBIC | No clear difference. Left to the system. |
 

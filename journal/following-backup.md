@@ -56,6 +56,34 @@ folder and compared every group with the acknowledged edits. In two such trials,
 second we also took the age of the oldest missing edit, which was 4 to 11 s. The claim was more modest, up to 27 s, since a backup that is
 killed forgets the answers that it was waiting to reach.
 
+## Another history
+
+A host came back from an old disk image in the same epoch. The backup logged that it would keep what it had, since the shard's index was below
+its own. Twenty posts later the index was above it, and the backup took the other log and deleted five saved posts. An index orders checkpoints
+only within one history. A copy now replaces the last only if its log begins with all of the last one's, by checksum, and a catalog only if it
+has all the old one's groups. Idle shards are compared every 30 s and after any lost node, because two histories can stop at the same index.
+
+| When the histories differ | Verdict |
+|---|---|
+| Stop only that shard | Not built. The other shards would go on with a catalog that lacks the lost groups, or has them elsewhere. |
+| Set the old backup aside, and follow the new history | Chosen for a new epoch, where the operator has accepted a loss. The files are hard links, so only what differs takes room. |
+| Stop everything | Chosen within an epoch. Nobody has accepted anything, and a restore of the folder must bring the posts back. The lag grows, which is the alarm. |
+
+## What is on the disk
+
+With its folder emptied, the backup went on reporting a lag of seconds: it believed its memory. Reading everything before each report is too
+slow, and the scrub came every six hours. Each look now compares every file's inode, size and time of change with those noted when it was
+written. A file that differs is read again, and no lag is reported until the index names only sound files. At a start, a file counts as changed
+if it is newer than the index. Reports carry a name, so that a backup can withdraw its own figure without hiding another's.
+
+One gap is left. A write by something else to a log, between the look that orders a job and that job's end, waits for the scrub.
+
+## A new token under systemd
+
+`LoadCredential` gives the process a copy, so reading the file again found nothing new. Letting the unit's user read the original would break
+with each `install -m 600`, and a path unit needs two more units. The command instead exits when a token in `$CREDENTIALS_DIRECTORY` is
+refused, and `Restart=` makes a new copy. It waits 5 s first, to stay under the default limit of five starts in ten seconds.
+
 ## What failed
 
 The first version stopped for good at the first order. It locked its folder, and the code that adds to a book of orders locked it again.

@@ -39,6 +39,8 @@ A rejected post that was sent again must show as such on every device, and be er
 
 Copies that 0.1.0 sent again have no tie. Matching them by their text could erase a record that nobody retracted, so they are left to be retracted by hand.
 
+Since then a copy also keeps its record, and [sending-again.md](sending-again.md) says why.
+
 ## Markdown
 
 The parser has no switch for link definitions, entities or emphasis within an address, and escaping them shows the backslash inside code. Those

@@ -43,3 +43,24 @@ A relay's grant now comes from the key that is off the nodes, so a stolen node c
 Nodes read from each other on the strength of their mutual TLS alone. Revoked keys are in the catalog and in every greeting, which relays
 already poll each second for the epoch. A revoked relay is told `Unavailable` and not `Forbidden`: its readers would take that for a ban,
 and erase their views.
+
+## A replaced key that went on attesting
+
+Attestations came later, and a replaced key's were believed until the next epoch began, so that members had time to renew theirs. But an attestation
+admits an edit without its author's rights, and nothing refused one of epoch 0. With no disaster at all, the thief of a replaced key could own any group.
+
+A key now stops counting when a node takes its successor, and the key is itself the order, so a command that is killed halfway leaves no gap. The price
+is that a replacement after a loss voids the proofs of members who have yet to return.
+
+A node that was away could still believe the old key for a moment. Confirming the catalog for each attested run would put a wait into the gate, which
+has none. Confirming only on demand would answer the first returning edits `busy`. So a node confirms it each second once there has been a loss, and believes
+no attestation four seconds after the last time. Neither of the others was built.
+
+We wanted to refuse every epoch that never was. A host that is restored twice from one backup cannot know of the epoch between, so only 0 and the
+present or later ones can be refused.
+
+## Two restores in one second
+
+A restore noted "the old epoch plus one", and the founding then took the time in seconds, so the note said nothing of the epoch that was used. The restore
+now chooses the epoch and notes it under a lock. A recovery had gone by the asked node alone, whose disk may be empty; it now asks every node and the notes.
+The clock remains as a floor, for when every note is lost.

@@ -20,6 +20,16 @@ device moves its own.
 The count was the channel's end less the mark, so it included one's own posts and retracted ones. It is now found by walking back from the end at each
 rendering, and stops at 100, since a badge shows no more than 99. A count that was kept would have to follow retractions, hiding and bans.
 
+## What was seen
+
+A channel counted as read whenever its tab was visible, though on a narrow screen a thread hides it. The page now says that it is wide, so one that does
+not say so reads nothing behind a thread. Replies in an old thread lie past the mark, and moving the mark would pass the posts between them. So they are
+noted one by one, for one epoch, and dropped when the mark passes them.
+
+A post knows only how many answer it directly, while its thread has their replies too. Showing the direct number in both places would put "1 reply" over two
+posts. Keeping the whole number in the group's state would change the rules, and make each reply touch every ancestor. So one pass over the timeline finds
+the threads of all the posts on a page. At a channel's end it needs no page that is not already held.
+
 ## Search
 
 Search folds case, accents and composition. In a development build on a busy machine, folding took 116 ms for each MB of English with one accent and one

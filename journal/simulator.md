@@ -97,4 +97,5 @@ identity, which is safe, and costs a vote for a while. We added a story that cra
 
 Five bugs are caught by no random seed, and two by only one or two. Some of the five are covered by a second
 defence, and one needs a loss that the random runs never cause. So the seeds do not replace the stories.
-The simulator has no bodies, so "a body served after retraction" is for the tests on real processes.
+These workloads have no bodies, so "a body served after retraction" is for the tests on real processes.
+`simulated-overloads.md` tells of the third workload.

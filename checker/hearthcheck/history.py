@@ -93,6 +93,8 @@ class History:
     """The nodes and relays that run at the end."""
     epoch: int = 0
     """A history lies in one epoch."""
+    survived: dict[bytes, int] = field(default_factory=dict)
+    """After a disaster, the last entry of each group that was left."""
     unix_zero: float = field(default_factory=lambda: time.time() - time.monotonic())
     """The Unix time at which the history's clock showed 0."""
     texts: dict[str, bytes] = field(default_factory=dict)

@@ -1,4 +1,4 @@
-"""One true history, from a few seconds on a real cluster, for the tests to doctor."""
+"""True histories, from a few seconds on a real cluster, for the tests to doctor."""
 
 import asyncio
 import os
@@ -11,14 +11,21 @@ from hearthcheck.run.session import Plan, run_own
 
 
 @pytest.fixture(scope="session")
-def history_file(tmp_path_factory: pytest.TempPathFactory) -> Path:
+def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("true")
     plan = Plan(seed=0, rate=80, faults=("kill-majority", "kill-relay"), lengths=(1,), shards=1)
-    [made] = asyncio.run(run_own(plan, Path(os.environ["HEARTH"]), folder / "cluster"))
-    made.save(folder / "history.cbor")
-    return folder / "history.cbor"
+    plan.disaster = "follow"
+    made = asyncio.run(run_own(plan, Path(os.environ["HEARTH"]), folder / "cluster"))
+    for name, history in zip(("history.cbor", "new-epoch.cbor"), made, strict=False):
+        history.save(folder / name)
+    return folder
 
 
 @pytest.fixture
-def history(history_file: Path) -> History:
-    return History.load(history_file)
+def history(folder: Path) -> History:
+    return History.load(folder / "history.cbor")
+
+
+@pytest.fixture
+def new_epoch(folder: Path) -> History:
+    return History.load(folder / "new-epoch.cbor")

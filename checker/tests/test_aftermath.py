@@ -13,6 +13,7 @@ import pytest
 from hearthcheck.aftermath.checks import LOST_WAIT_S, PROMPT_S, judge
 from hearthcheck.aftermath.facts import RESEND_S
 from hearthcheck.aftermath.record import (
+    Audit,
     Claim,
     Disaster,
     Edit,
@@ -20,6 +21,7 @@ from hearthcheck.aftermath.record import (
     Entry,
     Online,
     Record,
+    Seal,
     Sight,
     State,
 )
@@ -63,6 +65,7 @@ def sound() -> Record:
     record.ending.states["g"] = state
     view = state | {f"text/{id}": id for id in ("notice", "secret", "reply")}
     record.ending.views = {"ann": {"g": view}, "eve": {"g": {"error": "forbidden"}}}
+    record.audits = [Audit(era, "g", len(STORY)) for era in (0, 1)]
     see(record, "ann", "secret")
     return record
 
@@ -100,6 +103,7 @@ def add(
     id = f"new-{action}-{len(log)}"
     record.edits[id] = Edit(id, "g", member, member, action, made, [*names], sets, text=id)
     log.append(Entry(id, made, made))
+    record.audits[1].seq = len(log)
     record.claims.append(Claim(made, 1, member, id, "g", action, "saved", len(log)))
     record.ending.outboxes.setdefault(member, []).append(replace(record.claims[-1]))
     return record.edits[id]
@@ -322,15 +326,15 @@ def a_revoked_device_reads_on(record: Record) -> None:
     see(record, "bob-old", "notice")
 
 
-@breaks()
-def a_new_post_is_read_while_only_an_absent_member_knows_better(record: Record) -> None:
+@breaks("readers")
+def a_new_post_is_read_while_only_an_absent_moderator_knows_better(record: Record) -> None:
     stay_away(record, "ann")
     see(record, None, add(record, "bob", "post", {}).id, time=170, fresh=True)
 
 
 @breaks("readers")
 def a_new_post_is_read_though_the_owner_is_long_back(record: Record) -> None:
-    a_new_post_is_read_while_only_an_absent_member_knows_better(record)
+    a_new_post_is_read_while_only_an_absent_moderator_knows_better(record)
     record.online.append(Online(160 - RESEND_S - 1, 1, "ann"))
 
 
@@ -347,6 +351,51 @@ def a_members_view_stays_stale(record: Record) -> None:
 @breaks("views")
 def a_text_is_withheld_though_all_is_back(record: Record) -> None:
     del record.ending.views["ann"]["g"]["text/secret"]
+
+
+@breaks("seals")
+def a_seal_waits_for_a_device_that_is_back(record: Record) -> None:
+    record.seals.append(Seal("g", ["ann"], [], ["ann", "bob"]))
+
+
+@breaks("seals")
+def a_seal_waits_for_a_closing_whose_author_is_back(record: Record) -> None:
+    record.seals.append(Seal("g", [], ["removal"], ["ann", "bob"]))
+
+
+@breaks()
+def a_seal_waits_for_someone_who_is_away(record: Record) -> None:
+    record.members["bob-new"] = "bob"
+    record.seals.append(Seal("g", ["ann", "bob"], ["removal"], ["bob-new"]))
+
+
+@breaks("readers")
+def ending_a_seal_releases_a_returned_text(record: Record) -> None:
+    stay_away(record, "ann")
+    record.reopened, record.waived = 115, 125
+    see(record, "eve", "secret")
+
+
+@breaks()
+def waiving_releases_a_returned_text(record: Record) -> None:
+    stay_away(record, "ann")
+    record.reopened, record.waived = 112, 115
+    see(record, "eve", "secret")
+
+
+@breaks("audits")
+def a_log_that_was_lost_is_unsound(record: Record) -> None:
+    record.audits[0] = Audit(0, "g", 4, "no signed edit")
+
+
+@breaks("audits")
+def the_last_entry_is_not_audited(record: Record) -> None:
+    record.audits[1].seq -= 1
+
+
+@breaks("audits")
+def a_log_is_not_audited(record: Record) -> None:
+    record.audits.pop()
 
 
 @pytest.mark.parametrize(("bend", "checks"), BENDS, ids=[bend.__name__ for bend, _ in BENDS])

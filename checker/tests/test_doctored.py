@@ -318,6 +318,14 @@ def a_wrapper_borrows_a_text(history: History) -> None:
     body["uri"] = post_uri(thief.author, thief.id)
 
 
+@breaks(Promise.VIEWS)
+def a_body_that_may_be_shown_is_said_to_be_withdrawn(history: History) -> None:
+    _, output = last_read(history, "getBodies")
+    body = output["bodies"].pop()
+    ref = {"uri": body["uri"], "cid": cid_of(body["bytes"])}
+    output["absent"] = [{"body": ref, "why": "withdrawn"}]
+
+
 @breaks(Promise.RECOVERY)
 def the_cluster_never_comes_back(history: History) -> None:
     history.servers.clear()

@@ -23,6 +23,7 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
     let target = match &*name {
         "runs" => wire::RUNS,
         "messages" => wire::MESSAGES,
+        "frames" => wire::FRAMES,
         "entries" => wire::ENTRIES,
         "pages" => wire::PAGES,
         "views" => wire::VIEWS,

@@ -1,6 +1,7 @@
 //! What clients and servers send each other. The quick codecs must also agree with `serde`.
 
 use hearth_client::{Client, Config, Following, Output, Start, View};
+use hearth_core::log::compact::{CompactFrame, Legend, Packed, Told};
 use hearth_core::rules::{Terms, admit};
 use hearth_core::wire::call::GetPages;
 use hearth_core::wire::*;
@@ -141,6 +142,45 @@ pub const MESSAGES: Target = Target {
             })
             .encode(),
         ]
+    },
+};
+
+/// Whatever a compact frame is rebuilt to is a plain frame with the same entries, of bounded size.
+pub const FRAMES: Target = Target {
+    run: |input| {
+        client_after(input);
+        let Some(Ok(compact)) = CompactFrame::parse(input) else {
+            return;
+        };
+        compact.skim().ok();
+        let (mut legend, mut buffer) = (Legend::default(), Default::default());
+        let taught = compact.teach(&mut legend);
+        let Ok(rebuilt) = taught.and_then(|()| compact.rebuild(SAMPLE.group, &legend, &mut buffer))
+        else {
+            return;
+        };
+        let (frame, header) = (&rebuilt.frame, &rebuilt.header);
+        assert_eq!(frame.header.unverified().as_ref(), Ok(header));
+        let sizes = frame.sections.iter().map(|it| it.entries.len());
+        assert!(sizes.sum::<usize>() <= 10 * input.len());
+        let is_canonical = (rebuilt.entries.iter()).all(|it| cbor::encode(&it.entry) == it.bytes);
+        if is_canonical && frame.check_rebuilt(header, &rebuilt.entries, None).is_ok() {
+            let plain = frame
+                .entries(header, None)
+                .expect("it passed the same checks");
+            let again = rebuilt.entries.iter().map(|it| &it.entry);
+            assert!(plain.iter().map(|it| &it.entry).eq(again));
+        }
+    },
+    seeds: || {
+        let (whole, mut common) = (SAMPLE.frame(), SAMPLE.frame());
+        common.sections.truncate(1);
+        let packed = [
+            Packed::new(&whole, None, None, true),
+            Packed::new(&common, None, Some(&[]), true),
+        ];
+        let message = |it: Option<Packed>| it.expect("it packs").message(&mut Told::default());
+        packed.map(|it| message(it).to_vec()).into()
     },
 };
 

@@ -22,8 +22,11 @@ hearth relay credentials --authority authority --out relay.toml
 install -m 600 relay.toml /etc/hearth/
 systemctl enable --now hearth-relay
 
-install -m 600 node-1/credentials/admin.token /etc/hearth/
+# The backup starts with a token that is refused, and must pick up the right one by itself.
+install -m 600 /dev/stdin /etc/hearth/admin.token <<<"the-token-of-a-cluster-that-is-gone"
 systemctl enable --now hearth-backup
+sleep 1
+install -m 600 node-1/credentials/admin.token /etc/hearth/
 has_backup() { curl -f 127.0.0.1:7702/metrics | grep '^hearth_backup_lag_seconds'; }
 eventually has_backup
 

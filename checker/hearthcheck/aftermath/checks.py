@@ -5,7 +5,8 @@ from math import inf
 
 from .facts import Facts, short
 from .readers import check_readers
-from .record import PROOF_S, Edit, Record, State, Value
+from .record import PROOF_S, Audit, Edit, Record, State, Value
+from .seals import check_seals
 
 LOST_WAIT_S = 60.0
 """How long an edit may wait for a lost one whose author is absent."""
@@ -131,6 +132,9 @@ def value_of(state: State, fact: str) -> Value | None:
     if what in ("hidden", "reaction", "version") and state.get(f"retracted/{post}", True):
         return None
     if what == "reaction" and state[f"hidden/{post}"]:
+        return None
+    if what == "read-only" and state.get(f"closed/{subject}"):
+        # A closed channel takes no new post and never reopens, so a limit returns as void.
         return None
     return state.get(fact, UNSET.get(what))
 
@@ -276,6 +280,21 @@ def is_proven(facts: Facts, edit: Edit) -> bool:
     )
 
 
+def check_audits(facts: Facts) -> Iterator[str]:
+    """Every log is sound, and those of the last era were audited to their ends."""
+    record = facts.record
+    for audit in (it for it in record.audits if it.why):
+        entries = record.logs[audit.era][audit.group][audit.seq - 1 : audit.seq]
+        edits = [facts.describe(facts.edits[it.edit]) for it in entries if it.edit in facts.edits]
+        where = f"era {audit.era}'s log of {record.groups[audit.group]}"
+        yield ": ".join([f"{where} is wrong at entry {audit.seq}", str(audit.why), *edits])
+    last = {it.group: it for it in record.audits if it.era == record.era}
+    for group, entries in record.logs[-1].items():
+        found = last.get(group, Audit(record.era, group, 0))
+        if not found.why and found.seq < len(entries):
+            yield f"{record.groups[group]} was audited to entry {found.seq} of {len(entries)}"
+
+
 CHECKS: dict[str, Callable[[Facts], Iterator[str]]] = {
     "verdicts": check_verdicts,
     "agreement": check_agreement,
@@ -283,8 +302,10 @@ CHECKS: dict[str, Callable[[Facts], Iterator[str]]] = {
     "undone": check_undone,
     "invites": check_invites,
     "lengths": check_lengths,
+    "seals": check_seals,
     "readers": check_readers,
     "views": check_views,
+    "audits": check_audits,
 }
 
 

@@ -18,6 +18,7 @@ from .record import Entry, Record, Sight, State
 
 TEXT = re.compile(rb"text-\d+-end")
 FEED_S = 0.3
+PART = ("frame", "evidence", "precedents")
 
 
 def texts_in(message: object) -> list[str]:
@@ -65,6 +66,28 @@ class Host:
         for seq, admitted_ms, id, *_ in sorted(rows, key=lambda row: row[0]):
             if seq == len(entries) + 1:
                 entries.append(Entry(base32(id), admitted_ms / 1000, time()))
+
+    async def export(self, group: str, at_least: int) -> bytes | None:
+        """A log up to its checkpoint as an export file, if that covers `at_least` entries."""
+        async with self.cluster.world.apart().connect(self.cluster.nodes[0].name) as line:
+            checkpoint = (await self._call(line, "getPages", group, keys=[])).get("checkpoint")
+            if not checkpoint or (last := decode(checkpoint["bytes"])["seq"]) < at_least:
+                return None
+            about = {"v": 1, "group": unbase32(group), "host": line.hello["host"]}
+            objects, after = [about | {"checkpoint": checkpoint}], 0
+            while after < last:
+                fields = {"after": after, "limit": last - after, "evidence": True}
+                output = await self._call(line, "getLog", group, **fields)
+                objects.append({it: output[it] for it in PART if it in output})
+                after = decode(output["frame"]["header"]["bytes"])["last"]
+        return b"hearth-export-1\n" + b"".join(
+            len(it).to_bytes(4) + it for it in map(encode, objects)
+        )
+
+    async def core(self, group: str) -> Map:
+        async with self.cluster.world.apart().connect(self.cluster.nodes[0].name) as line:
+            core: Map = (await self._call(line, "getGroup", group)).get("core", {})
+        return core
 
     async def state(self, group: str, names: dict[str, str]) -> State:
         async with self.cluster.world.apart().connect(self.cluster.nodes[0].name) as line:

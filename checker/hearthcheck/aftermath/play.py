@@ -54,6 +54,7 @@ class Play:
             self.join: 7, self.invite: 6, self.revoke_invite: 2, self.oust: 9, self.unban: 3,
             self.leave: 1, self.time_out: 2, self.give_role: 6, self.open_channel: 3,
             self.close_channel: 2, self.limit_channel: 3, self.flip: 5, self.hand_over: 2,
+            self.regret: 3,
         }  # fmt: skip
 
     def act(self) -> Awaitable[object]:
@@ -165,9 +166,16 @@ class Play:
     def _text(self) -> str:
         return f"text-{next(self._numbers)}-end"
 
-    async def post(self, group: Group, home: Home | None = None) -> Edit | None:
-        parent = self._recent_post(group) if self.random.random() < 0.3 else None
-        channel = parent.names[0] if parent else self.random.choice(group.channels)
+    async def post(
+        self,
+        group: Group,
+        home: Home | None = None,
+        channel: str | None = None,
+        parent: Edit | None = None,
+    ) -> Edit | None:
+        if not (channel or parent) and self.random.random() < 0.3:
+            parent = self._recent_post(group)
+        channel = parent.names[0] if parent else channel or self.random.choice(group.channels)
         fields = {"channel": channel, "text": self._text(), "parent": parent and self._uri(parent)}
         names = [channel, parent.id] if parent else [channel]
         post = await self.write(home or self.someone(group.has), group, "post", fields, {}, names)
@@ -189,6 +197,14 @@ class Play:
             home = self.someone(lambda member: member == chosen.member, wild=0)
             sets: State = {f"retracted/{chosen.id}": True}
             await self.write(home, group, "retract", {"post": self._uri(chosen)}, sets)
+
+    async def regret(self, group: Group, channel: str | None = None) -> None:
+        """Someone replies to another member's post, which its author then retracts."""
+        post = await self.post(group, channel=channel)
+        if post and not post.cut_off:
+            if other := self.someone(lambda it: group.has(it) and it != post.member, wild=0):
+                await self.post(group, other, parent=post)
+            await self.retract(group, post)
 
     async def react(self, group: Group) -> None:
         post, home = self._recent_post(group), self.someone(group.has)
@@ -274,11 +290,13 @@ class Play:
                 home, group, "assign_role", fields, {f"role/{member}": on}, [group.role]
             )
 
-    async def open_channel(self, group: Group) -> None:
+    async def open_channel(self, group: Group) -> str | None:
         home, name = self.moderator(group), f"channel-{next(self._numbers)}"
         channel = await self.write(home, group, "create_channel", {"name": name})
-        if channel and not channel.cut_off:
-            group.channels.append(channel.id)
+        if not channel or channel.cut_off:
+            return None
+        group.channels.append(channel.id)
+        return channel.id
 
     async def close_channel(self, group: Group) -> None:
         if not group.channels[1:]:

@@ -1,6 +1,7 @@
 """Nobody reads a text that the proof of a member who is back denies them."""
 
 from collections.abc import Iterator
+from math import inf
 
 from .facts import Facts
 from .record import Edit, Sight
@@ -69,11 +70,21 @@ class Reading:
         facts, post, sight = self.facts, self.post, self.sight
         if not facts.is_before(denial, post):
             return False
+        # The operator gives up a denial that is away: for new posts by ending the seal, and for the
+        # rest by waiving it. Until then a seal keeps every moderator's, whoever is away.
+        record, known = facts.record, facts.known_from(denial, sight.era)
+        is_away = denial.id not in facts.final or sight.sent < known
+        if is_away and sight.received > (record.waived or inf):
+            return False
+        is_new = facts.first.get(post.id, (record.era, 0))[0] == record.era
+        is_reopened = is_away and is_new and sight.received > (record.reopened or inf)
+        is_moderators = denial.action not in ("leave", "revoke_key")
+        if is_moderators and denial.device not in facts.revoked and not is_reopened:
+            return True
         # Only its author's servers can have brought the text, and they had proof of the denial.
         proven = post.id in facts.first and facts.had_seen(post, denial)
         proven = proven and facts.knew(post.device, post, sight.sent)
         if not post.cut_off and (proven or facts.knew(post.device, denial, post.made)):
             return True
         # Otherwise the host had to learn of it first. What a reader got before then, they keep.
-        known = facts.known_from(denial, sight.era)
         return post.made > known or (sight.fresh and sight.sent > known)

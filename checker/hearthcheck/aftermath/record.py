@@ -90,6 +90,32 @@ class Disaster:
 
 
 @dataclass
+class Audit:
+    """What `hearth audit` made of one era's log of a group."""
+
+    era: int
+    group: str
+    seq: int
+    """The last entry that it checked, or the one that is wrong."""
+    why: str | None = None
+    """What is wrong, if anything."""
+
+
+@dataclass
+class Seal:
+    """What a group's seal waited for, when the operator gave up on it."""
+
+    group: str
+    awaited: list[str]
+    """Devices, or "any of" a member."""
+    missing: list[str]
+    returned: list[str]
+    """The devices that were back."""
+    names: list[str] = field(default_factory=list)
+    """What all that is waived by."""
+
+
+@dataclass
 class Ending:
     """The last look at everything. Only devices that returned are in it."""
 
@@ -119,7 +145,13 @@ class Record:
     sights: list[Sight] = field(default_factory=list)
     online: list[Online] = field(default_factory=list)
     disasters: list[Disaster] = field(default_factory=list)
+    audits: list[Audit] = field(default_factory=list)
     ending: Ending = field(default_factory=Ending)
+    seals: list[Seal] = field(default_factory=list)
+    reopened: float | None = None
+    """When the operator first ended seals."""
+    waived: float | None = None
+    """When the operator first began to waive what they waited for."""
 
     @property
     def era(self) -> int:
@@ -144,5 +176,9 @@ class Record:
             [Sight(**row) for row in kept["sights"]],
             [Online(**row) for row in kept["online"]],
             [Disaster(**row) for row in kept["disasters"]],
+            [Audit(**row) for row in kept["audits"]],
             ending,
+            [Seal(**row) for row in kept["seals"]],
+            kept["reopened"],
+            kept["waived"],
         )

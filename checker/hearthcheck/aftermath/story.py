@@ -12,12 +12,14 @@ from ..run.cluster import Cluster, Stuck, until
 from ..run.connection import LOST, World
 from ..run.faults import Faults, restore_copy, wipe
 from ..run.session import http_session
+from .audits import Auditor
 from .checks import LOST_WAIT_S, PROMPT_S, check_outboxes, check_views
 from .devices import UNANSWERED, Home
 from .facts import Facts
 from .host import Host
 from .play import EMOJI, INVITE_S, SHORT_INVITE_S, Group, Play
 from .record import Disaster, Ending, Record
+from .seals import Warden
 
 STEP_S = 0.15
 """An act that takes longer goes on beside the next."""
@@ -53,6 +55,7 @@ class Story:
     ) -> None:
         self.random, self.cluster, self.record, self.tasks = random, cluster, record, tasks
         self.host, self.homes = Host(cluster, record), homes
+        self.auditor = Auditor(self.host)
         self.disasters = random.choices(["restore", "recover"], k=random.choice([1, 1, 1, 2]))
         self.absent = random.sample(list(EMOJI), random.choice([0, 0, 1, 2]))
         """Those who never return."""
@@ -81,12 +84,15 @@ class Story:
                 await self._keep(kind)
             episodes = [self._pair, self._pair, self._found, self._carry, self._cut_off, self._go]
             episodes += [self._close_up, self._shut_out]
-            await self._live(10 if number else 40, self.random.sample(episodes, 2 if number else 7))
+            episodes = [*self.random.sample(episodes, 2 if number else 7), self._regret]
+            await self._live(10 if number else 40, episodes)
             await self._strike(kind)
             await self._return(everyone=number == len(self.disasters) - 1)
         await self._end()
         for task in watching:
             task.cancel()
+        await self.auditor.take_logs(whole=True)
+        await self.auditor.audit()
 
     async def _set_up(self) -> None:
         random, play = self.random, self.play
@@ -232,6 +238,14 @@ class Story:
             self._brief_invites.append((group, invite.id))
         await self.play.oust(group)
 
+    async def _regret(self) -> None:
+        """A post in a new channel gets a reply and is retracted.
+
+        After a loss the post waits for its channel, so the retraction may well return before it.
+        """
+        group = self.random.choice(self.play.groups)
+        await self.play.regret(group, await self.play.open_channel(group))
+
     async def _go(self) -> None:
         if home := self._take():
             await home.stop()
@@ -281,6 +295,7 @@ class Story:
         running = [home for home in self.people if home.at_hand]
         async with self.host.turn:
             await self.host.read_logs()
+            await self.auditor.take_logs(whole=False)
             for group in play.groups:
                 self._begin(play.post(group))
             await asyncio.sleep(random.random() / 50)
@@ -340,7 +355,15 @@ class Story:
         """Nobody acts. Looks until all is as it should be, or has had all the time it may take."""
         calm, returned = time(), [home for home in self.people if home.online]
         await asyncio.sleep(LINGER_S)
-        while not await self._is_over(calm, returned):
+        warden, began = Warden(self.host, self.homes), calm
+        while True:
+            if await warden.end_seals(PROMPT_S):
+                if time() - began > LOST_WAIT_S + 2 * PROMPT_S:
+                    raise Stuck("the seals will not end")
+                calm = time()
+                await asyncio.sleep(LINGER_S)
+            elif await self._is_over(calm, returned):
+                break
             if time() - calm > LOST_WAIT_S + 2 * PROMPT_S:
                 raise Stuck("the logs still grow, though nobody acts")
             await asyncio.sleep(1)

@@ -8,6 +8,7 @@ from .decisions import Decisions
 from .facts import Facts
 from .replay import Replay
 from .report import Promise, Report
+from .seals import Seals
 from .views import Views
 
 __all__ = ["Promise", "Report", "check", "unerased"]
@@ -34,6 +35,7 @@ def check_group(history: History, facts: Facts) -> None:
     Access(facts).check()
     replay = Replay(facts)
     Decisions(facts, replay).plan()
+    Seals(facts, replay, history.survived.get(facts.group)).plan()
     Views(facts, replay).plan()
     Bodies(facts, replay, history).plan()
     replay.run()

@@ -64,12 +64,28 @@ class Access:
                 if name == "ended":
                     self.check_refused(feed, time, payload["problem"]["error"])
         for call in facts.calls:
-            if call.output:
+            if call.output and facts.is_leavers_offer(call, call.output):
+                self.check_offer(call, call.output)
+            elif call.output:
                 stale = call.output["stale"]
                 since = let_in[call.connection] if stale else call.sent
                 self.check_served(call, since, call.received, self.newest(call, call.output), stale)
             else:
                 self.check_refused(call, call.received, call.error)
+
+    def check_offer(self, call: Call, output: Map) -> None:
+        """It needs a key that is not revoked, and is told no reasons."""
+        known, revocation = self.facts.at_least(call.sent), {"revokeKey": {"key": call.key}}
+        is_public = any(known < end for _, end in self.spans(None, None))
+        is_revoked = any(
+            (entry.author, entry.effect) == (call.author, revocation) and entry.seq <= known
+            for entry in self._changes
+        )
+        asked = {ref["uri"] for ref in call.input.get("refs", [])}
+        is_own = all(body["uri"] in asked for body in output.get("bodies", []))
+        right = is_public or (is_own and not (is_revoked or output.get("absent")))
+        self.facts.expect(Promise.PRIVACY, right, "{} gave a leaver {}", describe(call), output)
+        self.facts.report.seen["offers by leavers"] += 1
 
     def newest(self, call: Call, output: Map) -> int:
         """The last entry that a reply tells of. Its bodies may be newer than its number."""

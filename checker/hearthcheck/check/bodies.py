@@ -10,6 +10,7 @@ from cbor2 import CBORTag
 
 from ..history import Call, History, Request
 from ..model.formats import Map, choice, cid_of, decode, post_uri
+from ..model.seal import withholds
 from ..model.state import At
 from .facts import Facts, describe, frames_of, header
 from .replay import Replay
@@ -36,11 +37,15 @@ class Bodies:
         for call, output in self.facts.replies:
             served = list(self.served(call, output))
             self.check_caught_up(call, call.received, bool(served))
-            seq = output["seq"]
+            is_offer = self.facts.is_leavers_offer(call, output)
+            seq = self.facts.at_least(call.sent) if is_offer else output["seq"]
             last = self.facts.at_most(call.received) if call.method in SLOW_CALLS else seq
             for uri, cid in served:
                 self.check_own(describe(call), uri, cid)
                 self.replay.at(seq, partial(self.check_served, call, uri, cid, seq, last))
+            for absence in output.get("absent", []):
+                self.facts.report.seen[f"bodies {absence['why']}"] += 1
+                self.replay.at(seq, partial(self.check_absent, call, absence, seq, last))
         self.check_feeds()
 
     def served(self, call: Call, output: Map) -> Iterator[tuple[str, CBORTag]]:
@@ -72,11 +77,35 @@ class Bodies:
         own = (uri, cid.value) not in self.borrowed
         self.facts.expect(Promise.PRIVACY, own, "{}: {} has a borrowed text", where, uri)
 
+    def post(self, uri: str) -> Map | None:
+        state, at = self.replay.state, self.places.get(uri)
+        return state.post(at) if at and at[1] < state.count(at[0]) else None
+
+    def bars(self, post: Map, cid: CBORTag) -> set[str]:
+        """Each reason that this version may not be given."""
+        reasons = {
+            "withdrawn": post["status"] != "available",
+            "replaced": post["cid"] != cid,
+            "withheld": withholds(self.replay.state.core, self.facts.seqs[post["version"]]),
+        }
+        return {why for why, is_so in reasons.items() if is_so}
+
+    def check_absent(self, call: Call, absence: Map, seq: int, last: int) -> None:
+        """The reason that is given was true at some number from `seq` to `last`."""
+        body = absence["body"]
+        post = self.post(body["uri"])
+        is_true = post and absence["why"] in self.bars(post, body["cid"])
+        if not is_true and seq < last:
+            self.replay.at(seq + 1, partial(self.check_absent, call, absence, seq + 1, last))
+            return
+        held = is_true and body in call.input["refs"]
+        what = "{} said {} of {}"
+        self.facts.expect(Promise.VIEWS, held, what, describe(call), absence, post)
+
     def check_served(self, call: Call, uri: str, cid: CBORTag, seq: int, last: int) -> None:
         """The version could be shown at some number from `seq` to `last`."""
-        state, at = self.replay.state, self.places.get(uri)
-        post = state.post(at) if at and at[1] < state.count(at[0]) else None
-        shown = post and post["status"] == "available" and post["cid"] == cid
+        post = self.post(uri)
+        shown = post and not self.bars(post, cid)
         if not shown and seq < last:
             self.replay.at(seq + 1, partial(self.check_served, call, uri, cid, seq + 1, last))
             return

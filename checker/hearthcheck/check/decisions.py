@@ -9,6 +9,7 @@ from ..model.state import Entry
 from .facts import Facts
 from .replay import Replay
 from .report import Promise
+from .seals import is_hosts
 
 
 class Decisions:
@@ -25,7 +26,8 @@ class Decisions:
 
     def plan(self) -> None:
         for entry in self.facts.log[1:]:
-            self.replay.at(entry.seq - 1, partial(self.check_entry, entry))
+            if not is_hosts(self.facts, entry):
+                self.replay.at(entry.seq - 1, partial(self.check_entry, entry))
         for id in self.rejections:
             first = max(1, self.facts.at_least(self.facts.first_sent[id]))
             last = self.facts.at_most(self.facts.decided[id])

@@ -71,6 +71,16 @@ class Facts:
         """The longest prefix of the log whose edits had all been sent by `time`."""
         return bisect_right(self._earliest_times, time)
 
+    def is_leavers_offer(self, call: Call, output: Map) -> bool:
+        """Whether someone who has gone offers their own bodies, and is told where they went."""
+        warmed = [call.input["post"]] if call.input.get("warm") else []
+        refs, seq = call.input.get("refs", warmed), output["seq"]
+        is_own = refs and all(ref["uri"].startswith(f"at://{call.author}/") for ref in refs)
+        if not is_own or output["stale"] or not 0 < seq <= self.at_least(call.sent):
+            return False
+        ends = [entry.effect.get("standing", {}) for entry in self.log[seq - 1 : seq]]
+        return any(it.get("did") == call.author and it["to"] != "active" for it in ends)
+
     def open(self, label: str, signed: Map, request: Request) -> Map:
         """Checks a signed object's signature, group and epoch, and decodes it."""
         content: Map = decode(signed["bytes"])

@@ -7,6 +7,7 @@ from ..model.formats import NO_GROUP, Map, choice, decode, edit_id, labelled, sh
 from ..model.state import Entry
 from .facts import Facts, describe, frames_of, header
 from .report import Promise
+from .seals import is_hosts
 
 
 def check(facts: Facts, servers: Sequence[str]) -> None:
@@ -83,5 +84,6 @@ def check_evidence(facts: Facts, call: Call, output: Map) -> None:
             proven.update(ids)
     if "frame" in output:
         head = header(output["frame"])
-        bare = [e.seq for e in facts.log[head["first"] - 1 : head["last"]] if e.id not in proven]
+        entries = facts.log[head["first"] - 1 : head["last"]]
+        bare = [e.seq for e in entries if e.id not in proven and not is_hosts(facts, e)]
         facts.expect(Promise.SIGNED, not bare, "{}: no signed run for {}", describe(call), bare)

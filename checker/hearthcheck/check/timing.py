@@ -13,7 +13,9 @@ def confirmations(facts: Facts) -> Iterator[tuple[Request, float, float, int]]:
     for call, output in facts.replies:
         facts.report.seen["replies stale" if output["stale"] else "replies fresh"] += 1
         if not output["stale"]:
-            yield call, call.sent, call.received, output["seq"]
+            is_offer = facts.is_leavers_offer(call, output)
+            seq = facts.at_least(call.sent) if is_offer else output["seq"]
+            yield call, call.sent, call.received, seq
     for feed in facts.feeds:
         for sent, received, seq in feed.heads:
             yield feed, sent, received, seq

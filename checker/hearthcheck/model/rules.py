@@ -1,7 +1,7 @@
 """The verdict on an edit, and the effect of one that is saved (docs/protocol/rules.md).
 
-This is version 2 of the rules, for a group that began under it. Of the limits on a group, only
-that on the different reactions that a post shows is modelled.
+This is version 3 of the rules, for a group that began under it, and for edits with no attestation.
+Of the limits on a group, only that on the different reactions that a post shows is modelled.
 """
 
 from collections.abc import Container
@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .formats import Map, choice, labelled, present, verifies
+from .seal import MAY_BE_RETURNING, tightens
 from .state import (
     HIDDEN,
     MINUTE_MS,
@@ -158,10 +159,41 @@ class Decision:
         self.name, self.fields = choice(edit.action)
 
     def effect(self) -> Map:
+        seal = self.core.get("seal")
+        if not seal or seal["ended"] or self.name in (*NEVER_WAIT, "report", "endSeal"):
+            return self.past_the_seal()
+        if self.name == "timeout":
+            until, _ = self.group.member(self.fields["member"])[TIMEOUT] or (0, None)
+            passes = self.end("until") > max(until, self.time)
+        else:
+            passes = tightens(self.core, self.name, self.fields)
+        try:
+            if passes:
+                return self.past_the_seal()
+        except Rejected as rejection:
+            if rejection.reason not in MAY_BE_RETURNING:
+                raise
+        raise Waiting
+
+    def seal_step(self) -> Map:
+        """Of a report by an awaited member that names no device, or of the owner's end."""
+        seal = self.core.get("seal", {})
+        awaited = {it["did"] for it in seal.get("awaited", [])}
+        if self.name == "report":
+            refuse_if(self.edit.author not in awaited, "no_change")
+            return {"reported": {"key": self.edit.key, "others": []}}
+        refuse_if(not self.group.is_owner(self.edit.author), "not_permitted")
+        members = [did for did in self.fields["waive"]["members"] if did in awaited]
+        refuse_if(not seal or (seal["ended"] and not members), "no_change")
+        return {"ended": {"waive": {"members": members, "closings": []}}}
+
+    def past_the_seal(self) -> Map:
         edit, name = self.edit, self.name
         if name == "found":
             return edit.action
         self.barred("revokeKey", edit.key, "key_revoked")
+        if name in ("report", "endSeal"):
+            return {"abandon": {"edit": edit.id, "seal": self.seal_step()}}
         if name == "post":
             self.barred("retract", edit.id, "retracted")
         if name in NEVER_WAIT:

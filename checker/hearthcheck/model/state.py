@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from .formats import Map, choice, encode, labelled, post_uri, present, sha256
 from .roots import state_root
+from .seal import take_step
 
 ROWS = 64
 REACTORS = 1024
@@ -150,6 +151,8 @@ class State:
                 self._change_member(entry, name, effect)
             case "pin" | "unpin":
                 self._change_list(entry, name, effect)
+            case "abandon" if "seal" in effect:
+                take_step(self._touch(path(Kind.CORE)), entry.seq, entry.author, effect["seal"])
             case "abandon" | "revokeKey":
                 pass
             case _:

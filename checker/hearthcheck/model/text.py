@@ -8,4 +8,4 @@ from unicodedata import normalize
 
 def key(text: str) -> str:
     visible = text.replace("\ufe0e", "").replace("\ufe0f", "")
-    return normalize("NFKC", normalize("NFKC", visible).casefold())
+    return normalize("NFKC", normalize("NFKC", visible).casefold().replace("\u0131", "i"))

@@ -16,12 +16,16 @@ from .cluster import Node, Stuck, until
 from .community import Community
 from .connection import LOST, Caller, Connection
 from .faults import Faults, restore_copy, wipe
+from .following import Follower
 from .readers import CALL_IDS
+from .sealing import end_seal
 from .writers import Writers, seal
 
-DISASTERS = ("restore", "recover", "images")
+DISASTERS = ("restore", "follow", "recover", "images")
 LOST_S = 2.0
 """How long writes go on after the backup or the image."""
+SEALED_S = 2.0
+"""How long the lost edits are sent to groups that are sealed."""
 
 log = logging.getLogger(__name__)
 
@@ -34,14 +38,22 @@ class Disaster:
         self.cluster, self.world = faults.cluster, faults.cluster.world
         self.before = self.world.history
         self.backup = self.cluster.folder / "disaster.backup"
+        self.follower = Follower(self.cluster)
         self.survivors: list[Node] = []
         self.backed_up = 0.0
+
+    async def keep_following(self) -> None:
+        if self.kind == "follow":
+            await self.follower.restart()
 
     async def prepare(self) -> None:
         """Keeps what will be left, while writes go on."""
         if self.kind == "restore":
             self.backed_up = monotonic()
             await self.cluster.operate("backup", str(self.backup))
+        elif self.kind == "follow":
+            self.backup = self.follower.folder
+            self.backed_up = await self.follower.stop_once_current()
         else:
             nodes = self.cluster.nodes
             lost = self.cluster.replicas - 1 if self.kind == "recover" else 0
@@ -61,7 +73,7 @@ class Disaster:
         log.info("%s", self.kind)
         cluster = self.cluster
         await asyncio.gather(*(node.process.stop() for node in cluster.nodes))
-        if self.kind == "restore":
+        if self.backed_up:
             await cluster.restore(self.backup)
         else:
             for node in cluster.nodes:
@@ -130,6 +142,9 @@ class Disaster:
         await writers.drain("the verdicts on retractions that were lost")
         for community, drafts in lost:
             writers.send(community, drafts)
+        await asyncio.sleep(SEALED_S)
+        for number, community in enumerate(writers.communities):
+            await end_seal(writers, community, by_reports=number != 1)
         await writers.drain("the verdicts on edits that were lost")
 
     async def _is_told(self, server: str, community: Community) -> bool:
@@ -154,7 +169,7 @@ class Disaster:
                 if answer.received < self.backed_up:
                     what = f"the backup has {verdict} for {answer.edit.hex()}, and not {said}"
                     history.observe(Promise.SAVED, verdict == said, what)
-                if self.kind != "restore" and verdict != said:
+                if not self.backed_up and verdict != said:
                     # An image can end in batches that a later leader had overruled.
                     answer = replace(answer, answer=verdict, received=monotonic())
             if verdict:
@@ -163,6 +178,7 @@ class Disaster:
         for id, verdict in kept.items():
             if "saved" in verdict:
                 community.learn(edits[id], verdict["saved"])
+        history.survived[community.group] = community.seq
         return set(kept)
 
     async def _look_up(self, community: Community, ids: list[bytes]) -> dict[bytes, Map]:

@@ -12,7 +12,9 @@ from pathlib import Path
 from random import Random
 from time import monotonic
 
+from ..check import Promise
 from ..history import Outage
+from . import disks
 from .cluster import Cluster, Node
 
 log = logging.getLogger(__name__)
@@ -71,6 +73,7 @@ class Faults:
             "replace-key": self.replace_key,
             "kill-relay": self.kill_relay,
             "pause-relay": self.pause_relay,
+            "crawl": self.crawl,
         }
 
     async def strike(self, name: str) -> None:
@@ -131,6 +134,15 @@ class Faults:
     async def pause(self) -> None:
         async with self.paused(self.minority()):
             await self.hold()
+
+    async def crawl(self) -> None:
+        """Some nodes, or all, run only a fifth of the time. They are slow, and never quite dead."""
+        nodes = self.random.choice([self.minority(), self.cluster.nodes])
+        frozen_s = self.random.choice([0.1, 0.4])
+        for _ in range(round(max(self.lengths) / frozen_s)):
+            async with self.paused(nodes):
+                await asyncio.sleep(frozen_s)
+            await asyncio.sleep(frozen_s / 4)
 
     async def isolate(self) -> None:
         nodes = self.minority()
@@ -231,8 +243,7 @@ class Faults:
         await self.cluster.operate("drain", "--no-wait", str(old.number))
         await self.flap()
         await self.cluster.settle()
-        await self.cluster.remove_node(old)
-        await self.cluster.restart_relays()
+        await self.remove(old)
 
     async def forget_as_witness(self, harm: Harm) -> None:
         """A bare majority saves edits. One of it forgets them, and meets those who never knew."""
@@ -267,7 +278,14 @@ class Faults:
         async with self.down([self.random.choice(self.cluster.nodes)]):
             pass
         await self.cluster.settle()
-        await self.cluster.remove_node(old)
+        await self.remove(old)
+
+    async def remove(self, node: Node) -> None:
+        """No retraction reaches a removed node, so it may keep no text."""
+        await self.cluster.remove_node(node)
+        kept = await asyncio.to_thread(disks.search, node.data, [node.process.log_file])
+        what = f"the removed {node.name} has texts in {list(kept)}"
+        self.cluster.world.history.observe(Promise.ERASURE, not kept, what)
         await self.cluster.restart_relays()
 
     async def kill_relay(self) -> None:

@@ -7,27 +7,20 @@ from random import Random
 from time import monotonic
 
 from ..check import Promise
-from ..model.formats import Device, Map, base32, post_uri
+from ..model.formats import Device, base32, post_uri
 from . import disks
-from .cluster import Cluster, Stuck, until
-from .community import Community, Draft
+from .cluster import Cluster, until
 from .connection import LOST, Caller
-from .writers import seal
+from .scene import Scene
 
 
-class Orders:
+class Orders(Scene):
     def __init__(self, cluster: Cluster, founder: Device) -> None:
-        self.cluster, self.observe = cluster, cluster.world.history.observe
-        self.world = cluster.world.apart()
-        self.community = Community(self.world, Random(0), founder, size=0, uncached_share=0)
-        self.write = partial(self.community.write, founder)
+        super().__init__(cluster, founder, Random(0), size=0)
 
     async def run(self, erasure_s: float) -> None:
         cluster, community = self.cluster, self.community
-        async with self.world.connect(cluster.nodes[0].name) as line:
-            host = line.hello["host"]
-        await self.save(community.found(host, public=True, open=True, changes_access=False))
-        channel = await self.save(self.write("createChannel", name="one"))
+        channel = await self.found(public=True)
         purged, kept, regretted = [
             await self.save(self.write("post", channel=channel)) for _ in range(3)
         ]
@@ -62,24 +55,6 @@ class Orders:
         files = (disks.search(node.data, []).values() for node in self.cluster.nodes)
         texts = self.world.history.texts
         return {texts.get(digits) for node in files for file in node for digits in file}
-
-    async def submit(self, draft: Draft) -> Map:
-        bodies = [{"edit": 0, **draft.body}] if draft.body else []
-        async with self.world.connect(self.cluster.nodes[0].name) as line:
-            [answer] = await line.submit([draft.edit.id], {"run": seal([draft]), "bodies": bodies})
-        return answer
-
-    async def save(self, draft: Draft) -> bytes:
-        async def saved() -> bool:
-            with suppress(*LOST):
-                answer = await self.submit(draft)
-                if answer.keys() & {"rejected", "refused"}:
-                    raise Stuck(f"{draft.edit.action} got {answer}")
-                return "saved" in answer
-            return False
-
-        await until(saved, f"{draft.edit.action} to be saved")
-        return draft.edit.id
 
     async def all_show(self, statuses: list[str]) -> None:
         """The owner offers every body meanwhile, the purged one too."""

@@ -14,6 +14,8 @@ from .community import Community
 from .connection import LOST, PATIENCE_S, Caller, Connection, World
 
 CALL_IDS = 1000
+CROWD = 24
+"""Enough followers of one group for a server to join their calls for bodies."""
 
 
 def reached(feed: Feed) -> int:
@@ -69,7 +71,20 @@ class Readers:
                     await self._stay(line, community, random.choice([0.3, 1, 3, 15]))
             await asyncio.sleep(0.05)
 
-    async def _stay(self, line: Connection, community: Community, length_s: float) -> None:
+    async def crowd(self, length_s: float) -> None:
+        """Many follow each group in turn on one server, and all ask it for bodies."""
+        server = self.random.choice([*self.world.urls])
+
+        async def join(community: Community) -> None:
+            async with self.world.connect(server) as line:
+                await self._stay(line, community, length_s / len(self.communities), "getBodies")
+
+        for community in self.communities:
+            await asyncio.gather(*(unless_lost(join(community)) for _ in range(CROWD)))
+
+    async def _stay(
+        self, line: Connection, community: Community, length_s: float, only: str | None = None
+    ) -> None:
         random, caller = self.random, self.caller(community)
         if caller.device is None and (shown := caller.shown(line.hello)):
             members = community.owner.root.pass_for(line.hello["host"], line.hello["challenge"])
@@ -84,13 +99,15 @@ class Readers:
                     leave = min(leave, monotonic() + 0.3)
                 probe = asking.create_task(unless_lost(line.probe(feed)))
                 asyncio.get_running_loop().call_later(leave - monotonic() + 0.2, probe.cancel)
-                asking.create_task(unless_lost(self._call(line, caller, community)))
+                asking.create_task(unless_lost(self._call(line, caller, community, only)))
                 await asyncio.sleep(random.uniform(0, 0.3))
 
     def _founder(self, community: Community) -> Caller:
         return Caller.of(community.owner.root)
 
-    async def _call(self, line: Connection, caller: Caller, community: Community) -> None:
+    async def _call(
+        self, line: Connection, caller: Caller, community: Community, only: str | None
+    ) -> None:
         random = self.random
         channel = random.randrange(2)
         row = random.randrange(1 + len(community.made["post"]) // 200)
@@ -120,7 +137,7 @@ class Readers:
             ("getParts", {**attachment, "warm": random.random() < 0.5})
             for attachment in random.sample(recent, min(2, len(recent)))
         ]
-        method, fields = random.choice(calls)
+        method, fields = random.choice([it for it in calls if only in (None, it[0])])
         await line.call(caller, method, community.group, **fields)
 
     async def read_everything(self, server: str, community: Community) -> bool:

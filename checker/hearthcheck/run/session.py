@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 from time import monotonic
@@ -19,6 +20,7 @@ from .connection import World
 from .epochs import Disaster
 from .faults import Faults
 from .homes import Homes
+from .leavers import Leaver
 from .load import Load, found_groups, note
 from .orders import Orders
 from .writers import Writers
@@ -65,6 +67,8 @@ async def run_own(plan: Plan, hearth: Path, folder: Path) -> list[History]:
             note(run.histories[-1], stuck)
         finally:
             run.homes.close()
+            if run.disaster:
+                run.disaster.follower.process.close()
             run.cluster.close()
     return run.histories
 
@@ -78,6 +82,7 @@ class OwnRun:
         self.cluster = Cluster(world, hearth, folder, short_log)
         self.faults = Faults(self.cluster, Random(random.random()), plan.lengths)
         self.load = Load(world, random, self.founder, plan.rate)
+        self.faults.by_name["crowd"] = partial(self.load.readers.crowd, max(plan.lengths))
         self.homes = Homes(self.cluster, Random(f"homes {plan.seed}"))
         self.disaster = Disaster(self.faults, plan.disaster) if plan.disaster else None
 
@@ -91,6 +96,7 @@ class OwnRun:
         await guards.try_admin(cluster, self.load.communities[0].group)
         for server in self.world.urls:
             await guards.try_founding(self.world, server)
+        await Leaver(cluster, self.founder).run()
         await Orders(cluster, self.founder).run(ERASURE_S)
         if self.disaster:
             async with homes.rewound():
@@ -115,6 +121,8 @@ class OwnRun:
 
     async def strike(self) -> None:
         for name in self.rounds():
+            if self.disaster:
+                await self.disaster.keep_following()
             await asyncio.sleep(min(self.plan.lengths))
             await self.faults.strike(name)
         if self.disaster:

@@ -2,18 +2,21 @@
 //! `cargo run --release -p hearth-client --example costs`.
 
 use hearth_client::{Client, Config, Following, Output, Socket, Start, Writing};
-use hearth_core::log::{entry::Posted, frame::Outgoing};
+use hearth_core::log::entry::{Posted, Reacted, Revised};
+use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::{Answered, Answers, ClientMessage, Hello, Outcome, ServerMessage};
 use hearth_core::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EDITS: u64 = 200_000;
-const FRAME_ENTRIES: u64 = 100;
+const CHANNELS: ChannelNo = 8;
 const CREDIT: u32 = 8192;
-const BODY: [u8; 150] = [7; 150];
+const BODY: [u8; 163] = [7; 163];
 const FOUNDING: EditId = EditId([1; 28]);
 
 fn main() {
@@ -26,9 +29,15 @@ fn main() {
     ] {
         println!("{what}: {:.2} µs", write(run_edits, queued));
     }
-    let frames = frames();
-    for (what, light) in [("a light follower", true), ("a view", false)] {
-        println!("a post in {what}: {:.3} µs", follow(&frames, light));
+    for (what, light, readers, frames, frame_entries) in [
+        ("an entry in a light follower", true, 1, 600, 200),
+        ("an entry in one view", false, 1, 600, 200),
+        ("an entry in each of 20 views", false, 20, 600, 200),
+        ("a frame of one entry in a view", false, 1, 10_000, 1),
+    ] {
+        let frames = messages(frames, frame_entries);
+        let frame_us = follow(&frames, light, readers, frame_entries);
+        println!("{what}: {:.3} µs", frame_us / frame_entries as f64);
     }
 }
 
@@ -106,66 +115,122 @@ fn write(run_edits: usize, queued: u64) -> f64 {
     (cpu_us() - began_us) / EDITS as f64
 }
 
-/// The messages that carry a founding, a channel, and then posts with their bodies.
-fn frames() -> Vec<Vec<u8>> {
-    let (host, Content { cid, size }) = (key(), Content::of(&BODY));
-    let author = Did::of(&host.public());
-    let entry = |seq: Seq| {
+/// What a busy group's next edit does, given each channel's posts.
+fn draw(rng: &mut SmallRng, id: EditId, posts: &mut [Vec<EditId>]) -> Effect {
+    let Content { cid, size } = Content::of(&BODY);
+    let channel = rng.random_range(0..CHANNELS);
+    let posts = &mut posts[usize::from(channel)];
+    let (count, kind) = (posts.len() as u32, rng.random_range(0..1000));
+    let at = |index| PostAt { channel, index };
+    if kind < 565 || count == 0 {
+        posts.push(id);
+        let (at, parent) = (at(count), None);
+        return Effect::Post(Posted {
+            at,
+            cid,
+            size,
+            parent,
+        });
+    }
+    let oldest = if rng.random_bool(0.8) {
+        count.saturating_sub(100)
+    } else {
+        0
+    };
+    let at = at(rng.random_range(oldest..count));
+    let post = posts[at.index as usize];
+    match kind {
+        ..905 => Effect::React(Reacted {
+            at,
+            member: rng.random_range(0..5000),
+            emoji: "👍".into(),
+            on: true,
+            overflow: false,
+        }),
+        905..965 => Effect::Revise(Revised {
+            at,
+            post,
+            cid,
+            size,
+        }),
+        _ => Effect::Retract { post, at: Some(at) },
+    }
+}
+
+/// The messages that carry a founding, its channels, and then a busy group's edits with their bodies.
+fn messages(frames: u64, frame_entries: u64) -> Vec<Vec<u8>> {
+    let (host, mut rng) = (key(), SmallRng::seed_from_u64(1));
+    let signer = SigningKey::issue(&host, 1, SecretKey::from_seed(&[2; 32]));
+    let (author, mut posts) = (Did::of(&host.public()), vec![Vec::new(); CHANNELS.into()]);
+    let mut entry = |seq: Seq| {
         let mut id = FOUNDING;
-        id.0[..8].copy_from_slice(&seq.to_be_bytes());
-        let (channel, name, profile) = (0, "general".into(), Profile::default());
-        let effect = match seq {
-            1 => Effect::Found {
+        // Edits reach the log a little out of the order in which they were made.
+        let created_us = seq * 250 + rng.random_range(0..20_000);
+        id.0[..8].copy_from_slice(&created_us.to_be_bytes());
+        let effect = match seq.checked_sub(2) {
+            None => Effect::Found {
                 host: host.public(),
-                profile,
+                profile: Profile::default(),
             },
-            2 => Effect::Channel { channel, name },
-            _ => {
-                let (index, parent) = (seq as u32 - 3, None);
-                Effect::Post(Posted {
-                    at: PostAt { channel, index },
-                    cid,
-                    size,
-                    parent,
-                })
+            Some(channel) if channel < CHANNELS.into() => Effect::Channel {
+                channel: channel as ChannelNo,
+                name: format!("channel-{channel}"),
+            },
+            Some(_) => {
+                rng.fill(&mut id.0[8..]);
+                draw(&mut rng, id, &mut posts)
             }
         };
         let entry = Entry {
             seq,
-            time_ms: seq,
+            time_ms: 1_800_000_000_000 + seq,
             id,
             author,
             effect,
         };
         (cbor::encode(&entry), entry)
     };
-    let frames = (1..EDITS).step_by(FRAME_ENTRIES as usize).map(|first| {
-        let entries: Vec<_> = (first..first + FRAME_ENTRIES).map(entry).collect();
+    let frames = (0..frames).map(|frame| {
+        let numbers = frame * frame_entries + 1..=(frame + 1) * frame_entries;
+        let entries: Vec<_> = numbers.map(&mut entry).collect();
         let outgoing = entries.iter().map(|(bytes, entry)| Outgoing {
             seq: entry.seq,
             section: entry.section(),
             bytes,
             body: entry.content().map(|_| &BODY[..]),
         });
-        let frame = Frame::seal(FOUNDING.founded_group(), 1, outgoing, &host);
+        let frame = Frame::seal(FOUNDING.founded_group(), 1, outgoing, &signer);
         ServerMessage::Frame(frame.expect("entries")).encode()
     });
     frames.collect()
 }
 
-fn follow(frames: &[Vec<u8>], light: bool) -> f64 {
-    let ((mut client, socket), group) = (connected(Config::default()), FOUNDING.founded_group());
-    let following = Following {
-        start: Start::Beginning,
-        light,
-        ..Following::default()
-    };
-    client.follow(group, following);
-    let began_us = cpu_us();
-    for frame in frames {
-        client.receive(socket, frame);
-        while client.poll_event().is_some() {}
+/// What a frame costs each of `readers` who take turns. The first half only fills their views.
+fn follow(frames: &[Vec<u8>], light: bool, readers: usize, frame_entries: u64) -> f64 {
+    let group = FOUNDING.founded_group();
+    let mut clients = Vec::from_iter((0..readers).map(|_| connected(Config::default())));
+    for (client, _) in &mut clients {
+        let following = Following {
+            start: Start::Beginning,
+            light,
+            ..Following::default()
+        };
+        client.follow(group, following);
     }
-    assert_eq!(client.status(group).map(|status| status.seq), Some(EDITS));
-    (cpu_us() - began_us) / EDITS as f64
+    let (filling, timed) = frames.split_at(frames.len() / 2);
+    let [_, took_us] = [filling, timed].map(|frames| {
+        let began_us = cpu_us();
+        for frame in frames {
+            for (client, socket) in &mut clients {
+                client.receive(*socket, frame);
+                while client.poll_event().is_some() {}
+            }
+        }
+        cpu_us() - began_us
+    });
+    let last = frames.len() as u64 * frame_entries;
+    for (client, _) in &clients {
+        assert_eq!(client.status(group).map(|status| status.seq), Some(last));
+    }
+    took_us / (timed.len() * readers) as f64
 }

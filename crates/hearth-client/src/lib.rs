@@ -59,6 +59,7 @@ pub mod peer;
 pub mod replay;
 mod session;
 mod signers;
+pub mod silence;
 mod uplink;
 mod view;
 

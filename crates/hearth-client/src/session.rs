@@ -2,18 +2,28 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Request};
+use hearth_core::backoff::Backoff;
+use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, ProblemCode, Reply, Request};
 use hearth_core::{Device, GroupId, Invalid, PublicKey};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+use crate::follow::ViewLine;
 use crate::link::Link;
 use crate::outbox::Outbox;
 use crate::signers::Signers;
+use crate::silence::Flow;
 use crate::uplink::Uplink;
 use crate::{Config, Event};
 
-/// How long a call may go unanswered.
+/// How long a call waits on a silent line.
 const CALL_MS: u64 = 15_000;
+/// How long it waits for a node that is heard from. A view may stand in line there for most of this.
+const QUEUED_MS: u64 = 60_000;
+/// How long it waits for a relay that is heard from. The reply may be on its way to the relay, which
+/// refuses the call once its own line is silent.
+const RELAYED_MS: u64 = 1_800_000;
+/// The longest that a busy server is left alone.
+const BUSY_MS: u64 = 10_000;
 
 /// Who waits for a reply.
 pub(crate) enum Asker {
@@ -31,12 +41,15 @@ pub(crate) struct Session {
     /// What the server in use said, while there is one.
     pub(crate) hello: Option<Hello>,
     pub(crate) link: Link,
+    /// What comes from the server in use.
+    pub(crate) flow: Flow,
     pub(crate) outbox: Outbox,
     /// What goes to the server in use.
     pub(crate) uplink: Uplink,
     pub(crate) events: VecDeque<Event>,
-    /// Unanswered calls by token, so oldest first, each with the time that it fails.
+    /// Unanswered calls by token, so oldest first, each with the time that it was made.
     pub(crate) calls: BTreeMap<u64, (u64, Asker)>,
+    pub(crate) views: ViewLine,
     pub(crate) rng: SmallRng,
     tokens: u64,
 }
@@ -51,10 +64,12 @@ impl Session {
             signers: Signers::new(config.serial),
             hello: None,
             link: Link::new(servers, config.first_server.unwrap_or(drawn)),
+            flow: Flow::default(),
             outbox: Outbox::new(config),
             uplink: Uplink::new(false),
             events: VecDeque::new(),
             calls: BTreeMap::new(),
+            views: ViewLine::default(),
             rng,
             tokens: 0,
         }
@@ -69,6 +84,27 @@ impl Session {
     /// Between half of `ms` and all of it.
     pub(crate) fn jitter(&mut self, ms: u64) -> u64 {
         self.rng.random_range(ms / 2..=ms)
+    }
+
+    /// How long to leave the server alone, if `problem` says that it is busy.
+    pub(crate) fn busy_ms(&mut self, problem: &Problem) -> Option<u64> {
+        let asked_ms = u64::from(problem.retry_ms?).min(BUSY_MS);
+        let pause_ms = Backoff::new(asked_ms, BUSY_MS).ms(self.link.budget.doublings());
+        Some(self.jitter(pause_ms))
+    }
+
+    /// Forgets a call that has its reply. Returns who made it.
+    pub(crate) fn end_call(&mut self, token: u64, reply: &Reply) -> Option<Asker> {
+        let (since_ms, asker) = self.calls.remove(&token)?;
+        let busy_ms = match reply {
+            Reply::Problem(problem) => self.busy_ms(problem),
+            _ => None,
+        };
+        if busy_ms.is_some() {
+            self.link.was_busy(self.now_ms);
+        }
+        self.views.ended(self.now_ms, token, since_ms, busy_ms);
+        Some(asker)
     }
 
     /// Sends a message, if there is a connection.
@@ -94,7 +130,7 @@ impl Session {
     /// Makes a call for the follower of its group.
     pub(crate) fn ask(&mut self, token: u64, call: Call, pass: Option<Pass>) {
         let asker = Asker::Follower(call.group().expect("a follower asks about its group"));
-        self.calls.insert(token, (self.now_ms + CALL_MS, asker));
+        self.calls.insert(token, (self.now_ms, asker));
         self.send(ClientMessage::Call(Box::new(Request { token, call, pass })));
     }
 
@@ -102,13 +138,31 @@ impl Session {
     pub(crate) fn call(&mut self, call: Call, member: Option<Device>) -> u64 {
         let token = self.token();
         let asker = Asker::Caller(Box::new((call, member)));
-        self.calls.insert(token, (self.now_ms + CALL_MS, asker));
+        self.calls.insert(token, (self.now_ms, asker));
         self.send_call(token);
         token
     }
 
+    /// When a wait for a reply that began at `since_ms` ends, unless more comes.
+    pub(crate) fn wait_ends_ms(&self, since_ms: u64, patience_ms: u64) -> u64 {
+        let is_relay = self.hello.as_ref().is_some_and(|it| it.node.is_none());
+        let heard_ms = self.flow.heard_ms().min(since_ms + RELAYED_MS);
+        let since_ms = since_ms.max(if is_relay { heard_ms } else { 0 });
+        self.flow.ends_ms(since_ms, patience_ms)
+    }
+
+    /// The oldest call, and when it fails.
+    pub(crate) fn oldest_call(&self) -> Option<(u64, u64)> {
+        let (token, (since_ms, _)) = self.calls.first_key_value()?;
+        let is_queued = self.views.awaits(*token) && self.link.is_steady();
+        let patience_ms = if is_queued { QUEUED_MS } else { CALL_MS };
+        Some((*token, self.wait_ends_ms(*since_ms, patience_ms)))
+    }
+
     /// Starts on a new connection, or on none.
     pub(crate) fn switch(&mut self, hello: Option<Hello>) {
+        self.flow.rest();
+        self.views.restart();
         self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
         match &hello {
             Some(hello) => {
@@ -131,6 +185,12 @@ impl Session {
     fn send_call(&mut self, token: u64) {
         if let Some((_, Asker::Caller(asked))) = self.calls.get(&token) {
             let (call, member) = (asked.0.clone(), asked.1.as_ref());
+            if self.hello.as_ref().is_some_and(|hello| !hello.knows(&call)) {
+                self.calls.remove(&token);
+                let why = "the host is too old to answer this; its operator must upgrade it";
+                let reply = Reply::Problem(ProblemCode::Unavailable.because(why));
+                return self.events.push_back(Event::Reply { token, reply });
+            }
             let pass = member.and_then(|member| self.pass(member));
             self.send(ClientMessage::Call(Box::new(Request { token, call, pass })));
         }

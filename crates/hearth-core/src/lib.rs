@@ -4,6 +4,7 @@
 //! An [`Edit`] travels in a signed [`Run`]. [`rules::admit`] gives it a verdict and, if it is
 //! saved, makes an [`Entry`]. Entries change [`Page`]s, and reach readers in [`Frame`]s.
 
+pub mod backoff;
 mod direct;
 pub mod format;
 pub mod limits;
@@ -29,6 +30,7 @@ pub use format::signed::{Signable, Signed};
 pub use format::warrant::{Signer, SigningKey, Warrant};
 pub use log::attestation::{Attestation, Attested, Precedent};
 pub use log::checkpoint::Checkpoint;
+pub use log::closings::{Closes, Closings, NamedClosing};
 pub use log::entry::{Effect, Entry, PostAt, Standing};
 pub use log::frame::{Frame, FrameHeader, Section};
 pub use log::receipt::Receipt;
@@ -41,7 +43,9 @@ pub const FORMAT_VERSION: u8 = 1;
 /// An entry's place in its group's log. The first is 1, and 0 means "before any entry".
 pub type Seq = u64;
 /// An entry's place in its group's whole history, in which a new epoch may give a number again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct Place {
     /// The epoch.
     pub epoch: u32,

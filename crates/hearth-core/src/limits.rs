@@ -51,6 +51,14 @@ pub const INVITES: usize = 1000;
 pub const REQUESTS: usize = 1000;
 /// Bans in force that hide all of someone's posts.
 pub const HIDING_BANS: usize = 4000;
+/// Devices that a seal lists as awaited at one time.
+pub const AWAITED: usize = 1000;
+/// Closings that a seal lists as missing.
+pub const MISSING: usize = 1000;
+/// Other devices that a report names.
+pub const REPORTED_DEVICES: usize = 64;
+/// Members and closings that one edit waives.
+pub const WAIVERS: usize = 50;
 /// Display names in one of a group's 1,024 pages of them.
 pub const PAGE_NAMES: usize = 1024;
 /// People who ever joined or were banned from a group.

@@ -6,6 +6,8 @@
 //! [`key`] is part of the rules, so every build must give the same one for every character, even
 //! one that Unicode has yet to assign. The Unicode data is therefore pinned in `Cargo.toml`, and a
 //! test holds a hash of all keys. Data that changes that hash needs a new version of the rules.
+//!
+//! Other members choose these texts, so each function here takes time in step with their length.
 
 use std::borrow::Cow;
 
@@ -17,14 +19,39 @@ use icu_properties::props::{
 use icu_properties::{CodePointMapData, CodePointSetData};
 
 const JOINER: char = '\u{200d}';
+const ACUTE: char = '\u{301}';
+const DOT: char = '\u{307}';
 const EMOJI_STYLE: char = '\u{fe0f}';
 /// The flags of regions, such as Wales, are this one followed by invisible tags.
 const FLAG: char = '🏴';
 
-/// What two texts share if they read the same: Unicode's compatibility caseless form, without
-/// invisible characters, with plain quotes, hyphens and single spaces. Accents count, and so does all
-/// that makes one emoji look unlike another.
+/// What two texts share if they read the same. It is their [`key_2`] without what capitals do not
+/// show: whether an i has its dot, and which Greek vowel is stressed. So texts that shared a key under
+/// version 2 of the rules still do.
 pub fn key(text: &str) -> Cow<'_, str> {
+    let is_greek = |c| matches!(c, 'Ͱ'..='Ͽ' | 'ἀ'..='\u{1fff}');
+    let older = key_2(text);
+    if !older.contains(|c| c == 'ı' || is_greek(c)) {
+        return older;
+    }
+    let (mut key, mut in_greek) = (String::with_capacity(older.len()), false);
+    for c in DecomposingNormalizerBorrowed::new_nfd().normalize_iter(older.chars()) {
+        match c {
+            'ı' => key.push('i'),
+            DOT if key.ends_with('i') => {}
+            ACUTE if in_greek => {}
+            c => key.push(c),
+        }
+        in_greek = is_greek(c) || in_greek && matches!(c, '\u{300}'..='\u{36f}');
+    }
+    let nfc = ComposingNormalizerBorrowed::new_nfc();
+    nfc.normalize(&key).into_owned().into()
+}
+
+/// The key under version 2 of the rules: Unicode's compatibility caseless form, without
+/// invisible characters, with plain quotes, hyphens and single spaces. Accents count, and so does all
+/// that makes one emoji look unlike another. Memos are stored under it, whatever the version.
+pub fn key_2(text: &str) -> Cow<'_, str> {
     // Most reactions are one emoji of this plane, which has no letter case.
     let mut chars = text.chars();
     if let (Some(only @ '\u{1f300}'..), None | Some(EMOJI_STYLE), None) =
@@ -45,7 +72,7 @@ pub fn key(text: &str) -> Cow<'_, str> {
             '“' | '”' | '‟' => key.push('"'),
             '‐'..='–' | '−' => key.push('-'),
             // What is left of the Turkish İ.
-            '\u{307}' if key.ends_with('i') => {}
+            DOT if key.ends_with('i') => {}
             c => key.push(c),
         }
     }
@@ -78,7 +105,6 @@ pub fn fold(text: &str) -> String {
     let key = key(text);
     for c in DecomposingNormalizerBorrowed::new_nfd().normalize_iter(key.chars()) {
         match c {
-            'ı' => folded.push('i'),
             'ø' => folded.push('o'),
             'ł' => folded.push('l'),
             'đ' => folded.push('d'),
@@ -124,32 +150,35 @@ pub fn find<T>(
 
 /// The visible text, decomposed and without case. Emoji are left whole, or ‼ would become "!!".
 fn caseless(text: &str) -> String {
-    if text.is_ascii() {
-        return text.to_ascii_lowercase();
-    }
     let nfkd = DecomposingNormalizerBorrowed::new_nfkd();
     let letters = |text: &str| {
+        if text.is_ascii() {
+            return text.to_ascii_lowercase();
+        }
         let text = DecomposingNormalizerBorrowed::new_nfd().normalize(text);
         let once = CaseMapperBorrowed::new().fold_string(&text);
         let once = nfkd.normalize(&once);
         let twice = CaseMapperBorrowed::new().fold_string(&once);
         nfkd.normalize(&twice).into_owned()
     };
+    if text.is_ascii() {
+        return letters(text);
+    }
     let (mut done, mut run) = (String::with_capacity(text.len()), String::new());
-    let (mut in_flag, mut joins) = (false, false);
+    let (mut in_flag, mut may_join, mut joins) = (false, false, false);
     for c in text.chars() {
         let is_tag = in_flag && matches!(c, '\u{e0020}'..='\u{e007f}');
         if is_picture(c) || is_tag {
             done.push_str(&letters(&std::mem::take(&mut run)));
             done.extend(joins.then_some(JOINER));
             done.push(c);
-            (in_flag, joins) = (c == FLAG || is_tag, false);
+            (in_flag, may_join, joins) = (c == FLAG || is_tag, true, false);
         } else if c == JOINER {
-            // Only a skin tone can stand between an emoji and its joiner.
-            let is_tone = |c| matches!(c, '🏻'..='🏿');
-            joins = !done.is_empty() && run.chars().all(is_tone);
+            joins = may_join;
         } else if !is_invisible(c) {
             run.push(c);
+            // Only a skin tone can stand between an emoji and its joiner.
+            may_join &= matches!(c, '🏻'..='🏿');
             (in_flag, joins) = (false, false);
         }
     }
@@ -192,7 +221,11 @@ mod tests {
             ("café", "CAFE\u{301}"),
             ("Straße", "STRASSE"),
             ("οδός", "ΟΔΌΣ"),
+            ("Οδυσσέας", "ΟΔΥΣΣΕΑΣ"),
+            ("Ταΰγετος", "ΤΑΫΓΕΤΟΣ"),
             ("İzmir", "izmir"),
+            ("Ilgın", "ILGIN"),
+            ("Ilgın", "ılgın"),
             ("한글", "\u{1112}\u{1161}\u{11ab}\u{1100}\u{1173}\u{11af}"),
             ("ガス", "ｶﾞｽ"),
             ("\u{958}", "\u{915}\u{93c}"),
@@ -270,18 +303,61 @@ mod tests {
         );
     }
 
-    /// If this fails, replicas built with and without the change would give different verdicts.
-    #[test]
-    fn the_keys_of_version_2_of_the_rules_never_change() {
+    fn hash_of_all(key: fn(&str) -> Cow<str>) -> String {
         let mut hasher = Sha256::new();
         for c in '\0'..=char::MAX {
             // Alone, and between two accents that it may be sorted or composed with.
             hasher.update(&*key(c.encode_utf8(&mut [0; 4])));
             hasher.update(&*key(&format!("a\u{301}{c}\u{323}")));
         }
+        Hash(hasher.finalize().into()).to_string()
+    }
+
+    /// If this fails, replicas built with and without the change would give different verdicts.
+    #[test]
+    fn the_keys_of_version_2_of_the_rules_never_change() {
+        let hash = "d6bn2eghzsssuym52ovwlnsaq246dp273xcoq2pjdr4ip2qygvha";
+        assert_eq!(hash_of_all(key_2), hash);
+    }
+
+    #[test]
+    fn nor_do_those_of_version_3() {
+        let hash = "qvl6jdz6gsynksyzsp3bpucnvttofvwvrwzxapgwkluatlnageza";
+        assert_eq!(hash_of_all(key), hash);
+    }
+
+    /// The hash is of the keys that the release 56c5a26 gives.
+    #[test]
+    fn nor_do_those_of_joined_emoji() {
+        const SIGNS: [char; 8] = ['👩', FLAG, '🏽', JOINER, EMOJI_STYLE, '\u{e0067}', 'a', ' '];
+        let mut hasher = Sha256::new();
+        for number in 0..1 << 18 {
+            let text = String::from_iter((0..6).map(|place| SIGNS[number >> (3 * place) & 7]));
+            assert_eq!(key(&text), key_2(&text));
+            hasher.update(format!("{}\0", key_2(&text)));
+        }
+        let hash = "oifil2oxtp2krawtczno26jvc2legoh5add5rn25uyjit2tlpdpa";
+        assert_eq!(Hash(hasher.finalize().into()).to_string(), hash);
+    }
+
+    #[test]
+    fn every_letter_has_the_key_of_its_capital_and_of_its_small_form() {
+        for c in ('\0'..='\u{1ffff}').filter(|&c| !c.to_uppercase().any(is_picture)) {
+            let text = c.to_string();
+            assert_eq!(key(&text.to_uppercase()), key(&text));
+            assert_eq!(key(&text.to_lowercase()), key(&text));
+        }
+    }
+
+    /// Work that grew with the square of the length would take hours here.
+    #[test]
+    fn long_runs_of_marks_tones_and_joiners_are_folded() {
+        const TIMES: usize = 1 << 20;
+        let tones = "👍".to_owned() + &"🏽".repeat(TIMES);
+        assert!(fold(&(tones.clone() + &"\u{200d}".repeat(TIMES))) == tones);
         assert_eq!(
-            Hash(hasher.finalize().into()).to_string(),
-            "d6bn2eghzsssuym52ovwlnsaq246dp273xcoq2pjdr4ip2qygvha"
+            fold(&("α".to_owned() + &"\u{301}\u{323}".repeat(TIMES))),
+            "α"
         );
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Contact {
     pub(crate) address: std::net::SocketAddr,
     /// The bearer token, new at every start.
     pub(crate) token: String,
+    /// The port of `localhost` at which browsers find it.
+    pub(crate) browser_port: Option<u16>,
 }
 
 /// The folder.

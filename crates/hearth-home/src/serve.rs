@@ -7,6 +7,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use axum::serve::ListenerExt;
+use futures_util::future::try_join_all;
 use hearth_client::{Address, Network};
 use hearth_core::{Hash, PublicKey};
 use tokio::net::TcpListener;
@@ -72,25 +73,31 @@ impl HomeArgs {
     async fn serve(self, folder: &Folder, db: Database) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
-        let listener = listen(self.listen, folder).await;
-        let listener = listener.with_context(|| {
+        let listening = web::listen(self.listen, folder.last_contact()).await;
+        let (mut listeners, browser_port) = listening.with_context(|| {
             format!("cannot listen on {}; choose another --listen", self.listen)
         })?;
-        let address = listener.local_addr()?;
+        let address = listeners[0].local_addr()?;
         let token = Hash(rand::random()).to_string();
         let announced = folder.announce(&Contact {
             address,
             token: token.clone(),
+            browser_port: Some(browser_port),
         })?;
 
         let host = self.host(&db).await?;
         let network = host.network()?;
         let (peers, door) = Peers::open(self.peers).await?;
-        let site = Site::new(address, self.web_origin);
+        let entrance = web::entrance().await.filter(|_| self.web_origin.is_none());
+        let entrance_address = entrance.as_ref().map(TcpListener::local_addr).transpose()?;
+        let site = Site::new(address, browser_port, entrance_address, self.web_origin);
+        listeners.extend(entrance);
         let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         let routes = web::around(home.clone(), routes::router(home.clone(), token));
-        let mut api = pin!(axum::serve(listener, routes).into_future());
+        let mut api = pin!(try_join_all(listeners.into_iter().map(|listener| {
+            let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+            axum::serve(listener, routes.clone()).into_future()
+        })));
         // Output that is full, closed or unread must not stop the server.
         std::thread::spawn(move || {
             let hint = "`hearth web` prints a link to its web app";
@@ -98,7 +105,7 @@ impl HomeArgs {
             writeln!(stdout(), "{ready}\n{hint}")
         });
         tokio::select! {
-            served = &mut api => served?,
+            served = &mut api => drop(served?),
             ended = tokio::spawn(home.clone().run_link()) => ended?,
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
             ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
@@ -108,6 +115,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
             ended = tokio::spawn(home.clone().keep_sweeping()) => ended?,
             ended = tokio::spawn(home.clone().keep_warming()) => ended?,
+            ended = tokio::spawn(home.clone().keep_offering()) => ended?,
             ended = tokio::spawn(home.clone().keep_checking_guesses()) => ended?,
             ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
             ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,
@@ -160,15 +168,4 @@ fn certificates_in(path: &Path) -> Result<String> {
     );
     Network::new(Vec::new()).with_roots(pem.as_bytes())?;
     Ok(pem)
-}
-
-/// An open page finds its server again after a restart only if the port stays.
-async fn listen(wanted: SocketAddr, folder: &Folder) -> std::io::Result<TcpListener> {
-    if wanted.port() == 0
-        && let Some(last) = folder.last_contact()
-        && let Ok(listener) = TcpListener::bind((wanted.ip(), last.address.port())).await
-    {
-        return Ok(listener);
-    }
-    TcpListener::bind(wanted).await
 }

@@ -32,6 +32,9 @@ enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         coordinator: String,
     },
+    /// Keeps a core busy until it is killed.
+    #[command(hide = true)]
+    Spin,
     /// Becomes another program, pinned to cores and bound to end with its parent.
     #[command(hide = true)]
     Launch {
@@ -56,6 +59,9 @@ fn main() -> ExitCode {
         }),
         Command::Fleet(fleet) => stop_on_signal().and_then(|stop| fleet.run(&stop)),
         Command::Worker { coordinator } => hearth_load::work(&coordinator).map(|()| true),
+        Command::Spin => loop {
+            std::hint::black_box(());
+        },
         Command::Launch {
             cores,
             program,

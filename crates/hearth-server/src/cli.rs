@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api::sound_certificate;
 use crate::cluster::{Addresses, Layout};
+use crate::node::upgrade;
 use crate::overrides::Overrides;
 use crate::{Config, Server, Tls};
 
@@ -57,6 +58,7 @@ pub struct ServerArgs {
     #[arg(long, value_name = "FILE", env = "HEARTH_CONFIG")]
     config: PathBuf,
     /// Prints the settings that would be used, if they and the certificate are sound, and does not start.
+    /// It fails if the node would have to wait for others to be upgraded.
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -68,16 +70,23 @@ impl ServerArgs {
     pub fn run(self) -> Result<()> {
         raise_descriptor_limit();
         let config = self.overrides.apply(Config::load(&self.config)?)?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_all().build()?;
         if self.check {
             config.check()?;
             config.tls.as_ref().map(sound_certificate).transpose()?;
+            runtime.block_on(upgrade::check(&config))?;
             print!("{}", toml::to_string_pretty(&config)?);
             return Ok(());
         }
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_all().build()?.block_on(async {
+        runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
+            tokio::select! {
+                _ = terminate.recv() => return Ok(()),
+                _ = interrupt.recv() => return Ok(()),
+                safe = upgrade::until_safe(&config) => safe?,
+            }
             let server = Server::start(config)?;
             tokio::select! {
                 _ = terminate.recv() => {}

@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use hearth_replica::NodeId;
 use parking_lot::Mutex;
 
-/// The format of data folders and backups. Whatever format 1 holds is read as it is.
-pub(crate) const FORMAT: u32 = 2;
+/// The format of data folders and backups. Whatever an earlier one holds is read as it is.
+pub(crate) const FORMAT: u32 = 3;
 /// A data folder has an empty file of this name and its format. A name cannot lose a bit unseen, as
 /// a file's content can.
 const MARK: &str = "format-";
@@ -25,26 +25,36 @@ pub(crate) fn check(format: u32) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a data folder of a newer format, which would pass for damaged and be erased. Any other
-/// gets this format's mark, so that an older program refuses it from then on.
-pub(crate) fn claim(folder: &Path) -> Result<()> {
+/// The formats that a data folder is marked with, unless one is newer than this program's.
+fn marks(folder: &Path) -> Result<Vec<u32>> {
     let mut marks = Vec::new();
     for item in fs::read_dir(folder)? {
         let name = item?.file_name();
-        if let Some(format) = name
-            .to_str()
-            .and_then(|it| it.strip_prefix(MARK)?.parse().ok())
-        {
-            check(format)?;
-            marks.push(folder.join(name));
-        }
+        marks.extend(
+            name.to_str()
+                .and_then(|it| it.strip_prefix(MARK)?.parse::<u32>().ok()),
+        );
     }
-    let mark = folder.join(format!("{MARK}{FORMAT}"));
+    marks.iter().copied().try_for_each(check)?;
+    Ok(marks)
+}
+
+/// Whether an earlier release was the last to use a data folder.
+pub(crate) fn is_older(folder: &Path) -> bool {
+    marks(folder).is_ok_and(|marks| marks.iter().max().is_some_and(|&it| it < FORMAT))
+}
+
+/// Refuses a data folder of a newer format, which would pass for damaged and be erased. Any other
+/// gets this format's mark, so that an older program refuses it from then on.
+pub(crate) fn claim(folder: &Path) -> Result<()> {
+    let (marks, path) = (marks(folder)?, |format| {
+        folder.join(format!("{MARK}{format}"))
+    });
     if marks.is_empty() {
-        File::create(&mark)?;
+        File::create(path(FORMAT))?;
     }
-    for older in marks.iter().filter(|it| **it != mark) {
-        fs::rename(older, &mark)?;
+    for &older in marks.iter().filter(|it| **it != FORMAT) {
+        fs::rename(path(older), path(FORMAT))?;
     }
     // An earlier run may have made this name, or a folder's, and been killed before its sync.
     Ok(File::open(folder)?.sync_all()?)

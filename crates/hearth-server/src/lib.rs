@@ -12,6 +12,7 @@ pub mod cli;
 pub mod cluster;
 mod config;
 mod credentials;
+mod door;
 mod epoch;
 mod feed;
 mod files;
@@ -28,6 +29,8 @@ mod rekeying;
 pub mod relay;
 mod server;
 mod signing;
+mod spare;
+mod trust;
 mod upstream;
 
 pub use config::{Config, Tls};

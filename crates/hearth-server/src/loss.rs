@@ -9,17 +9,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use hearth_core::wire::ClientMessage;
 use hearth_core::{FrameHeader, Signed};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Change;
-use hearth_replica::consensus::epoch_after;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::api::{Outgoing, Part};
-use crate::node::{Message, Node};
+use crate::node::{Message, Node, Request};
 
 /// The most headers that a node checks at once. If data is lost, other readers will show theirs.
 const CHECKS: usize = 256;
@@ -45,6 +45,15 @@ impl Message for LossAccepted {
     const NAME: &str = "loss accepted";
 }
 
+/// Asks a node for the last epoch that it has heard of.
+#[derive(Serialize, Deserialize)]
+struct LastEpoch;
+
+impl Request for LastEpoch {
+    const NAME: &str = "last epoch";
+    type Reply = u32;
+}
+
 /// Checks the headers that readers show.
 #[derive(Clone)]
 pub(crate) struct Lookout {
@@ -67,6 +76,10 @@ impl Lookout {
         let this = node.clone();
         node.peers()
             .on_message(move |_, LossAccepted(epoch)| this.start_epoch(epoch));
+        let this = node.clone();
+        node.peers().on_request(move |_, LastEpoch| {
+            std::future::ready(this.epoch().max(this.orders.book().last_epoch() as u32))
+        });
         lookout
     }
 
@@ -136,9 +149,26 @@ impl Part for Lookout {
     }
 }
 
-/// Starts a new epoch, and gives its number once this node has it.
-pub(crate) async fn start_epoch(node: &Node) -> Option<u32> {
-    let epoch = epoch_after(node.epoch(), node.clock.now_ms());
+/// The number for the epoch after `last`, which must be the highest that anyone has a record of.
+///
+/// The record gives the order. The time in seconds only lifts the number above epochs of which every
+/// record is lost.
+pub(crate) fn epoch_after(last: u32, now_ms: u64) -> u32 {
+    let now_s = u32::try_from(now_ms / 1000).unwrap_or(0);
+    now_s.max(last.saturating_add(1))
+}
+
+/// The last epoch that any linked node has heard of. This one's disk may be empty.
+pub(crate) async fn last_epoch(node: &Node) -> Option<u32> {
+    let peers = node.peers();
+    let all = peers.linked().into_iter().chain([node.id()]);
+    let epochs = try_join_all(all.map(|peer| peers.ask(peer, &LastEpoch))).await;
+    epochs.ok()?.into_iter().max()
+}
+
+/// Starts the epoch after `last`, and gives its number once this node has it.
+pub(crate) async fn start_epoch(node: &Node, last: u32) -> Option<u32> {
+    let epoch = epoch_after(last, node.clock.now_ms());
     let (peers, accepted) = (node.peers(), LossAccepted(epoch));
     peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &accepted);
     let mut catalogs = node.watch_catalog();

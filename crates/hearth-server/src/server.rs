@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use axum::Router;
 use hearth_core::wire::Hello;
 use tokio::runtime::Runtime;
@@ -12,7 +12,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
-use crate::admin::{Admin, AdminListener, page};
+use crate::admin::{Admin, AdminListener, page, seals};
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
@@ -105,12 +105,13 @@ impl Running {
 
         let opened = Opened::open(config, pressure)?;
         let node = opened.node.clone();
-        let listener = Listener::bind(
+        let mut listener = Listener::bind(
             config.listen,
             config.tls.as_ref(),
             &config.limits(),
             config.behind_proxy,
         )?;
+        listener.spare = Some(node.spare.clone());
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start()?;
         let turns = Turns::new(send_threads.handle().clone());
@@ -132,6 +133,7 @@ impl Running {
         let admin = Admin {
             node: node.clone(),
             admission: admission.clone(),
+            bodies: bodies.clone(),
             steward,
             backup_lag,
             feeds: reads.feeds.clone(),
@@ -139,6 +141,7 @@ impl Running {
             pulse: page::Pulse::start(&node),
         };
         page::answer_peers(&admin);
+        seals::answer_peers(&admin.node);
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![
             bodies.clone(),
@@ -189,13 +192,18 @@ impl Running {
                 sleep(LAST_ANSWERS_WAIT).await;
             }
         };
-        self.runtime.block_on(async {
+        let served = self.runtime.block_on(async {
             tokio::select! {
                 biased;
                 error = node.failed() => Err(error),
                 () = stopped => Ok(()),
             }
-        })
+        });
+        if node.is_removed(node.id()) {
+            let erased = self.host.bodies.leave_for_good();
+            erased.context("this node was removed, and cannot erase its cached bodies")?;
+        }
+        served
     }
 }
 

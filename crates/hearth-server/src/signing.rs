@@ -12,12 +12,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant};
+use hearth_replica::catalog::Given;
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
 use crate::node::{Node, Request};
+use crate::{files, trust};
 
 /// The key's file among a node's credentials.
 pub(crate) const FILE: &str = "signing.key";
@@ -82,6 +83,8 @@ pub(crate) struct Keyring {
     current: RwLock<(KeyFile, SigningKey)>,
     /// The serial of the key on the disk. It is locked while that is written.
     saved: Mutex<u32>,
+    /// For how long the node can be sure that it knows which keys are replaced.
+    pub(crate) lease: trust::Lease,
 }
 
 impl Keyring {
@@ -93,6 +96,7 @@ impl Keyring {
             folder: folder.into(),
             saved: file.warrant.serial.into(),
             current: (file, key).into(),
+            lease: trust::Lease::default(),
         })
     }
 
@@ -122,14 +126,22 @@ impl Keyring {
 pub(crate) fn start(node: &Arc<Node>) {
     let taker = node.clone();
     node.peers().on_request(move |_, file: KeyFile| {
-        let taker = taker.clone();
-        let taken = tokio::task::spawn_blocking(move || taker.credentials.keyring.take(file));
-        async {
-            let taken = taken.await.unwrap_or_else(|stopped| Err(stopped.into()));
-            taken.err().map(|error| format!("{error:#}"))
-        }
+        let taken = take(taker.clone(), file);
+        async { taken.await.err().map(|error| format!("{error:#}")) }
     });
+    tokio::spawn(trust::keep_confirming(node.clone()));
     tokio::spawn(keep_offering(node.clone()));
+}
+
+/// A newer key is itself the order that the older ones are replaced, so no node signs with the one
+/// and still believes the others.
+async fn take(node: Arc<Node>, file: KeyFile) -> Result<()> {
+    let serial = file.open(node.host())?.warrant().serial;
+    if serial > node.signing_key().warrant().serial {
+        let order = Given::replacing_keys(serial);
+        node.orders.clone().take(vec![order]).await;
+    }
+    tokio::task::spawn_blocking(move || node.credentials.keyring.take(file)).await?
 }
 
 async fn keep_offering(node: Arc<Node>) {

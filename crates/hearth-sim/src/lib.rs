@@ -5,14 +5,21 @@
 //! threads and links, and checks every step against an oracle. A test can tell it a story, fault by
 //! fault; or [`run`] draws the cluster's shape, the load and the faults from a seed. A broken
 //! promise is a panic, and the same seed breaks it again in the same way.
+//!
+//! [`overload`] is the one run without a cluster: a crowd of real clients, before a model of nodes
+//! whose work takes time.
 
 mod chaos;
 mod cluster;
 mod edits;
+mod ledger;
+mod overload;
 mod run;
 mod tally;
+mod words;
 
 pub use cluster::{Cluster, Damage, Machine, Outcome, Settings, Weather};
 pub use edits::{Edits, Server};
+pub use overload::{Recovery, overload};
 pub use run::{Summary, Workload, run};
 pub use tally::{Commands, Tally};

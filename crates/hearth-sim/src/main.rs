@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use clap::{Parser, ValueEnum};
-use hearth_sim::{Commands, Edits, Summary, run};
+use hearth_sim::{Commands, Edits, Recovery, Summary, overload, run};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates Hearth clusters under seeded faults. Set RUST_LOG=info to watch one.
@@ -31,6 +31,8 @@ enum Kind {
     Commands,
     /// Members' edits and views, on the real machine and real clients.
     Edits,
+    /// A crowd of real clients, on a model of nodes that run short of CPU.
+    Overload,
 }
 
 fn main() -> ExitCode {
@@ -41,11 +43,20 @@ fn main() -> ExitCode {
         .without_time()
         .with_target(false)
         .init();
-    let run = match args.workload {
-        Kind::Commands => run::<Commands>,
-        Kind::Edits => run::<Edits>,
+    let failed = match args.workload {
+        Kind::Commands => try_seeds(&args, run::<Commands>, describe_clusters),
+        Kind::Edits => try_seeds(&args, run::<Edits>, describe_clusters),
+        Kind::Overload => try_seeds(&args, overload, describe_overloads),
     };
+    ExitCode::from(u8::from(failed > 0))
+}
 
+/// Prints what the seeds that passed add up to and which failed, and returns how many did.
+fn try_seeds<T: Send + 'static>(
+    args: &Args,
+    run: fn(u64) -> T,
+    describe: fn(&[T]) -> String,
+) -> usize {
     let (next, results) = (AtomicU64::new(0), Mutex::new(Vec::new()));
     let run_seeds = || {
         while let taken = next.fetch_add(1, Ordering::Relaxed)
@@ -67,20 +78,37 @@ fn main() -> ExitCode {
     thread::scope(|scope| (0..args.threads).for_each(|_| drop(scope.spawn(run_seeds))));
 
     let results = results.into_inner().expect("nothing panics here");
-    let total = |of: fn(&Summary) -> u64| results.iter().flat_map(|(_, s)| s).map(of).sum::<u64>();
     let mut failed: Vec<u64> = results
         .iter()
         .filter(|(_, s)| s.is_none())
         .map(|(seed, _)| *seed)
         .collect();
     failed.sort_unstable();
-    println!(
-        "{} seeds, {} simulated seconds, {} commands, {} snapshots; {} failed {failed:?}",
-        results.len(),
+    let passed: Vec<_> = results.into_iter().filter_map(|(_, it)| it).collect();
+    let (seeds, sums, count) = (args.count, describe(&passed), failed.len());
+    println!("{seeds} seeds, {sums}; {count} failed {failed:?}");
+    count
+}
+
+fn describe_clusters(runs: &[Summary]) -> String {
+    let total = |of: fn(&Summary) -> u64| runs.iter().map(of).sum::<u64>();
+    format!(
+        "{} simulated seconds, {} commands, {} snapshots",
         total(|s| s.simulated_ms) / 1_000,
         total(|s| s.commands),
         total(|s| s.snapshots),
-        failed.len(),
-    );
-    ExitCode::from(u8::from(!failed.is_empty()))
+    )
+}
+
+fn describe_overloads(runs: &[Recovery]) -> String {
+    let total = |of: fn(&Recovery) -> u64| runs.iter().map(of).sum::<u64>();
+    let mut times_ms: Vec<_> = runs.iter().map(|run| run.slowest_ms).collect();
+    times_ms.sort_unstable();
+    format!(
+        "{} simulated seconds, {} dials, recovered in {} ms at the median and {} at most",
+        total(|run| run.simulated_ms) / 1_000,
+        total(|run| run.dials),
+        times_ms.get(runs.len() / 2).unwrap_or(&0),
+        times_ms.last().unwrap_or(&0),
+    )
 }

@@ -1,6 +1,6 @@
 //! The fixed seeds that every test run tries.
 
-use hearth_sim::{Commands, Edits, Workload, run};
+use hearth_sim::{Commands, Edits, Workload, overload, run};
 
 fn try_seeds<W: Workload>(count: u64) {
     let snapshots = |seed| {
@@ -21,9 +21,22 @@ fn members_keep_their_promises_under_every_fault() {
 }
 
 #[test]
+fn work_is_back_to_normal_within_ten_seconds_of_each_overload() {
+    let slowest_ms = |seed| {
+        println!("seed {seed}");
+        overload(seed).slowest_ms
+    };
+    assert!(
+        (0..12).map(slowest_ms).max() > Some(1_000),
+        "nothing was overloaded"
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
         assert_eq!(run::<Commands>(seed), run::<Commands>(seed));
         assert_eq!(run::<Edits>(seed), run::<Edits>(seed));
+        assert_eq!(overload(seed), overload(seed));
     }
 }

@@ -1,13 +1,20 @@
 //! The client as its driver sees it: the time and messages in, outputs and events out.
 
-use hearth_core::wire::{ClientMessage, Hello, Hold, ProblemCode, Reply, ServerMessage, Servers};
+use hearth_core::log::compact::CompactFrame;
+use hearth_core::wire::{
+    ClientMessage, Hello, Hold, Problem, ProblemCode, Reply, ServerMessage, Servers,
+};
 use hearth_core::{Invalid, limits};
 
 use super::Client;
 use crate::follow::Outline;
 use crate::link::Owed;
-use crate::session::Asker;
+use crate::outbox::Sign;
+use crate::session::{Asker, Session};
 use crate::{Event, Output, Socket, count};
+
+/// The pause after a call that a talking server did not answer.
+const UNANSWERED_PAUSE_MS: u32 = 1_000;
 
 impl Client {
     /// Sets the time, in milliseconds on a clock that counts time asleep. Do so before any other
@@ -22,8 +29,9 @@ impl Client {
         let deadlines = [
             session.link.deadline_ms(),
             session.outbox.deadline_ms(),
-            session.calls.values().next().map(|(at_ms, _)| *at_ms),
+            session.oldest_call().map(|(_, at_ms)| at_ms),
             self.due.first().map(|(at_ms, _)| *at_ms),
+            Some(session.views.paused_ms).filter(|at_ms| *at_ms > session.now_ms),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -51,13 +59,47 @@ impl Client {
             (0, 0) => Owed::Nothing,
         };
         let owed = owed.max(session.uplink.owed(&session.outbox));
-        session.link.watch(session.now_ms, owed, &mut session.rng);
+        session.link.set_uploading(session.uplink.is_uploading());
+        let is_awaited = self.is_awaited();
+        let session = &mut self.session;
+        (session.link).watch(session.now_ms, owed, is_awaited, &mut session.rng);
         session.link.poll_output()
     }
 
-    /// Part of a message has arrived, so the server is neither silent nor idle.
-    pub fn receiving(&mut self, socket: Socket) {
+    /// Whether anyone may be waiting for a connection. Readers count unless a backlog shows that
+    /// the client is returning from an absence.
+    fn is_awaited(&self) -> bool {
+        let Session { now_ms, outbox, .. } = &self.session;
+        outbox.is_awaited(*now_ms)
+            || *now_ms < self.awaited_until_ms
+            || self.watches
+            || outbox.pending() == 0 && !self.followers.is_empty()
+    }
+
+    /// Whether nobody waits for the connection that this socket is being dialled for. A driver may
+    /// tell the server, which can then serve others first.
+    pub fn is_patient(&self, socket: Socket) -> bool {
+        self.session.link.is_patient(socket)
+    }
+
+    /// The server's machine has accepted a socket's connection, though it has yet to say hello. A
+    /// driver that says so keeps the client from taking a busy server for a dead one.
+    pub fn reached(&mut self, socket: Socket) {
+        let session = &mut self.session;
+        session.link.reached(session.now_ms, socket);
+        (session.outbox).dialling(session.now_ms, session.link.is_reaching());
+    }
+
+    /// When a wait for a reply that began at `since_ms` ends in [silence](crate::silence), unless
+    /// more comes.
+    pub fn wait_ends_ms(&self, since_ms: u64, patience_ms: u64) -> u64 {
+        self.session.wait_ends_ms(since_ms, patience_ms)
+    }
+
+    /// This many bytes of a message have arrived, so the server is neither silent nor idle.
+    pub fn receiving(&mut self, socket: Socket, bytes: usize) {
         if self.session.link.socket() == Some(socket) {
+            self.session.flow.arriving(self.session.now_ms, bytes);
             self.session.link.heard(self.session.now_ms);
             self.session.link.progressed(self.session.now_ms);
         }
@@ -77,7 +119,9 @@ impl Client {
             .link
             .closed(session.now_ms, socket, &mut session.rng)
         {
-            session.outbox.dialling(None);
+            if !session.link.is_reaching() {
+                session.outbox.failed_to_dial();
+            }
             session.events.push_back(Event::Disconnected { why });
             if self.is_connected() {
                 self.switch(None);
@@ -111,6 +155,8 @@ impl Client {
     fn read(&mut self, socket: Socket, bytes: &[u8]) -> Result<(), Invalid> {
         let in_use = self.session.link.socket() == Some(socket);
         if in_use {
+            self.session.flow.arriving(self.session.now_ms, bytes.len());
+            self.session.flow.rest();
             self.session.link.heard(self.session.now_ms);
             if self.skims
                 && let Some((header, frame)) = Outline::of(bytes)
@@ -121,6 +167,14 @@ impl Client {
                 });
                 return Ok(());
             }
+        }
+        if let Some(frame) = CompactFrame::parse(bytes).transpose()? {
+            if let Some(group) = self.compact_group(frame.tag).filter(|_| in_use) {
+                self.with_follower(group, |it, session| {
+                    it.compact_frame(session, &frame, bytes.len())
+                });
+            }
+            return Ok(());
         }
         match ServerMessage::decode(bytes)? {
             Some(ServerMessage::Error(problem)) => self.closed(socket, problem.message),
@@ -157,7 +211,7 @@ impl Client {
             }));
         }
         for group in self.followers.keys().copied().collect::<Vec<_>>() {
-            self.with_follower(group, |follower, _| follower.reconnected());
+            self.with_follower(group, |it, session| it.reconnected(session.now_ms));
         }
     }
 
@@ -166,9 +220,19 @@ impl Client {
         match message {
             ServerMessage::Answers(answers) => {
                 session.outbox.set_credit(answers.credit);
+                if answers.runs.is_empty() {
+                    session.outbox.excused(session.now_ms);
+                    session.link.excused(session.now_ms);
+                }
                 for answered in answers.runs {
-                    if (session.outbox).answered(session.now_ms, answered, &mut session.events) {
-                        session.link.progressed(session.now_ms);
+                    let (now_ms, link) = (session.now_ms, &session.link);
+                    match (session.outbox).answered(now_ms, answered, link, &mut session.events) {
+                        Sign::Working(took_ms) => {
+                            session.link.took(took_ms);
+                            session.link.progressed(now_ms);
+                        }
+                        Sign::Busy => session.link.was_busy(now_ms),
+                        Sign::None => {}
                     }
                 }
             }
@@ -194,9 +258,10 @@ impl Client {
                 if let Some(sent_ms) = session.uplink.ponged(session.now_ms, beat.token) {
                     session.link.arrived(session.now_ms, sent_ms);
                 }
-                session.link.ponged(session.now_ms);
+                session.link.ponged(session.now_ms, beat.token);
             }
             ServerMessage::CutOff(_) => session.link.cut_off(),
+            ServerMessage::Slow(_) => session.link.advise_any(session.now_ms, &mut session.rng),
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}
         }
@@ -204,11 +269,11 @@ impl Client {
     }
 
     fn reply(&mut self, token: u64, reply: Reply) {
-        match self.session.calls.remove(&token) {
-            Some((_, Asker::Caller(_))) => {
+        match self.session.end_call(token, &reply) {
+            Some(Asker::Caller(_)) => {
                 self.session.events.push_back(Event::Reply { token, reply });
             }
-            Some((_, Asker::Follower(group))) => {
+            Some(Asker::Follower(group)) => {
                 self.with_follower(group, |it, session| it.reply(session, token, reply));
             }
             None => {}
@@ -218,17 +283,24 @@ impl Client {
     fn expire(&mut self) {
         let now_ms = self.session.now_ms;
         self.session.outbox.expire(now_ms);
-        while let Some((&token, (at_ms, _))) = self.session.calls.first_key_value()
-            && *at_ms <= now_ms
+        while let Some((token, at_ms)) = self.session.oldest_call()
+            && at_ms <= now_ms
         {
             count!("calls_unanswered");
-            let problem = ProblemCode::Unavailable.because("no server answered in time; try again");
+            // A server that is silent is found out by its pings, so one that is still in use is busy.
+            let problem = Problem {
+                retry_ms: self.session.link.is_steady().then_some(UNANSWERED_PAUSE_MS),
+                ..ProblemCode::Unavailable.because("no server answered in time; try again")
+            };
             self.reply(token, Reply::Problem(problem));
         }
         while let Some(&(at_ms, group)) = self.due.first()
             && at_ms <= now_ms
         {
             self.with_follower(group, |_, _| {});
+        }
+        while let Some(group) = self.session.views.next(now_ms) {
+            self.with_follower(group, |follower, _| follower.take_turn());
         }
     }
 }

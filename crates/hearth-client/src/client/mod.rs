@@ -5,15 +5,19 @@ mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hearth_core::format::signed::Signable;
+use hearth_core::log::compact::tag_of;
 use hearth_core::wire::call::Body;
 use hearth_core::wire::{Call, ClientMessage, Hold, Submission};
 use hearth_core::{
     Blob, ChannelNo, Device, Did, EditId, GroupId, Invalid, Nonce, PageKey, PostUri, PublicKey,
+    Signed,
 };
 use rand::Rng;
 
 use crate::follow::Follower;
 use crate::link::Owed;
+use crate::outbox::AWAITED_MS;
 use crate::session::Session;
 use crate::{Config, Following, Queued, Status, View, Window, Writing};
 
@@ -32,6 +36,8 @@ pub struct Client {
     held: BTreeMap<Did, Device>,
     /// Whether some of those are in no cache.
     watches: bool,
+    /// Until when the caller counts as waiting for a connection.
+    awaited_until_ms: u64,
     /// What the server in use has said of the others, until the driver takes it.
     directions: Option<Box<hearth_core::wire::Servers>>,
 }
@@ -47,19 +53,28 @@ impl Client {
             skims: false,
             held: BTreeMap::new(),
             watches: false,
+            awaited_until_ms: 0,
             directions: None,
         }
     }
 
     /// Connects, and from now on stays connected.
     pub fn connect(&mut self) {
+        if self.pending() == 0 {
+            self.note_waiting();
+        }
         self.session.link.start();
-        self.session.outbox.dialling(Some(self.session.now_ms));
+        self.session.outbox.dialling(self.session.now_ms, false);
     }
 
     /// Cuts short the pause before the next attempt to connect, because someone is waiting.
     pub fn hurry(&mut self) {
+        self.note_waiting();
         self.session.link.hurry();
+    }
+
+    fn note_waiting(&mut self) {
+        self.awaited_until_ms = self.session.now_ms + AWAITED_MS;
     }
 
     /// Drops the connection until [`Client::connect`]. Nothing else is forgotten.
@@ -81,6 +96,14 @@ impl Client {
     /// The serial of the host's newest signing key so far. Keep it for [`Config::serial`].
     pub fn serial(&self) -> u32 {
         self.session.signers.newest
+    }
+
+    /// Opens what a server has sent as the host's word, unless its key has been replaced.
+    pub fn believe<T: Signable>(&mut self, signed: &Signed<T>) -> Result<T, Invalid> {
+        let host = self.host().ok_or(Invalid::Shape("no server has greeted"))?;
+        let said = signed.verify(host)?;
+        self.session.signed_by(host, signed.serial())?;
+        Ok(said)
     }
 
     /// The host's epoch, if the server in use has stated it.
@@ -131,7 +154,12 @@ impl Client {
     /// it may still be saved, and if not, any edit chained to it waits for good; to settle an edit,
     /// write an [`Abandon`](hearth_core::Action::Abandon) instead.
     pub fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) -> bool {
-        self.session.outbox.cancel(group, *author, id)
+        self.cancel_each(group, author, &[id].into())
+    }
+
+    /// The same for many edits, in one pass over their author's.
+    pub fn cancel_each(&mut self, group: GroupId, author: &Did, ids: &BTreeSet<EditId>) -> bool {
+        self.session.outbox.cancel(group, *author, ids)
     }
 
     /// Drops a post's bodies from the outbox and the view, and returns whether the view held one. A
@@ -166,8 +194,9 @@ impl Client {
     }
 
     /// Follows a group, in place of any earlier following of it.
-    pub fn follow(&mut self, group: GroupId, following: Following) {
+    pub fn follow(&mut self, group: GroupId, mut following: Following) {
         self.unfollow(group);
+        following.compact &= self.compact_group(tag_of(&group)).is_none();
         self.skims |= following.light;
         let follower = Box::new(Follower::new(group, following));
         self.followers.insert(group, follower);
@@ -256,6 +285,7 @@ impl Client {
     /// Makes a call, as `member` if the group is private. It is repeated on a new connection, and
     /// always gets one [`Reply`](crate::Event::Reply), under the token that this returns.
     pub fn call(&mut self, call: Call, member: Option<&Device>) -> u64 {
+        self.note_waiting();
         self.session.call(call, member.cloned())
     }
 
@@ -297,6 +327,17 @@ impl Client {
 
     fn nonce(&mut self, writing: &Writing) -> Nonce {
         (writing.nonce).unwrap_or_else(|| Nonce(self.session.rng.random()))
+    }
+
+    /// The one group with this tag for which compact frames are asked.
+    fn compact_group(&self, tag: [u8; 4]) -> Option<GroupId> {
+        let mut least = GroupId([0; 20]);
+        least.0[..tag.len()].copy_from_slice(&tag);
+        let from = self.followers.range(least..);
+        let mut tagged = from.take_while(|(group, _)| tag_of(group) == tag);
+        tagged
+            .find(|(_, it)| it.is_compact())
+            .map(|(group, _)| *group)
     }
 
     /// Gives a follower an input, then lets it act.

@@ -3,7 +3,9 @@
 //! A frame is checked whole before any of it is applied. It may begin before the view's number, and
 //! that part is skipped; it may never begin after it.
 
-use hearth_core::log::frame::follows;
+use std::rc::Rc;
+
+use hearth_core::log::frame::{Incoming, follows};
 use hearth_core::wire::Head;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{
@@ -12,7 +14,7 @@ use hearth_core::{
 
 use super::Follower;
 use super::freshness::PROBE_MS;
-use super::skim::Outline;
+use super::skim::{Gist, Outline};
 use crate::session::Session;
 use crate::{Applied, Event, Reload};
 
@@ -29,7 +31,7 @@ impl Follower {
             return;
         }
         let frame = frame.filter(|_| !self.options.light);
-        if let Err(invalid) = self.advance(session, header, frame, bytes) {
+        if let Err(invalid) = self.advance(session, header, frame, None, bytes) {
             self.fault(session, invalid);
         }
     }
@@ -42,17 +44,29 @@ impl Follower {
         frame: &Outline,
         bytes: usize,
     ) {
-        let before = self.view.seq;
         let is_read = self.options.bodies || self.view.channels.is_some();
         let gists = is_read.then(|| frame.gists(&header));
+        let entries = (gists.as_ref()).map(|all| all.iter().map(|it| it.entries as u64).sum());
+        let (entries, gists) = (entries.unwrap_or(u64::MAX), gists.unwrap_or_default());
+        self.take_lightly(session, header, entries, &gists, bytes);
+    }
+
+    /// Goes on by a frame that has at most this many entries, and these gists.
+    pub(super) fn take_lightly(
+        &mut self,
+        session: &mut Session,
+        header: FrameHeader,
+        entries: u64,
+        gists: &[Rc<Gist>],
+        bytes: usize,
+    ) {
+        let before = self.view.seq;
         self.frame(session, header, None, bytes);
         let taken = self.view.seq.saturating_sub(before);
-        let Some(gists) = gists.filter(|_| taken > 0) else {
-            self.entries_taken += taken;
+        if taken == 0 {
             return;
-        };
+        }
         // Of a frame that overlaps the last, no more than the new numbers can be new entries.
-        let entries = gists.iter().map(|gist| gist.entries as u64).sum::<u64>();
         self.entries_taken += entries.min(taken);
         let live_after = self.live_after.filter(|_| self.options.bodies);
         let live_after = live_after.map_or(u64::MAX, |head| head.max(before));
@@ -68,23 +82,25 @@ impl Follower {
         changes.sort_unstable_by_key(|(seq, change)| (*seq, change.is_ok()));
         for (_, change) in changes {
             match change {
-                Ok(body) => _ = self.missing.want(session.now_ms, body),
+                Ok(body) => self.missing.notice(session.now_ms, body),
                 Err(post) => self.missing.forget(&post),
             }
         }
     }
 
+    /// A frame that came compact has its entries `rebuilt` beside it.
     pub(super) fn advance(
         &mut self,
         session: &mut Session,
         header: FrameHeader,
         mut frame: Option<Frame>,
+        mut rebuilt: Option<Vec<Incoming>>,
         bytes: usize,
     ) -> Result<(), Invalid> {
         let (group, first, last) = (self.view.group, self.view.seq + 1, header.last);
         let host = self.host(session);
         if let Some(frame) = &frame {
-            frame.header.verify(host)?;
+            frame.header.check(host)?;
             session.signed_by(host, frame.header.serial())?;
         }
         if !self.in_epoch(session, header.epoch)? || last < first {
@@ -94,6 +110,9 @@ impl Follower {
         let mut fits = header.first <= first;
         if let (Some(frame), Some(_)) = (&mut frame, self.fence) {
             frame.sections.retain(|it| follows(channels, it.channel));
+            if let Some(rebuilt) = &mut rebuilt {
+                rebuilt.retain(|it| follows(channels, it.entry.section()));
+            }
             let due = header.sections.iter();
             fits &= frame.sections.len() == due.filter(|it| follows(channels, it.channel)).count();
         }
@@ -104,7 +123,10 @@ impl Follower {
         }
         let mut entries = Vec::new();
         if let Some(frame) = &frame {
-            let mut incoming = frame.entries(&header, channels)?;
+            let mut incoming = match rebuilt {
+                Some(all) => frame.check_rebuilt(&header, &all, channels).map(|()| all)?,
+                None => frame.entries(&header, channels)?,
+            };
             incoming.retain(|incoming| incoming.entry.seq >= first);
             if first == 1
                 && !incoming
@@ -123,7 +145,7 @@ impl Follower {
             (self.view.recent).push(frame, self.options.max_frame_bytes);
         }
         self.view.seen = frame.map(|frame| frame.header);
-        session.link.progressed(session.now_ms);
+        session.link.framed(session.now_ms);
         self.entries_taken += entries.len() as u64;
         let posts = self.track_bodies(session, &mut entries);
         session.events.push_back(Event::Advanced {
@@ -150,7 +172,7 @@ impl Follower {
                     let live = self.live_after.is_some_and(|head| entry.seq > head);
                     if body.is_none() && live && self.options.bodies {
                         let (uri, cid) = (PostUri { owner, post }, content.cid);
-                        self.missing.want(session.now_ms, BodyRef { uri, cid });
+                        self.missing.notice(session.now_ms, BodyRef { uri, cid });
                     }
                 }
                 (Effect::Hide { post, on: true, .. }, _) => self.missing.forget(post),
@@ -167,6 +189,16 @@ impl Follower {
                 _ => {}
             }
             session.outbox.wake(entry.id);
+            let seal = || {
+                self.view
+                    .core()?
+                    .seal
+                    .as_ref()
+                    .filter(|it| it.ended.is_none())
+            };
+            if entry.seal_step().is_some() && seal().is_none() {
+                session.outbox.unseal(self.view.group);
+            }
         }
         retracted.sort_unstable_by_key(|uri| uri.post);
         for Applied { entry, body } in entries.iter_mut().filter(|it| it.body.is_some()) {
@@ -208,6 +240,9 @@ impl Follower {
             return;
         }
         let pause_ms = PROBE_MS / 2 + session.jitter(PROBE_MS / 2);
+        if let Some(sent_ms) = self.freshness.sent_ms(head.token) {
+            session.link.took(session.now_ms - sent_ms);
+        }
         let answered = self.in_epoch(session, head.epoch).and_then(|current| {
             Ok(current && self.freshness.answered(head.token, head.seq, pause_ms)?)
         });

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use hearth_core::backoff::Backoff;
 use hearth_core::{Invalid, Seq, limits};
 
 use crate::count;
@@ -14,7 +15,9 @@ use crate::count;
 /// stays with a server that has lost its majority.
 pub(super) const PROBE_MS: u64 = 3_000;
 /// How long after an unanswered probe the next is sent.
-const REPEAT_MS: u64 = 1_000;
+const REPEAT: Backoff = Backoff::new(1_000, 4_000);
+/// How long a missing body waits for the next frames to explain it, before a probe is sent for its sake.
+const LACKING_MS: u64 = 30;
 /// How many unanswered probes there may be before a caller's request waits for an answer.
 const UNANSWERED: usize = 4;
 /// The most probes remembered.
@@ -50,7 +53,8 @@ impl Freshness {
     }
 
     pub(super) fn probed(&mut self, now_ms: u64, token: u64, seq: Seq) {
-        match self.unanswered() {
+        let unanswered = self.unanswered();
+        match unanswered {
             0 => count!("probes.first"),
             _ => count!("probes.repeated"),
         }
@@ -63,7 +67,31 @@ impl Freshness {
             seq,
             head: None,
         });
-        self.probe_ms = now_ms + REPEAT_MS;
+        self.probe_ms = now_ms + REPEAT.ms(unanswered as u32);
+    }
+
+    /// The time as of which the view is known to hold all that was saved. With no majority to say,
+    /// that is taken to be now.
+    pub(super) fn current_ms(&self, now_ms: u64) -> u64 {
+        let is_behind = self.probes.iter().any(|probe| probe.head.is_some());
+        let asked_ms = self.probes.front().map_or(now_ms, |probe| probe.sent_ms);
+        match !is_behind && asked_ms + PROBE_MS <= now_ms {
+            true => now_ms,
+            false => self.fresh_until_ms.saturating_sub(limits::FRESH_MS),
+        }
+    }
+
+    /// Has a probe sent soon after `at_ms`, but only once the view has reached the last one's head.
+    pub(super) fn probe_after(&mut self, at_ms: u64) {
+        if !self.is_waiting() {
+            self.probe_ms = self.probe_ms.min(at_ms + LACKING_MS);
+        }
+    }
+
+    /// When the probe with this token was sent.
+    pub(super) fn sent_ms(&self, token: u64) -> Option<u64> {
+        let probe = self.probes.iter().find(|probe| probe.token == token);
+        probe.map(|probe| probe.sent_ms)
     }
 
     /// Takes in a head. Returns whether it answers a probe. If it answers the last, the next is due

@@ -56,6 +56,8 @@ pub(super) struct Loading {
     /// Pages as of a number, which are not yet in the view.
     pub(super) arrived: Option<(Seq, Vec<(PageKey, Page)>)>,
     call: Option<Asked>,
+    /// Whether the group waits in the connection's line for views.
+    is_in_line: bool,
     /// No call is made before this.
     pub(super) again_ms: u64,
     /// The number of the last checkpoint that came with the frames.
@@ -150,8 +152,20 @@ impl Follower {
         session.events.push_back(Event::Loaded { group });
     }
 
+    /// The group has left the line for views.
+    pub(crate) fn take_turn(&mut self) {
+        self.loading.is_in_line = false;
+    }
+
     pub(super) fn ask_for_pages(&mut self, session: &mut Session) {
         if self.loading.call.is_some() || session.now_ms < self.loading.again_ms {
+            return;
+        }
+        let is_awaited = self.freshness.is_requested() || self.loading.has_wishes();
+        if self.loading.reload.is_some() && !is_awaited && !session.views.has_room(session.now_ms) {
+            if !std::mem::replace(&mut self.loading.is_in_line, true) {
+                session.views.join(self.view.group);
+            }
             return;
         }
         self.review_wishes(session);
@@ -184,6 +198,9 @@ impl Follower {
             Purpose::Check => (newest, at_head) = (Vec::new(), false),
         }
         let token = session.token();
+        if let Purpose::Place(_) = purpose {
+            session.views.note_asked(token);
+        }
         self.loading.call = Some(Asked {
             token,
             sent_ms: session.now_ms,

@@ -2,18 +2,23 @@
 //!
 //! A body is taken only while it is listed here, and a retraction takes it off the list. So a reply
 //! that was on its way cannot bring a retracted body back.
+//!
+//! A body that a frame lacks was nearly always withdrawn or replaced by an entry that is on its way.
+//! So it is only *noticed*, and is asked for if it is still lacking once the view has all that was
+//! saved by then. A reader who is behind thus asks for nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hearth_core::wire::call::BodyRef;
+use hearth_core::backoff::Backoff;
+use hearth_core::wire::call::{Absence, Absent, BodyRef};
 use hearth_core::{Cid, EditId, PostUri};
 
 use crate::count;
 
-/// The pause after the first miss, which may be a body that is still on its way.
-const FIRST_PAUSE_MS: u64 = 250;
-/// How often the pause doubles. Two seconds lets a post fill in within five of its holder's return.
-const DOUBLINGS: u8 = 3;
+/// The pause after a miss. Two seconds lets a post fill in within five of its holder's return.
+const PAUSE: Backoff = Backoff::new(250, 2_000);
+/// The pause for a body that is said to be withdrawn or replaced. A ban that is lifted brings it back.
+const GONE_MS: u64 = 30_000;
 /// How long a body is asked for after it was last wanted.
 const WANTED_MS: u64 = 600_000;
 /// The most bodies listed. Those wanted longest ago give way. A server that was cut off from its
@@ -31,9 +36,13 @@ const CALLS: usize = 8;
 struct Wanted {
     body: BodyRef,
     wanted_ms: u64,
-    /// When to ask; `None` while it is being asked for.
+    /// When to ask; `None` while it is being asked for, or is only noticed.
     due_ms: Option<u64>,
+    /// When it was noticed, until it may be asked for.
+    noticed_ms: Option<u64>,
     misses: u8,
+    /// Whether it was last said to be withdrawn or replaced.
+    is_gone: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +52,8 @@ pub(super) struct Missing {
     calls: BTreeMap<u64, Vec<EditId>>,
     /// The posts that are not being asked for, by when they are due.
     due: BTreeSet<(u64, EditId)>,
+    /// The posts that were noticed, and when, oldest first. Some have been forgotten since.
+    noticed: VecDeque<(u64, EditId)>,
     /// Pauses are counted from the first miss, so that views do not all ask at the same moment.
     first_miss_ms: Option<u64>,
 }
@@ -53,8 +64,47 @@ impl Missing {
         let known = self.by_post.get_mut(&body.uri.post);
         if let Some(wanted) = known.filter(|wanted| wanted.body == body) {
             wanted.wanted_ms = now_ms;
+            // The view shows it as standing, so what withdrew it may have been undone.
+            if let Some(due_ms) = wanted.due_ms.as_mut().filter(|_| wanted.is_gone) {
+                self.due.remove(&(*due_ms, body.uri.post));
+                *due_ms = (*due_ms).min(now_ms + PAUSE.ms(wanted.misses.into()));
+                self.due.insert((*due_ms, body.uri.post));
+            }
             return wanted.misses > 0;
         }
+        self.list(now_ms, body).due_ms = Some(now_ms);
+        self.due.insert((now_ms, body.uri.post));
+        false
+    }
+
+    /// Lists a body that a frame lacked.
+    pub(super) fn notice(&mut self, now_ms: u64, body: BodyRef) {
+        count!("bodies_noticed");
+        self.list(now_ms, body).noticed_ms = Some(now_ms);
+        if self.noticed.len() >= 2 * LISTED {
+            (self.noticed).retain(|(_, post)| self.by_post.contains_key(post));
+        }
+        self.noticed.push_back((now_ms, body.uri.post));
+    }
+
+    /// Lets those be asked for that were noticed by `current_ms`. Returns when the oldest of the
+    /// rest was.
+    pub(super) fn release(&mut self, current_ms: u64) -> Option<u64> {
+        while let Some(&(at_ms, post)) = self.noticed.front() {
+            let wanted = self.by_post.get_mut(&post);
+            if let Some(wanted) = wanted.filter(|it| it.noticed_ms == Some(at_ms)) {
+                if at_ms > current_ms {
+                    return Some(at_ms);
+                }
+                (wanted.noticed_ms, wanted.due_ms) = (None, Some(at_ms));
+                self.due.insert((at_ms, post));
+            }
+            self.noticed.pop_front();
+        }
+        None
+    }
+
+    fn list(&mut self, now_ms: u64, body: BodyRef) -> &mut Wanted {
         if self.by_post.len() >= LISTED {
             let ages = self.by_post.iter().map(|(post, it)| (it.wanted_ms, *post));
             let mut ages: Vec<_> = ages.collect();
@@ -64,13 +114,13 @@ impl Missing {
         let wanted = Wanted {
             body,
             wanted_ms: now_ms,
-            due_ms: Some(now_ms),
+            due_ms: None,
+            noticed_ms: None,
             misses: 0,
+            is_gone: false,
         };
         self.forget(&body.uri.post);
-        self.by_post.insert(body.uri.post, wanted);
-        self.due.insert((now_ms, body.uri.post));
-        false
+        self.by_post.entry(body.uri.post).or_insert(wanted)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -127,18 +177,32 @@ impl Missing {
         refs
     }
 
-    /// A call has ended, and what it brought has been [found](Missing::found). Returns whether it
-    /// was one of these.
-    pub(super) fn ended(&mut self, now_ms: u64, token: u64) -> bool {
+    /// A call has ended, and what it brought has been [found](Missing::found). `busy_ms` is the
+    /// pause that a busy server asked for. Returns whether the call was one of these.
+    pub(super) fn ended(
+        &mut self,
+        now_ms: u64,
+        token: u64,
+        absent: &[Absence],
+        busy_ms: Option<u64>,
+    ) -> bool {
         let Some(posts) = self.calls.remove(&token) else {
             return false;
         };
+        let gone = absent.iter().filter(|it| it.why != Absent::Withheld);
+        let gone: BTreeMap<_, _> = gone.map(|it| (it.body.uri.post, it.body)).collect();
         for post in posts {
-            if let Some(wanted) = self.by_post.get_mut(&post).filter(|it| it.due_ms.is_none()) {
-                // Rounding down lets bodies that were missed at different times share a call.
-                let pause_ms = FIRST_PAUSE_MS << wanted.misses.min(DOUBLINGS);
+            let wanted = self.by_post.get_mut(&post);
+            if let Some(wanted) = wanted.filter(|it| it.due_ms.or(it.noticed_ms).is_none()) {
+                let pause_ms = PAUSE.ms(wanted.misses.into());
                 let since_ms = now_ms.saturating_sub(*self.first_miss_ms.get_or_insert(now_ms));
-                let due_ms = now_ms + pause_ms - since_ms % pause_ms;
+                wanted.is_gone = gone.get(&post) == Some(&wanted.body);
+                let due_ms = match busy_ms {
+                    _ if wanted.is_gone => now_ms + GONE_MS,
+                    Some(busy_ms) => now_ms + busy_ms.max(pause_ms),
+                    // Rounding down lets bodies that were missed at different times share a call.
+                    None => now_ms + pause_ms - since_ms % pause_ms,
+                };
                 (wanted.due_ms, wanted.misses) = (Some(due_ms), wanted.misses.saturating_add(1));
                 self.due.insert((due_ms, post));
             }
@@ -147,11 +211,34 @@ impl Missing {
     }
 
     /// The calls so far will get no reply, and another server may have what this one lacked.
-    pub(super) fn restart(&mut self) {
+    pub(super) fn restart(&mut self, now_ms: u64) {
         self.calls.clear();
+        self.due.clear();
         for wanted in self.by_post.values_mut() {
-            (wanted.due_ms, wanted.misses) = (Some(0), 0);
+            (wanted.due_ms, wanted.noticed_ms, wanted.misses) = (None, Some(now_ms), 0);
         }
-        self.due = self.by_post.keys().map(|post| (0, *post)).collect();
+        self.noticed = self.by_post.keys().map(|post| (now_ms, *post)).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_that_was_withdrawn_is_asked_for_soon_once_its_post_shows_again() {
+        let (owner, post) = (
+            hearth_core::Did::of(&hearth_core::PublicKey([1; 32])),
+            EditId([1; 28]),
+        );
+        let (uri, cid) = (PostUri { owner, post }, Cid::of(b"text"));
+        let (mut missing, body, why) =
+            (Missing::default(), BodyRef { uri, cid }, Absent::Withdrawn);
+        missing.want(0, body);
+        assert_eq!(missing.ask(0, 1), [body]);
+        missing.ended(10, 1, &[Absence { body, why }], None);
+        assert_eq!(missing.deadline_ms(), Some(10 + GONE_MS));
+        missing.want(1_000, body);
+        assert_eq!(missing.deadline_ms(), Some(1_500));
     }
 }

@@ -3,14 +3,18 @@
 //! Inputs only change what a [`Follower`] knows. [`Follower::drive`] then sends whatever is due, so
 //! a lost connection, a refusal and a timeout all end the same way: the thing is due again.
 
+mod compact;
 mod frames;
 mod freshness;
+mod line;
 mod loading;
 mod missing;
 mod offered;
 mod options;
 mod skim;
 
+use hearth_core::backoff::Backoff;
+use hearth_core::log::compact::Legend;
 use hearth_core::log::frame::follows;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies};
 use hearth_core::wire::{
@@ -20,6 +24,7 @@ use hearth_core::{ChannelNo, Device, GroupId, Invalid, PageKey, PublicKey, Seq, 
 
 pub(crate) use self::frames::founds;
 use self::freshness::Freshness;
+pub(crate) use self::line::ViewLine;
 use self::loading::Loading;
 use self::missing::Missing;
 pub use self::options::{Following, Start, Status, Window};
@@ -29,9 +34,10 @@ use crate::session::Session;
 use crate::view::Bodies;
 use crate::{Event, Reload, View};
 
-/// The pause after a first refusal or fault. It doubles with each one in a row.
-const PAUSE_MS: u64 = 50;
-const PAUSE_MAX_MS: u64 = 10_000;
+/// The pause after a refusal or fault.
+const PAUSE: Backoff = Backoff::new(50, 10_000);
+/// The same, if the server is only unavailable, and so may be back at any moment.
+const PAUSE_UNAVAILABLE: Backoff = Backoff::new(50, 800);
 /// Enough pages for the longest window, with room to spare.
 const PAGES_MIN: usize = 64;
 
@@ -46,6 +52,8 @@ pub(crate) struct Follower {
     /// Until a probe with this token or a later one is answered, frames may still be those of an
     /// earlier `#follow`, so one that does not fit is no fault.
     fence: Option<u64>,
+    /// What compact frames have defined since the last `#follow`. A light follower needs none of it.
+    legend: Legend,
     /// The first head that was confirmed. Entries after it are live.
     live_after: Option<Seq>,
     /// Whether it must see every entry, because it is replaying.
@@ -92,6 +100,7 @@ impl Follower {
             pass: None,
             subscribed: false,
             fence: None,
+            legend: Legend::default(),
             live_after: None,
             replaying,
             told_fresh: false,
@@ -108,6 +117,7 @@ impl Follower {
     pub(crate) fn lighten(&mut self) {
         self.options.light = true;
         self.view.clear();
+        self.legend = Legend::default();
     }
 
     pub(crate) fn is_light(&self) -> bool {
@@ -122,12 +132,12 @@ impl Follower {
     }
 
     /// A new connection began, and knows nothing of this follower.
-    pub(crate) fn reconnected(&mut self) {
+    pub(crate) fn reconnected(&mut self, now_ms: u64) {
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
         // The last server's refusal says nothing of this one, which may only be slow.
         self.unavailable = false;
         self.loading.restart();
-        self.missing.restart();
+        self.missing.restart(now_ms);
     }
 
     pub(crate) fn set_member(&mut self, member: Option<Device>) {
@@ -207,7 +217,7 @@ impl Follower {
         let found = self.missing.found(body.uri, &body.bytes);
         if found && !self.options.light {
             let bodies = &mut self.view.bodies;
-            bodies.insert(body.uri.post, body.bytes.clone(), body.uncached);
+            bodies.insert(body.uri.post, &body.bytes, body.uncached);
             bodies.trim(self.options.max_body_bytes);
         }
         found
@@ -217,12 +227,17 @@ impl Follower {
         if self.loading.awaits(token) {
             return self.loaded(session, reply);
         }
-        let mut bodies = match reply {
-            Reply::GetBodies(reply) => reply.bodies,
-            _ => Vec::new(),
+        let (mut bodies, absent, busy_ms) = match reply {
+            // A replica that is behind the view may take a new version for an old one.
+            Reply::GetBodies(reply) if reply.seq < self.view.seq => {
+                (reply.bodies, Vec::new(), None)
+            }
+            Reply::GetBodies(reply) => (reply.bodies, reply.absent, None),
+            Reply::Problem(problem) => (Vec::new(), Vec::new(), session.busy_ms(&problem)),
+            _ => Default::default(),
         };
         bodies.retain(|body| self.offer(body));
-        if self.missing.ended(session.now_ms, token) || !bodies.is_empty() {
+        if (self.missing).ended(session.now_ms, token, &absent, busy_ms) || !bodies.is_empty() {
             let group = self.view.group;
             session.events.push_back(Event::Bodies { group, bodies });
         }
@@ -238,7 +253,10 @@ impl Follower {
         if problem.error == ProblemCode::Forbidden {
             (self.view.bodies, self.missing) = Default::default();
         }
-        self.pause(session, problem.error == ProblemCode::Unavailable);
+        self.pause(session, problem.is_outage());
+        if let Some(busy_ms) = session.busy_ms(&problem) {
+            self.paused_ms = session.now_ms + busy_ms;
+        }
         let group = self.view.group;
         session.events.push_back(Event::Ended { group, problem });
     }
@@ -252,11 +270,14 @@ impl Follower {
     }
 
     fn pause(&mut self, session: &mut Session, unavailable: bool) {
-        // A server that is only unavailable may be back at any moment.
-        let doublings = self.setbacks.min(if unavailable { 4 } else { 16 });
-        let pause_ms = session.jitter((PAUSE_MS << doublings).min(PAUSE_MAX_MS));
+        let pause = if unavailable {
+            PAUSE_UNAVAILABLE
+        } else {
+            PAUSE
+        };
+        let pause_ms = session.jitter(pause.ms(self.setbacks + session.link.budget.doublings()));
         self.paused_ms = session.now_ms + pause_ms;
-        (self.setbacks, self.unavailable) = (self.setbacks.saturating_add(1), unavailable);
+        (self.setbacks, self.unavailable) = ((self.setbacks + 1).min(u8::MAX.into()), unavailable);
     }
 
     pub(crate) fn unsubscribe(&mut self, session: &mut Session) {
@@ -295,6 +316,7 @@ impl Follower {
                 after: seq,
                 channels: self.view.channels.clone(),
                 bodies: self.options.bodies,
+                compact: self.options.compact,
                 pass: self.pass(session),
             };
             if let Some(header) = &self.view.seen {
@@ -302,7 +324,15 @@ impl Follower {
             }
             session.send(ClientMessage::Follow(follow));
             (self.subscribed, self.fence) = (true, Some(session.token()));
+            self.legend = Legend::default();
             self.freshness.restart();
+        }
+        let current_ms = match self.subscribed {
+            true => self.freshness.current_ms(now_ms),
+            false => now_ms,
+        };
+        if let Some(noticed_ms) = self.missing.release(current_ms) {
+            self.freshness.probe_after(noticed_ms);
         }
         if self.subscribed && self.freshness.probe_ms <= now_ms {
             let token = session.token();

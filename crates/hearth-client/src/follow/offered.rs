@@ -60,7 +60,7 @@ impl Follower {
             return frame.header.verify(self.host(session)).map(drop);
         }
         match goes_on {
-            true => self.advance(session, header, Some(frame), 0),
+            true => self.advance(session, header, Some(frame), None, 0),
             false => Ok(()),
         }
     }

@@ -24,6 +24,8 @@ pub struct Following {
     pub frames: bool,
     /// Whether live posts should come with their bodies. Any that does not is then asked for.
     pub bodies: bool,
+    /// Whether to ask for compact frames. They are half the size of plain ones, and are checked alike.
+    pub compact: bool,
     /// Who is reading. A private group needs a current member.
     pub member: Option<Device>,
     /// The most pages to hold, of about 10 KB each.
@@ -46,6 +48,7 @@ impl Default for Following {
             newest_posts: 50,
             frames: true,
             bodies: true,
+            compact: true,
             member: None,
             max_pages: 1024,
             max_body_bytes: 8 << 20,

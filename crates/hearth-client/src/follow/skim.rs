@@ -4,9 +4,12 @@
 //! section is read once, and what it says is kept under its hash for the others.
 
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use foldhash::HashMap;
+use foldhash::fast::FixedState;
+use hearth_core::log::compact::CompactFrame;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{
     ChannelNo, EditId, Effect, Entry, FrameHeader, Hash, Invalid, PostUri, Seq, Signed, cbor,
@@ -20,7 +23,8 @@ const FRAME_MESSAGE: &[u8] = b"\xa2\x61t\x66#frame\x62op\x01";
 const REMEMBERED: usize = 8192;
 
 thread_local! {
-    /// By the hash of a section's entries, and the size of the bodies that came with them.
+    /// By the hash of a section's entries, and the size of the bodies that came with them. That of a
+    /// compact frame is by half its signature, and a hash of which part of it came.
     static GISTS: RefCell<HashMap<(Hash, usize), Rc<Gist>>> = RefCell::default();
 }
 
@@ -42,7 +46,7 @@ struct Unread<'a> {
     bodies: Option<&'a Raw>,
 }
 
-/// What one section means to a follower without a view.
+/// What one section, or one compact frame, means to a follower without a view.
 #[derive(Default)]
 pub(super) struct Gist {
     pub(super) entries: usize,
@@ -65,17 +69,7 @@ impl<'a> Outline<'a> {
             let mut pinned = header.sections.iter();
             let pinned = pinned.find(|it| it.channel == section.channel)?;
             let key = (pinned.hash, section.bodies.map_or(0, |it| it.len()));
-            GISTS.with_borrow_mut(|gists| {
-                if let Some(gist) = gists.get(&key) {
-                    return Some(Rc::clone(gist));
-                }
-                if gists.len() == REMEMBERED {
-                    gists.clear();
-                }
-                let gist = Rc::new(section.read().ok()?);
-                gists.insert(key, Rc::clone(&gist));
-                Some(gist)
-            })
+            Gist::remembered(key, || section.read())
         };
         self.sections.iter().filter_map(gist).collect()
     }
@@ -86,26 +80,57 @@ impl Unread<'_> {
         let entries: Vec<&Raw> = cbor::decode(self.entries)?;
         let bodies = self.bodies.map(|it| cbor::decode::<Vec<(Seq, &Raw)>>(it));
         let mut bodies = bodies.transpose()?.into_iter().flatten().peekable();
-        let mut gist = Gist {
-            entries: entries.len(),
-            ..Gist::default()
-        };
+        let mut gist = Gist::default();
         for bytes in entries {
             let entry = Entry::decode(bytes)?;
-            match &entry.effect {
-                Effect::Revise(revised) => gist.outdated.push((entry.seq, revised.post)),
-                Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } => {
-                    gist.outdated.push((entry.seq, *post));
-                }
-                _ => {}
-            }
-            let came = bodies.next_if(|(of, _)| *of == entry.seq).is_some();
-            if let Some((post, content)) = entry.content().filter(|_| !came) {
-                let (owner, cid) = (entry.author, content.cid);
-                let uri = PostUri { owner, post };
-                gist.lacking.push((entry.seq, BodyRef { uri, cid }));
-            }
+            gist.note(&entry, bodies.next_if(|(of, _)| *of == entry.seq).is_some());
         }
         Ok(gist)
+    }
+}
+
+impl Gist {
+    /// That of a whole compact frame, for a follower of `channels`.
+    pub(super) fn of(frame: &CompactFrame, channels: Option<&[ChannelNo]>) -> Option<Rc<Self>> {
+        let signature = Hash(*frame.sig.0.first_chunk()?);
+        let part = FixedState::default().hash_one((channels, frame.lacking, frame.size_bytes()));
+        Self::remembered((signature, part as usize), || {
+            let mut gist = Self::default();
+            (frame.skim()?.iter()).for_each(|it| gist.note(&it.entry, it.body.is_some()));
+            Ok(gist)
+        })
+    }
+
+    fn remembered(
+        key: (Hash, usize),
+        read: impl FnOnce() -> Result<Self, Invalid>,
+    ) -> Option<Rc<Self>> {
+        GISTS.with_borrow_mut(|gists| {
+            if let Some(gist) = gists.get(&key) {
+                return Some(Rc::clone(gist));
+            }
+            if gists.len() == REMEMBERED {
+                gists.clear();
+            }
+            let gist = Rc::new(read().ok()?);
+            gists.insert(key, Rc::clone(&gist));
+            Some(gist)
+        })
+    }
+
+    fn note(&mut self, entry: &Entry, has_body: bool) {
+        self.entries += 1;
+        match &entry.effect {
+            Effect::Revise(revised) => self.outdated.push((entry.seq, revised.post)),
+            Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } => {
+                self.outdated.push((entry.seq, *post));
+            }
+            _ => {}
+        }
+        if let Some((post, content)) = entry.content().filter(|_| !has_body) {
+            let (owner, cid) = (entry.author, content.cid);
+            let uri = PostUri { owner, post };
+            self.lacking.push((entry.seq, BodyRef { uri, cid }));
+        }
     }
 }

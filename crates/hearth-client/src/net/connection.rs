@@ -6,6 +6,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use hearth_core::wire::Servers;
 use tokio::time::{Instant, Sleep};
 use tokio_websockets::Message;
 
+use super::network::Dialling;
 use super::{Address, Network, WebSocket, now_ms};
 use crate::{Client, Config, Event, Output, Socket};
 
@@ -24,7 +27,7 @@ const READ_BATCH: usize = 16;
 const UNSENT_PONGS: u16 = 1_000;
 
 enum State {
-    Dialing(BoxFuture<'static, io::Result<WebSocket>>),
+    Dialing(BoxFuture<'static, io::Result<WebSocket>>, Arc<Dialling>),
     Open(Box<WebSocket>),
 }
 
@@ -180,13 +183,17 @@ impl Connection {
     }
 
     fn dial(&mut self, socket: Socket, server: usize) {
-        let network = self.network.clone();
-        let open = async move { network.open(&network.servers()[server]).await };
+        let dialling = Arc::new(Dialling {
+            is_patient: self.client.is_patient(socket),
+            has_reached: false.into(),
+        });
+        let (network, how) = (self.network.clone(), dialling.clone());
+        let open = async move { network.open_as(&network.servers()[server], &how).await };
         self.lines.reserve_exact(1);
         self.lines.push(Line {
             socket,
             server,
-            state: State::Dialing(Box::pin(open)),
+            state: State::Dialing(Box::pin(open), dialling),
             unflushed: false,
             unsent_pongs: 0,
         });
@@ -215,8 +222,12 @@ impl Line {
     fn read(&mut self, cx: &mut Context, client: &mut Client) -> io::Result<bool> {
         let websocket = match &mut self.state {
             State::Open(websocket) => websocket,
-            State::Dialing(dialing) => {
-                let Poll::Ready(opened) = dialing.as_mut().poll(cx) else {
+            State::Dialing(opening, how) => {
+                let opened = opening.as_mut().poll(cx);
+                if how.has_reached.swap(false, Relaxed) {
+                    client.reached(self.socket);
+                }
+                let Poll::Ready(opened) = opened else {
                     return Ok(false);
                 };
                 self.state = State::Open(Box::new(opened?));
@@ -225,8 +236,11 @@ impl Line {
         };
         for _ in 0..READ_BATCH {
             let next = websocket.poll_next_unpin(cx);
-            if std::mem::take(&mut websocket.get_mut().heard) && next.is_pending() {
-                client.receiving(self.socket);
+            let bytes = websocket.get_ref().ear().take_bytes();
+            // A server sends a pong unasked while a long message is reaching it.
+            let is_sign = matches!(&next, Poll::Ready(Some(Ok(message))) if message.is_pong());
+            if is_sign || bytes > 0 && next.is_pending() {
+                client.receiving(self.socket, bytes);
             }
             match next {
                 Poll::Pending => return Ok(false),

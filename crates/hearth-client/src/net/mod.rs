@@ -1,6 +1,7 @@
 //! Sockets and a clock for a [`Client`](crate::Client), on tokio.
 
 mod address;
+mod buffered;
 mod connection;
 mod network;
 pub(crate) mod peer;

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
@@ -15,7 +16,9 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
+use super::buffered::Buffered;
 use super::{Address, addresses_of, first_to_answer};
+use crate::silence::Ear;
 
 /// The most servers that are learned from a host.
 const LEARNED: usize = 256;
@@ -77,6 +80,15 @@ impl Dial for Tcp {
             ))
         })
     }
+}
+
+/// What one attempt to connect tells its server, and what it has found.
+#[derive(Default)]
+pub(super) struct Dialling {
+    /// Whether nobody waits for it.
+    pub(super) is_patient: bool,
+    /// Whether the server's machine has accepted the connection.
+    pub(super) has_reached: AtomicBool,
 }
 
 /// An open WebSocket to a server. Its first message is the server's hello.
@@ -154,28 +166,48 @@ impl Network {
 
     /// Opens a WebSocket to `address`.
     pub async fn open(&self, address: &Address) -> io::Result<WebSocket> {
-        let places = self.dialer.resolve(address).await?;
-        first_to_answer(places.into_iter().map(|place| self.open_at(address, place))).await
+        self.open_as(address, &Dialling::default()).await
     }
 
-    async fn open_at(&self, address: &Address, place: Address) -> io::Result<WebSocket> {
+    pub(super) async fn open_as(&self, address: &Address, how: &Dialling) -> io::Result<WebSocket> {
+        let places = self.dialer.resolve(address).await?;
+        first_to_answer(
+            places
+                .into_iter()
+                .map(|place| self.open_at(address, place, how)),
+        )
+        .await
+    }
+
+    async fn open_at(
+        &self,
+        address: &Address,
+        place: Address,
+        how: &Dialling,
+    ) -> io::Result<WebSocket> {
         static SYSTEM: LazyLock<TlsConnector> = LazyLock::new(|| {
             let mut roots = RootCertStore::empty();
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             connector(roots)
         });
-        let mut stream = self.dialer.dial(&place).await?;
-        if address.tls {
+        let ear = Ear::default();
+        let heard = ear.on(self.dialer.dial(&place).await?);
+        how.has_reached.store(true, Relaxed);
+        let stream: Box<dyn Stream> = if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
             let tls = self.tls.as_ref().map_or_else(|| &*SYSTEM, |(_, tls)| tls);
-            stream = Box::new(Box::pin(tls.connect(name, stream)).await?);
-        }
+            let protocols = [b"http/1.1", wire::PATIENT_ALPN].map(<[u8]>::to_vec);
+            let tls = tls.with_alpn(protocols.into_iter().filter(|_| how.is_patient).collect());
+            Box::new(Box::pin(tls.connect(name, Buffered::new(heard))).await?)
+        } else {
+            Box::new(heard)
+        };
         let builder = ClientBuilder::new().uri(&format!("{address}{}", wire::CONNECT_PATH));
         let limits = Limits::default().max_payload_len(Some(limits::SERVER_MESSAGE_BYTES));
         let builder = builder.map_err(io::Error::other)?.limits(limits);
         let watched = Watched {
             stream,
-            heard: false,
+            ear,
             is_drained: false,
         };
         let upgraded = builder.connect_on(watched).await;
@@ -199,9 +231,16 @@ const FIRST_READ_BYTES: usize = 2 << 10;
 /// silence.
 pub struct Watched {
     stream: Box<dyn Stream>,
-    pub(super) heard: bool,
+    ear: Ear,
     /// Whether the last read found nothing, so that the next is likely to begin a message.
     is_drained: bool,
+}
+
+impl Watched {
+    /// What hears the socket.
+    pub fn ear(&self) -> &Ear {
+        &self.ear
+    }
 }
 
 impl AsyncRead for Watched {
@@ -220,7 +259,6 @@ impl AsyncRead for Watched {
             }
             false => Pin::new(&mut self.stream).poll_read(cx, buffer),
         };
-        self.heard |= read.is_ready();
         self.is_drained = read.is_pending();
         read
     }

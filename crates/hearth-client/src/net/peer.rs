@@ -26,9 +26,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::first_to_answer;
 use crate::peer::Line;
+use crate::silence::{Ear, Heard};
 
-/// How long one message may take to come or go.
-const MESSAGE_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a line may be silent while a message is due to come or go.
+const SILENCE: Duration = Duration::from_secs(60);
+/// A message is written in steps of this size, each of which shows that the line moves.
+const STEP_BYTES: usize = 16 << 10;
 /// How long one of a name's addresses may take to accept a connection.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 const PROTOCOL: &[u8] = b"hearth-peer/1";
@@ -42,7 +45,8 @@ pub struct Tls {
 
 /// One connection between two personal servers.
 pub struct TlsLine {
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<Heard<TcpStream>>,
+    ear: Ear,
     binding: Hash,
 }
 
@@ -81,34 +85,50 @@ impl Tls {
 
     async fn dial_one(&self, address: SocketAddr) -> io::Result<TlsLine> {
         let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
-        stream.set_nodelay(true)?;
+        let (stream, ear) = prepare(stream)?;
         let stream = self.connector.connect(address.ip().into(), stream).await?;
         let (_, tls) = stream.get_ref();
         let secret = tls.export_keying_material([0; 32], EXPORTER_LABEL, None);
-        TlsLine::new(stream.into(), secret)
+        TlsLine::new(stream.into(), ear, secret)
     }
 
     /// Answers a connection.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<TlsLine> {
-        stream.set_nodelay(true)?;
+        let (stream, ear) = prepare(stream)?;
         let stream = self.acceptor.accept(stream).await?;
         let secret = stream
             .get_ref()
             .1
             .export_keying_material([0; 32], EXPORTER_LABEL, None);
-        TlsLine::new(stream.into(), secret)
+        TlsLine::new(stream.into(), ear, secret)
     }
+}
+
+fn prepare(stream: TcpStream) -> io::Result<(Heard<TcpStream>, Ear)> {
+    stream.set_nodelay(true)?;
+    // Otherwise the system takes megabytes at once, and the wait for an answer begins too early.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * STEP_BYTES as u32)?;
+    let ear = Ear::default();
+    Ok((ear.on(stream), ear))
 }
 
 impl TlsLine {
     fn new(
-        stream: TlsStream<TcpStream>,
+        stream: TlsStream<Heard<TcpStream>>,
+        ear: Ear,
         secret: Result<[u8; 32], rustls::Error>,
     ) -> io::Result<Self> {
         Ok(Self {
             stream,
+            ear,
             binding: Hash(secret.map_err(io::Error::other)?),
         })
+    }
+
+    /// What hears its messages come and go.
+    pub fn ear(&self) -> Ear {
+        self.ear.clone()
     }
 }
 
@@ -120,12 +140,16 @@ impl Line for TlsLine {
     async fn send(&mut self, message: Vec<u8>) -> io::Result<()> {
         let length = u32::try_from(message.len()).map_err(io::Error::other)?;
         let write = async {
-            self.stream
-                .write_all(&[&length.to_be_bytes(), &message[..]].concat())
-                .await?;
-            self.stream.flush().await
+            let framed = [&length.to_be_bytes(), &message[..]].concat();
+            for step in framed.chunks(STEP_BYTES) {
+                self.stream.write_all(step).await?;
+                self.stream.flush().await?;
+                self.ear.arriving(step.len());
+            }
+            self.ear.rest();
+            Ok(())
         };
-        timeout(MESSAGE_PATIENCE, write).await?
+        self.ear.within(SILENCE, write).await?
     }
 
     async fn receive(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
@@ -139,11 +163,12 @@ impl Line for TlsLine {
                 .take(length as u64)
                 .read_to_end(&mut message)
                 .await?;
+            self.ear.rest();
             (read == length)
                 .then_some(message)
                 .ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
         };
-        timeout(MESSAGE_PATIENCE, read)
+        (self.ear.within(SILENCE, read))
             .await?
             .map_err(|error| match error.kind() {
                 io::ErrorKind::UnexpectedEof => io::Error::other("the peer hung up"),

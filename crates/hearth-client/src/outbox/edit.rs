@@ -103,6 +103,13 @@ impl Topic {
             | Action::Unpin { list, .. } => subject((1, text::key(list))),
             Action::AssignRole { role, member, .. } => subject((2, role, member)),
             Action::SetName { .. } => subject(3),
+            Action::Ban { member, .. }
+            | Action::BanAndHide { member }
+            | Action::Remove { member } => subject((4, member)),
+            Action::Timeout { member, .. } => subject((5, member)),
+            Action::Hide { post, .. } => subject((6, post)),
+            Action::LimitChannel { channel, .. } => subject((7, channel)),
+            Action::SetDoor { .. } => subject(8),
             _ => return None,
         }))
     }
@@ -119,6 +126,10 @@ pub(super) struct Pending {
     /// Whether it was queued as backlog, whichever queue its action put it in.
     pub(super) backlog: bool,
     pub(super) topic: Topic,
+    /// The first version of the rules that knows it.
+    pub(super) rules: u16,
+    /// Whether it has had to wait for the host's upgrade, so that no new edit should follow it.
+    pub(super) is_early: bool,
     pub(super) state: State,
 }
 

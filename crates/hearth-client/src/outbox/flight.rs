@@ -3,27 +3,48 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Answered, Outcome, Submission, Submit};
-use hearth_core::{Answer, EditId, Retry, Wait, limits};
+use hearth_core::{Answer, EditId, GroupId, Retry, Wait, limits};
 
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
-use super::{LIVE_MS, Outbox, QueueId};
-use crate::link::Owed;
+use super::{AWAITED_MS, LIVE_MS, Outbox, QueueId};
+use crate::link::{Link, Owed};
 use crate::uplink::Urgency;
 use crate::{Event, count};
 
 /// A message takes no further run once it has this many bytes, so urgent ones never wait long.
 pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
-/// How long a run may go unanswered. A working server answers sooner, even across a failover.
+/// How long a run may go unanswered, unless the server says that it only waits for its turn.
 const RESEND_MS: u64 = 60_000;
 /// The longest pause for an edit that waits for another, whose verdict may come by another way.
 const WAIT_MAX_MS: u64 = 2_000;
+/// The same for one that waits for a seal. A view that sees the seal end cuts that short, but one who is joining has none.
+const SEALED_MAX_MS: u64 = 10_000;
 /// A live chain of up to so many edits stays live for so long, which covers a slow failover. Its
 /// member is still waiting, and in a storm the backlog can take a minute.
-const AWAITED: (usize, u64) = (16, 15_000);
+const AWAITED: (usize, u64) = (16, AWAITED_MS);
+/// The longest pause for an edit that a server had no room for.
+const BUSY_MAX_MS: u64 = 4_000;
+/// The same for one that found no majority, and for such a backlog.
+const OUTAGE_MAX_MS: u64 = 3_000;
+const OUTAGE_BACKLOG_MAX_MS: u64 = 8_000;
+/// A live edit's pause grows only after this many tries, which outlast an election.
+const ELECTION_RETRIES: u8 = 14;
+/// A live chain that has had no verdict for this long sends no more until it has an answer. Its next
+/// edits would only wait behind those, and can then share one signature and one message.
+const HELD_MS: u64 = 1_000;
 /// The pauses that a server may ask for.
 const DELAY_MS: Range<u64> = 5..60_000;
+
+/// What an edit waits with that its host is too old for. An upgrade usually ends the wait sooner, by
+/// ending the connection.
+const OLD_HOST: Retry = Retry {
+    why: Wait::OldHost,
+    delay_ms: 10_000,
+    edit: None,
+};
 
 /// A run that was sent and is not yet answered.
 pub(super) struct Flight {
@@ -32,6 +53,15 @@ pub(super) struct Flight {
     sent_ms: u64,
     /// Whether the server was told that it may wait behind live edits.
     backlog: bool,
+}
+
+/// What an answer shows of the server.
+pub(crate) enum Sign {
+    /// It works, and took this many milliseconds.
+    Working(u64),
+    /// It works, and has too much to do.
+    Busy,
+    None,
 }
 
 /// The bytes of a run and its bodies.
@@ -44,18 +74,23 @@ fn count_retry(why: Wait, has_body: bool) {
         Wait::Busy => count!("edit_retries.busy"),
         Wait::NoMajority => count!("edit_retries.no_majority"),
         Wait::Waiting | Wait::UnknownGroup => count!("edit_retries.waiting"),
-        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit => count!("edit_retries.limited"),
+        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::OldHost => {
+            count!("edit_retries.limited")
+        }
     }
     count!("bodies_to_upload_again", has_body.into());
 }
 
 impl Outbox {
-    /// A connection began. A live chain that has waited long becomes backlog, so that the member's
-    /// next edit starts a new one.
+    /// A connection began. A live chain that was long without any server becomes backlog, so that
+    /// the member's next edit starts a new one. Time with a slow server does not count.
     pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
-        (self.offline_ms, self.credit) = (None, credit as usize);
+        let back_ms = self.dialled.take().map_or(now_ms, |(since_ms, _)| since_ms);
+        let offline_ms = self.offline_ms.take().unwrap_or(now_ms);
+        self.credit = credit as usize;
         count!("edit_retries.new_connection", self.unanswered.iter().sum());
         self.flights.clear();
+        self.early.clear();
         self.supplies.clear();
         (self.unanswered, self.live_flights, self.cut_off) = ([0; 5], 0, false);
         let numbers: Vec<_> = self.lanes.keys().copied().collect();
@@ -70,7 +105,7 @@ impl Outbox {
                 true => AWAITED.1,
                 false => LIVE_MS,
             };
-            if live.moved_ms + patience_ms <= now_ms {
+            if live.moved_ms.max(offline_ms) + patience_ms <= back_ms {
                 lane.demote();
             }
             for kind in Kind::ALL {
@@ -79,13 +114,26 @@ impl Outbox {
         }
     }
 
-    /// What is written during the first attempt to connect is live, and does not join the backlog.
-    pub(crate) fn dialling(&mut self, since_ms: Option<u64>) {
-        self.dialled_ms = since_ms;
+    /// What is written during the first attempt to connect, or one that `has_reached` its server, is
+    /// live, and does not join the backlog.
+    pub(crate) fn dialling(&mut self, now_ms: u64, has_reached: bool) {
+        if self.offline_ms.is_some() {
+            self.dialled.get_or_insert((now_ms, false)).1 |= has_reached;
+        }
+    }
+
+    pub(crate) fn failed_to_dial(&mut self) {
+        self.dialled = None;
+    }
+
+    /// The server says that the runs which it has not answered wait for their turn.
+    pub(crate) fn excused(&mut self, now_ms: u64) {
+        self.excused_ms = now_ms;
     }
 
     pub(crate) fn disconnected(&mut self, now_ms: u64) {
         self.offline_ms.get_or_insert(now_ms);
+        self.dialled = None;
         self.supplies.clear();
     }
 
@@ -112,7 +160,7 @@ impl Outbox {
     pub(crate) fn deadline_ms(&self) -> Option<u64> {
         let resume_ms = self.parked.first().map(|(at_ms, _)| *at_ms);
         let oldest = self.flights.values().next();
-        let resend_ms = oldest.map(|flight| flight.sent_ms + RESEND_MS);
+        let resend_ms = oldest.map(|flight| flight.sent_ms.max(self.excused_ms) + RESEND_MS);
         resume_ms.into_iter().chain(resend_ms).min()
     }
 
@@ -120,7 +168,7 @@ impl Outbox {
     pub(crate) fn expire(&mut self, now_ms: u64) {
         self.sweep();
         while let Some((&token, oldest)) = self.flights.first_key_value()
-            && oldest.sent_ms + RESEND_MS <= now_ms
+            && oldest.sent_ms.max(self.excused_ms) + RESEND_MS <= now_ms
         {
             let flight = self.land(token);
             count!("edit_retries.unanswered", flight.ordinals.len());
@@ -166,7 +214,15 @@ impl Outbox {
                     continue;
                 };
                 let queue = lane.queue(kind);
-                let waiting = queue.sendable().min(self.run_edits);
+                let is_held = kind == Kind::Live
+                    && queue.moved_ms + HELD_MS <= now_ms
+                    && queue
+                        .edits
+                        .front()
+                        .is_some_and(|it| it.state == State::Sent);
+                let waiting = queue
+                    .sendable()
+                    .min(if is_held { 0 } else { self.run_edits });
                 if waiting > room && !plenty {
                     self.ready[kind as usize].push_front(number);
                     break;
@@ -203,6 +259,9 @@ impl Outbox {
     /// How many more edits of a kind may be sent, and whether that is plenty.
     fn room(&self, kind: Kind) -> (usize, bool) {
         let allowance = match kind {
+            // One edit is enough to find out whether the majority is back.
+            Kind::Backlog if self.cut_off => 1,
+            Kind::Live | Kind::Backlog if self.is_probing => 1,
             Kind::Backlog => self.credit.max(1),
             _ => self.live_edits,
         };
@@ -217,7 +276,7 @@ impl Outbox {
         flight
     }
 
-    /// Takes in one run's outcome. Returns whether it shows that the server is working.
+    /// Takes in one run's outcome. The state of `link` lengthens the pauses.
     pub(crate) fn answered(
         &mut self,
         now_ms: u64,
@@ -226,22 +285,30 @@ impl Outbox {
             outcome,
             proof,
         }: Answered,
+        link: &Link,
         events: &mut VecDeque<Event>,
-    ) -> bool {
+    ) -> Sign {
         let Some(flight) = self.flights.get(&token) else {
-            return false;
+            return Sign::None;
         };
         // An answer that does not fit its run says nothing; the run will time out.
         if matches!(&outcome, Outcome::Answers(all) if all.len() != flight.ordinals.len()) {
-            return false;
+            return Sign::None;
         }
         let flight = self.land(token);
-        let (number, kind) = flight.queue;
+        let ((number, kind), working) = (flight.queue, Sign::Working(now_ms - flight.sent_ms));
         let Some(lane) = self.lanes.get_mut(&number) else {
-            return true;
+            return working;
         };
         let LaneKey { group, author, .. } = lane.key;
         let queue = lane.queue(kind);
+        let rules = (flight.ordinals.clone()).filter_map(|it| Some(queue.get_mut(it)?.rules));
+        let outcome = match (outcome, rules.max()) {
+            (Outcome::Refused(problem), Some(rules)) if problem.may_be_for_lack_of(rules) => {
+                Outcome::Retry(OLD_HOST)
+            }
+            (outcome, _) => outcome,
+        };
         let mut answers = Vec::with_capacity(flight.ordinals.len());
         let (mut refused, mut founded) = (Vec::new(), false);
         for (place, ordinal) in flight.ordinals.enumerate() {
@@ -253,6 +320,15 @@ impl Outbox {
                 Outcome::Retry(retry) => Some(Answer::Retry(*retry)),
                 Outcome::Refused(_) => None,
             };
+            let is_early = matches!(answer, Some(Answer::Retry(retry))
+                if retry == OLD_HOST || retry.edit.is_some_and(|it| self.early.contains(&it)));
+            let answer = is_early.then_some(Answer::Retry(OLD_HOST)).or(answer);
+            if is_early {
+                self.early.insert(edit.draft.id);
+            } else if edit.is_early {
+                self.early.remove(&edit.draft.id);
+            }
+            edit.is_early = is_early;
             match answer {
                 Some(answer) => answers.push((edit.draft.id, answer)),
                 None => refused.push(edit.draft.id),
@@ -266,8 +342,10 @@ impl Outbox {
                     self.retracting.remove(&post);
                 }
                 founded |= edit.topic == Topic::Founding;
-                (queue.moved_ms, queue.waits) = (now_ms, 0);
+                (queue.moved_ms, queue.waits, queue.outages) = (now_ms, 0, 0);
+                queue.sealed &= kind <= Kind::Moderation;
                 self.pending -= 1;
+                self.is_probing = false;
             }
         }
 
@@ -279,7 +357,7 @@ impl Outbox {
             match answer {
                 // An edit that waits for the one before it in its run resumes with that one.
                 Answer::Retry(retry) if retry.edit.is_some() && retry.edit == previous => {}
-                Answer::Retry(retry) => self.park(now_ms, flight.queue, retry),
+                Answer::Retry(retry) => self.park(now_ms, flight.queue, retry, link),
                 _ => self.wake(id),
             }
             previous = matches!(answer, Answer::Retry(_)).then_some(id);
@@ -290,6 +368,8 @@ impl Outbox {
             }
         }
         self.tidy(number);
+        self.list(flight.queue);
+        let is_busy = matches!(outcome, Outcome::Retry(retry) if retry.why == Wait::Busy);
         match outcome {
             Outcome::Refused(problem) if !refused.is_empty() => events.push_back(Event::Refused {
                 group,
@@ -305,7 +385,11 @@ impl Outbox {
             }),
         }
         events.extend(proof.map(|proof| Event::Attested { group, proof }));
-        !self.cut_off
+        match (self.cut_off, is_busy) {
+            (true, _) => Sign::None,
+            (false, true) => Sign::Busy,
+            (false, false) => working,
+        }
     }
 
     /// Resumes the queues that wait for `edit`, which now has its verdict.
@@ -318,25 +402,58 @@ impl Outbox {
         }
     }
 
-    /// Sets when a queue's parked edits are sent again. Waiting for another edit, or for a turn in
-    /// a slow channel, holds up only those edits;
+    /// Resumes the queues that wait for a group's seal, which has ended.
+    pub(crate) fn unseal(&mut self, group: GroupId) {
+        let parked = Vec::from_iter(self.parked.iter().map(|(_, id)| *id));
+        for id in parked {
+            let lane = self.lanes.get_mut(&id.0).expect("a kept lane");
+            if lane.key.group == group && std::mem::take(&mut lane.queue(id.1).sealed) {
+                lane.queue(id.1).waits = 0;
+                self.resume(id);
+            }
+        }
+    }
+
+    /// Sets when a queue's parked edits are sent again. Waiting for another edit, for a turn in
+    /// a slow channel or for the host's upgrade holds up only those edits;
     /// any other retry halts the queue, since more of it would fare no better.
-    fn park(&mut self, now_ms: u64, id: QueueId, retry: Retry) {
+    fn park(&mut self, now_ms: u64, id: QueueId, retry: Retry, link: &Link) {
         self.cut_off |= retry.why == Wait::NoMajority;
         let queue = self.lanes.get_mut(&id.0).expect("answered").queue(id.1);
         let mut delay_ms = u64::from(retry.delay_ms).clamp(DELAY_MS.start, DELAY_MS.end);
-        if let Wait::Waiting | Wait::UnknownGroup = retry.why {
+        if let Wait::Waiting | Wait::UnknownGroup | Wait::Sealed = retry.why {
+            queue.sealed |= retry.why == Wait::Sealed;
+            let most_ms = if queue.sealed {
+                SEALED_MAX_MS
+            } else {
+                WAIT_MAX_MS
+            };
             queue.waits = queue.waits.saturating_add(queue.resume_ms.is_none().into());
-            let doublings = queue.waits.saturating_sub(1).min(8);
-            delay_ms = (delay_ms << doublings).min(WAIT_MAX_MS.max(delay_ms));
+            delay_ms = Backoff::new(delay_ms, most_ms).ms(queue.waits.saturating_sub(1).into());
+        } else if retry.why == Wait::NoMajority {
+            queue.outages = queue.outages.saturating_add((!queue.halted).into());
+            self.is_probing |= queue.outages > ELECTION_RETRIES || link.crowding_ms() > 0;
+            let (free, most_ms) = match id.1 {
+                Kind::Backlog => (0, OUTAGE_BACKLOG_MAX_MS),
+                _ => (ELECTION_RETRIES, OUTAGE_MAX_MS),
+            };
+            delay_ms =
+                Backoff::new(delay_ms, most_ms).ms(queue.outages.saturating_sub(free).into());
+        } else if retry.why == Wait::Busy {
+            delay_ms = Backoff::new(delay_ms, BUSY_MAX_MS).ms(link.budget.doublings());
         }
+        delay_ms = delay_ms.max(link.crowding_ms());
         if let Some(edit) = retry.edit.filter(|_| !queue.halted)
             && self.waiting.insert((edit, id))
         {
             queue.waits_for.push(edit);
         }
         queue.slowed |= retry.why == Wait::SlowMode;
-        let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode) && !queue.halted;
+        // Moderation that tightens can pass a seal, and so must not stand behind what cannot.
+        let may_be_passed = retry.why == Wait::Sealed && id.1 <= Kind::Moderation;
+        let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode | Wait::OldHost)
+            && !may_be_passed
+            && !queue.halted;
         let sooner = |at_ms| retry.why == Wait::SlowMode && now_ms + delay_ms < at_ms;
         if halts
             || queue

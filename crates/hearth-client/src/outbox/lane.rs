@@ -90,10 +90,14 @@ pub(super) struct Queue {
     pub(super) halted: bool,
     /// Whether a parked post waits for its turn in a slow channel.
     pub(super) slowed: bool,
+    /// Whether an edit here has been told to wait for the group's seal.
+    pub(super) sealed: bool,
     /// Whether the queue is listed as having something to send.
     pub(super) listed: bool,
     /// How often it has waited for another edit since its last verdict.
     pub(super) waits: u8,
+    /// How often it has found no majority since then.
+    pub(super) outages: u8,
     /// The edits whose verdicts end the wait at once.
     pub(super) waits_for: Vec<EditId>,
 }
@@ -126,15 +130,20 @@ impl Queue {
         self.edits.iter().rev().filter(|edit| edit.is_open())
     }
 
-    /// The newest edit without a verdict.
+    /// The edits that a new one may follow, newest first.
+    fn chain(&self) -> impl Iterator<Item = &Pending> {
+        self.open().filter(|edit| !edit.is_early)
+    }
+
+    /// The newest of those.
     fn tail(&self) -> Option<EditId> {
-        self.open().next().map(|edit| edit.draft.id)
+        self.chain().next().map(|edit| edit.draft.id)
     }
 
     /// The newest edit that slow mode does not hold up.
     fn moving_tail(&self) -> Option<EditId> {
         let moving = self
-            .open()
+            .chain()
             .find(|edit| !self.slowed || edit.state != State::Parked);
         moving.map(|edit| edit.draft.id)
     }
@@ -160,7 +169,8 @@ impl Lane {
     ///
     /// Each queue is a chain of its own. A new chain still follows a pending join, and a switch
     /// still follows the pending edit that set it, since overtaking either would change the
-    /// outcome. A live chain that has been stuck on another edit since `stuck_ms` is left behind.
+    /// outcome. A live chain that has been stuck on another edit since `stuck_ms` is left behind, as
+    /// is moderation that a seal holds up.
     pub(super) fn place(
         &self,
         action: &Action,
@@ -175,6 +185,10 @@ impl Lane {
         };
         match action.class() {
             Class::Withdrawal => return (None, backlog || offline),
+            Class::Moderation if moderation.sealed => {
+                let before = Topic::switch(action).and_then(|it| moderation.newest(it));
+                return (before.or_else(standing), backlog || offline);
+            }
             Class::Moderation => return (moderation.tail().or_else(standing), backlog || offline),
             Class::Ordinary => {}
         }
@@ -190,7 +204,7 @@ impl Lane {
             let is_long = old.edits.len() > HURRIED_EDITS;
             return (Some(tail), offline || is_patient || is_long);
         }
-        let stuck = live.waits > 0 && live.moved_ms < stuck_ms;
+        let stuck = live.waits > 0 && !live.sealed && live.moved_ms < stuck_ms;
         (
             live.moving_tail().filter(|_| !stuck).or_else(standing),
             false,
@@ -265,6 +279,7 @@ impl Lane {
             Sealer::Device(device) => {
                 let first = queue.cursor - queue.base;
                 let founds = queue.edits[first].topic == Topic::Founding;
+                let rules = queue.edits[first].rules;
                 let (mut edit_bytes, mut body_bytes) = (0, 0);
                 let fits = |edit: &&Pending| {
                     let is_first = edit_bytes == 0;
@@ -272,6 +287,7 @@ impl Lane {
                     body_bytes += edit.body_bytes();
                     edit.state == State::Ready
                         && founds == (edit.topic == Topic::Founding)
+                        && rules == edit.rules
                         && edit_bytes <= RUN_EDIT_BYTES
                         && body_bytes <= RUN_BODY_BYTES
                         && (is_first || edit_bytes + body_bytes <= max_bytes)
@@ -318,7 +334,10 @@ impl Lane {
     /// Lets go of finished edits. Returns whether the lane is now empty.
     pub(super) fn tidy(&mut self) -> bool {
         if let Sealer::Carried(..) = self.sealer {
-            return self.queues.iter().all(|queue| queue.tail().is_none());
+            return self
+                .queues
+                .iter()
+                .all(|queue| queue.open().next().is_none());
         }
         for queue in &mut self.queues {
             while queue.edits.pop_front_if(|edit| !edit.is_open()).is_some() {

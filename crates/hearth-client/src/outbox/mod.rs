@@ -4,6 +4,9 @@
 //! retry, a timeout, a lost connection) makes it ready again, and sending it again is safe because
 //! verdicts are stored. Edits are sealed only as they are sent, so whatever queued up meanwhile
 //! shares one signature.
+//!
+//! A host refuses a whole run if it cannot read one edit. So edits that need different versions of the
+//! rules never share a run, and a refusal by a host that may not know a run's version is only a retry.
 
 mod edit;
 mod flight;
@@ -21,13 +24,15 @@ use hearth_core::{
 use self::edit::{Pending, State, Topic, subject};
 pub use self::edit::{Queued, Writing};
 use self::flight::Flight;
-pub(crate) use self::flight::{MESSAGE_BYTES, run_bytes};
+pub(crate) use self::flight::{MESSAGE_BYTES, Sign, run_bytes};
 use self::lane::{Kind, Lane, LaneKey, Sealer};
 pub(crate) use self::supplies::supply_bytes;
 use crate::Config;
 
 /// An edit that has waited this long is no longer live, nor a client without a connection online.
 const LIVE_MS: u64 = 3_000;
+/// A member counts as waiting for this long after they wrote or asked.
+pub(crate) const AWAITED_MS: u64 = 15_000;
 
 /// A lane's number, which is never used again, and one of its queues.
 type QueueId = (u64, Kind);
@@ -47,6 +52,8 @@ pub(crate) struct Outbox {
     parked: BTreeSet<(u64, QueueId)>,
     /// The same queues, by the edits that they wait for.
     waiting: BTreeSet<(EditId, QueueId)>,
+    /// The edits that this connection's host is too old for, and those that wait for them.
+    early: BTreeSet<EditId>,
     /// Unanswered runs by token, so oldest first.
     flights: BTreeMap<u64, Flight>,
     /// For each kind, the edits in those runs.
@@ -61,10 +68,17 @@ pub(crate) struct Outbox {
     supplies: VecDeque<Supply>,
     /// Whether the server's last word was that it has no majority, or it let a run time out.
     cut_off: bool,
+    /// Whether that has lasted, or the network seems full, and no verdict has come since.
+    is_probing: bool,
     /// When the connection was lost; `None` while there is one.
     offline_ms: Option<u64>,
-    /// When the caller asked to connect, unless that has failed since.
-    dialled_ms: Option<u64>,
+    /// Since when a server is being dialled, unless that has failed since, and whether its machine
+    /// has answered. One that is slow to say hello is no absence.
+    dialled: Option<(u64, bool)>,
+    /// When a live edit was last queued.
+    written_ms: Option<u64>,
+    /// When the server in use last said that its runs wait for their turn.
+    excused_ms: u64,
     /// The last lane number or token given.
     serial: u64,
     /// The newest epoch that the caller has dealt with, if they have said.
@@ -87,6 +101,11 @@ impl Outbox {
         self.pending
     }
 
+    /// Whether a member may be waiting for a verdict.
+    pub(crate) fn is_awaited(&self, now_ms: u64) -> bool {
+        self.pending > 0 && (self.written_ms).is_some_and(|at_ms| now_ms < at_ms + AWAITED_MS)
+    }
+
     pub(crate) fn sent(&self) -> u64 {
         self.sent
     }
@@ -101,7 +120,8 @@ impl Outbox {
     ) -> Result<(Queued, Edit), Invalid> {
         let long_ago_ms = now_ms.saturating_sub(LIVE_MS);
         let offline = self.offline_ms.is_some_and(|since| since <= long_ago_ms)
-            && self.dialled_ms.is_none_or(|since| since <= long_ago_ms);
+            && (self.dialled)
+                .is_none_or(|(since, has_reached)| !has_reached && since <= long_ago_ms);
         let number = group.and_then(|group| self.numbers.get(&own_lane(device, group)));
         let (after, backlog) = match number.filter(|_| writing.chained) {
             Some(number) => {
@@ -203,13 +223,13 @@ impl Outbox {
         Ok(ids)
     }
 
-    /// Stops sending an edit. Returns whether it was here.
-    pub(crate) fn cancel(&mut self, group: GroupId, author: Did, id: EditId) -> bool {
+    /// Stops sending some of an author's edits. Returns whether any was here.
+    pub(crate) fn cancel(&mut self, group: GroupId, author: Did, ids: &BTreeSet<EditId>) -> bool {
         let before = self.pending;
         for number in self.lanes_of(group, author) {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");
             let edits = lane.queues.iter_mut().flat_map(|queue| &mut queue.edits);
-            for edit in edits.filter(|edit| edit.draft.id == id && edit.is_open()) {
+            for edit in edits.filter(|edit| ids.contains(&edit.draft.id) && edit.is_open()) {
                 if let Topic::Retraction(post) = edit.topic {
                     self.retracting.remove(&post);
                 }
@@ -298,9 +318,14 @@ impl Outbox {
             uncached: queued.uncached,
             backlog: queued.backlog,
             topic,
+            rules: action.least_rules(),
+            is_early: false,
             state: State::Ready,
         });
         self.pending += 1;
+        if !queued.backlog {
+            self.written_ms = Some(now_ms);
+        }
         self.list(id);
     }
 

@@ -133,8 +133,14 @@ impl<S: Site> Access<'_, S> {
         let held = self
             .site
             .with(|client, _| client.view(group).map(View::seq));
+        // A view from before a loss has other entries under the numbers that the host now speaks of.
+        let is_outdated = self.site.with(|client, _| {
+            (client.view(group).and_then(View::epoch))
+                .is_some_and(|it| Some(it) < client.known_epoch())
+        });
         match self.last_known(group) {
             _ if !self.site.reads(group) => Clearance::Outsider,
+            Clearance::Reader(_) if is_outdated => Clearance::Reader(0),
             Clearance::Reader(Seq::MAX) => Clearance::Reader(held.unwrap_or(0)),
             clearance => clearance,
         }

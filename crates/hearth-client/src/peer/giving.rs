@@ -4,12 +4,15 @@
 use foldhash::HashSet;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{self, Body, BodyRef, GetBodies, GetLog, GetVerdicts, GetView};
-use hearth_core::{Blob, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Seq, Signed};
+use hearth_core::{
+    Blob, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Record, Seq, Signed,
+};
 
 use super::access::{Access, Clearance, first_members};
 use super::session::Question;
 use super::taking::CHANNELS;
 use super::{BATCH_BYTES, Batch, Failure, Index, Item, Line, Session, Site, Stamp};
+use crate::View;
 
 /// The questions that a peer may ask in one turn, for each group that this side named.
 const QUESTIONS: usize = 256;
@@ -58,8 +61,8 @@ impl<L: Line> Session<L> {
                     self.send(&access.frames(group, clearance, after).await)
                         .await?
                 }
-                Question::Bodies { posts, .. } => {
-                    self.send(&access.bodies(group, clearance, &posts).await?)
+                Question::Bodies { posts, epoch, .. } => {
+                    self.send(&access.bodies(group, clearance, &posts, epoch).await?)
                         .await?
                 }
                 Question::View { .. } => self.send(&access.view(group, clearance).await).await?,
@@ -258,19 +261,22 @@ impl<S: Site> Access<'_, S> {
             .then_some(view)
     }
 
-    /// The bodies of those posts that this view would show, where their owners allow it.
+    /// The bodies of those posts that this view would show, where their owners allow it. None goes to
+    /// a view of another `epoch`: this one may have missed a retraction that the host has since lost.
     async fn bodies(
         &self,
         group: GroupId,
         clearance: Clearance,
         posts: &[PostAt],
+        epoch: Option<u32>,
     ) -> Result<Vec<Body>, Failure> {
         let Clearance::Reader(last) = clearance else {
             return Ok(Vec::new());
         };
         let (mut refs, mut held) = (Vec::new(), Vec::new());
         self.site.with(|client, cargo| {
-            let Some(view) = client.view(group) else {
+            let is_alike = |view: &&View| epoch.is_none() || view.epoch() == epoch;
+            let Some(view) = client.view(group).filter(is_alike) else {
                 return;
             };
             for post in posts.iter().filter_map(|&at| view.post(at)) {
@@ -304,7 +310,7 @@ impl<S: Site> Access<'_, S> {
         let mut bytes = 0;
         bodies.retain(|body| {
             bytes += body.bytes.len();
-            !body.uncached && bytes <= BATCH_BYTES
+            !body.uncached && !Record::forbids_caching(&body.bytes) && bytes <= BATCH_BYTES
         });
         Ok(bodies)
     }

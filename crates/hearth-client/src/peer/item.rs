@@ -36,11 +36,8 @@ pub struct Item {
     /// The host's proofs of its verdict, unless an earlier item of the batch has brought them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attestations: Vec<Signed<Attestation>>,
-    /// Whether its body is for a private group.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub private: bool,
-    /// Whether its body is withheld from the group, since the host lost who may read it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// Whether its body may go only to the author's own devices, since the host has lost who may read it.
+    #[serde(skip)]
     pub withheld: bool,
 }
 

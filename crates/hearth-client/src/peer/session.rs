@@ -69,8 +69,13 @@ pub(super) enum Question {
     Frames { group: GroupId, after: Seq },
     /// For the newest pages, under the host's signature.
     View { group: GroupId },
-    /// For the bodies of posts.
-    Bodies { group: GroupId, posts: Vec<PostAt> },
+    /// For the bodies of posts, as a view of `epoch` places them.
+    Bodies {
+        group: GroupId,
+        posts: Vec<PostAt>,
+        #[serde(default)]
+        epoch: Option<u32>,
+    },
     /// The turn is over. `taken` edits are on the taker's disk, and it had no room for `left`.
     Done { taken: u64, left: u64 },
 }
@@ -123,6 +128,11 @@ impl<L: Line> Session<L> {
             dialled,
             tally: Tally::default(),
         }
+    }
+
+    /// The line that it runs on.
+    pub fn line(&self) -> &L {
+        &self.line
     }
 
     /// Whether this side opened the line.

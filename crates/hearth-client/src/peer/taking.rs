@@ -3,7 +3,9 @@
 
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
-use hearth_core::{ChannelNo, EditId, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits};
+use hearth_core::{
+    ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits,
+};
 
 use super::access::{Access, Clearance, first_members};
 use super::session::Question;
@@ -26,12 +28,17 @@ impl<L: Line> Session<L> {
             // Frames come first: they may show that the peer has joined, or is banned.
             let fresh = site.with(|client, _| client.status(group).is_some_and(|it| it.fresh));
             let behind = access.cut_off || !fresh;
-            if behind {
-                self.take_frames(site, group).await?;
-            }
+            let logged = match behind {
+                true => self.take_frames(site, group, &own).await?,
+                false => Vec::new(),
+            };
             let clearance = access.clearance(group).await;
             if clearance != Clearance::Outsider {
-                left += self.take_edits(access, group, clearance, own).await?;
+                left += self
+                    .take_edits(access, group, clearance, own, logged)
+                    .await?;
+            } else {
+                self.take_verdicts(site, group, &logged, &own).await?;
             }
             if behind {
                 self.take_bodies(site, group).await?;
@@ -49,7 +56,15 @@ impl<L: Line> Session<L> {
         self.send(&Question::Done { taken, left }).await
     }
 
-    async fn take_frames(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
+    /// Returns those of the member's `own` edits that were in the peer's frames.
+    async fn take_frames(
+        &mut self,
+        site: &impl Site,
+        group: GroupId,
+        own: &[Stamp],
+    ) -> Result<Vec<Stamp>, Failure> {
+        let mut unseen: foldhash::HashMap<_, _> = own.iter().map(|it| (it.id, *it)).collect();
+        let mut logged = Vec::new();
         let seq = |client: &Client| client.view(group).map_or(0, View::seq);
         let mut asked_for_view = false;
         for _ in 0..ROUNDS {
@@ -57,6 +72,9 @@ impl<L: Line> Session<L> {
             let frames: Vec<Frame> = self.ask(Question::Frames { group, after }).await?;
             let mut entries = 0;
             for frame in frames {
+                if !unseen.is_empty() {
+                    logged.extend(edits_in(&frame).filter_map(|id| unseen.remove(&id)));
+                }
                 let gained = site.with(|client, _| {
                     let before = seq(client);
                     client
@@ -84,17 +102,18 @@ impl<L: Line> Session<L> {
                 break;
             }
         }
-        Ok(())
+        Ok(logged)
     }
 
-    /// Takes the edits that the peer has and the verdicts on those that it lacks. Returns how many
-    /// edits there was no room for.
+    /// Takes the edits that the peer has, and the verdicts on those that it lacks or has shown to be
+    /// `logged`. Returns how many edits there was no room for.
     async fn take_edits(
         &mut self,
         access: &mut Access<'_, impl Site>,
         group: GroupId,
         clearance: Clearance,
         own: Vec<Stamp>,
+        logged: Vec<Stamp>,
     ) -> Result<u64, Failure> {
         let (site, from) = (access.site, access.peer.did);
         if !access.entrusts(clearance) {
@@ -106,6 +125,12 @@ impl<L: Line> Session<L> {
         if clearance == Clearance::Listed && access.entrusts(clearance) {
             found.ours.extend(site.with(|_, cargo| cargo.stamps(group)));
         }
+        // The host's frames can be ahead of the carrier who passes them on, and who then still lists
+        // the edit as open. It is no longer queued here, so no later session would ask.
+        let asked: foldhash::HashSet<_> = found.ours.iter().map(|it| it.id).collect();
+        found
+            .ours
+            .extend(logged.into_iter().filter(|it| !asked.contains(&it.id)));
         self.take_verdicts(site, group, &found.ours, &own).await?;
 
         site.with(|_, cargo| found.theirs.retain(|stamp| cargo.lacks(group, *stamp)));
@@ -185,7 +210,14 @@ impl<L: Line> Session<L> {
             if posts.is_empty() {
                 continue;
             }
-            let bodies: Vec<Body> = self.ask(Question::Bodies { group, posts }).await?;
+            let epoch = site.with(|client, _| client.view(group)?.epoch());
+            let bodies: Vec<Body> = self
+                .ask(Question::Bodies {
+                    group,
+                    posts,
+                    epoch,
+                })
+                .await?;
             Invalid::within("the number of bodies", bodies.len(), limits::CALL_ITEMS)?;
             self.tally.bodies += site.with(|client, _| {
                 let taken = bodies
@@ -196,6 +228,14 @@ impl<L: Line> Session<L> {
         }
         Ok(())
     }
+}
+
+/// The edits that a frame claims to hold, unchecked.
+fn edits_in(frame: &Frame) -> impl Iterator<Item = EditId> {
+    (frame.sections.iter())
+        .flat_map(|section| section.encoded_entries().unwrap_or_default())
+        .filter_map(|bytes| Entry::decode(bytes).ok())
+        .map(|entry| entry.id)
 }
 
 /// Whether a view cannot show the newest post of a channel, or the first members.

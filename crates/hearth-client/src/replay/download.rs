@@ -23,6 +23,8 @@ const PARTS_AHEAD: usize = 4;
 const CONNECT_MS: u64 = 2_000;
 /// How long the servers may stay unavailable, or behind.
 const PATIENCE_MS: u64 = 10_000;
+/// How long a download that has begun outlasts a break.
+const BREAK_MS: u64 = 60_000;
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// Which log to download.
@@ -159,7 +161,7 @@ impl Fetcher {
         };
         let (until_ms, mut head) = (now_ms() + PATIENCE_MS, None);
         loop {
-            let reply = self.call(&ask)?;
+            let reply = self.call(&ask, CONNECT_MS, PATIENCE_MS)?;
             let host = self.connection.client().host().expect("a server replied");
             let proven = check_pages(&reply, group, host).map_err(|why| Failure::at(1, why))?;
             if (reply.checkpoint.as_ref()).is_some_and(|it| it.serial() < self.request.serial) {
@@ -209,7 +211,7 @@ impl Fetcher {
         };
         let until_ms = now_ms() + PATIENCE_MS;
         while now_ms() < until_ms {
-            let reply = self.call(&ask)?;
+            let reply = self.call(&ask, BREAK_MS, BREAK_MS)?;
             let (Some(frame), evidence) = (reply.frame, reply.evidence) else {
                 std::thread::sleep(PAUSE);
                 continue;
@@ -231,14 +233,26 @@ impl Fetcher {
         Err(unavailable("the server is behind the group's checkpoint"))
     }
 
-    /// Makes a call, and makes it again while the servers are unavailable.
-    fn call<M: Method + Clone>(&mut self, input: &M) -> Result<M::Output, Problem> {
-        let until_ms = now_ms() + PATIENCE_MS;
+    /// Makes a call, and makes it again while the servers are unavailable, for `patience_ms` after
+    /// the first failure. They may refuse to connect for `connect_ms`.
+    fn call<M: Method + Clone>(
+        &mut self,
+        input: &M,
+        connect_ms: u64,
+        patience_ms: u64,
+    ) -> Result<M::Output, Problem> {
+        let mut failed_ms = None;
         loop {
             let (call, member) = (input.clone().into_call(), self.request.member.as_ref());
             self.connection.client().call(call, member);
-            match M::output(self.runtime.block_on(reply(&mut self.connection))?) {
-                Err(it) if it.error == ProblemCode::Unavailable && now_ms() < until_ms => {
+            match M::output(
+                self.runtime
+                    .block_on(reply(&mut self.connection, connect_ms))?,
+            ) {
+                Err(it)
+                    if it.error == ProblemCode::Unavailable
+                        && now_ms() < *failed_ms.get_or_insert(now_ms()) + patience_ms =>
+                {
                     std::thread::sleep(PAUSE);
                 }
                 output => return output,
@@ -248,14 +262,14 @@ impl Fetcher {
 }
 
 /// The reply to the one call that is out.
-async fn reply(connection: &mut Connection) -> Result<Reply, Problem> {
+async fn reply(connection: &mut Connection, connect_ms: u64) -> Result<Reply, Problem> {
     let mut lost_ms = None;
     loop {
         match connection.next().await {
             Event::Reply { reply, .. } => return Ok(reply),
             Event::Connected { .. } => lost_ms = None,
             Event::Disconnected { why }
-                if *lost_ms.get_or_insert(now_ms()) + CONNECT_MS < now_ms() =>
+                if *lost_ms.get_or_insert(now_ms()) + connect_ms < now_ms() =>
             {
                 return Err(ProblemCode::Unavailable.because(why));
             }

@@ -13,7 +13,7 @@ const BATCH_RUNS: usize = 256;
 /// The grants that have been found to hold. A device's is the same in all its runs.
 pub(super) type Grants = RwLock<HashSet<Claim>>;
 
-/// For each entry but a reset's, its edit as a run of its own. The signature on that run is the
+/// For each entry but the host's, its edit as a run of its own. The signature on that run is the
 /// whole run's, and has been checked.
 pub(super) fn signed_edits(
     group: GroupId,
@@ -55,7 +55,7 @@ pub(super) fn signed_edits(
             }),
         })
     };
-    let of_entry = |entry: &Entry| (!entry.is_reset()).then(|| signed_edit(entry)).transpose();
+    let of_entry = |entry: &Entry| (!entry.is_hosts()).then(|| signed_edit(entry)).transpose();
     entries.iter().map(of_entry).collect()
 }
 

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 
 use hearth_core::rules::{
     Author, Barred, Decided, Ledger, MemoKey, MemoryLedger, RULES_VERSION, Terms, Tombstone,
-    Upgrades, admit, reset,
+    Upgrades, admit, reset, seal,
 };
 use hearth_core::{Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
 
@@ -52,17 +52,25 @@ impl Rules {
         edits: impl Iterator<Item = (&'a Entry, &'a Option<OpenRun>)>,
     ) -> Result<(), Failure> {
         for (entry, edit) in edits {
-            let Some(edit) = edit else {
+            if entry.is_reset() {
                 self.take_reset(entry)?;
                 continue;
-            };
+            }
             if !self.resetting.is_empty() {
                 return Err(Failure::at(entry.seq, "it cuts short a reset of the time"));
             }
             if (self.last.as_ref()).is_some_and(|last| entry.time_ms < last.time_ms) {
                 return Err(Failure::at(entry.seq, "it is older than the one before it"));
             }
-            if edit.precedent.is_some_and(|it| it.epoch >= self.epoch) {
+            let Some(edit) = edit else {
+                self.take_seal_step(entry)?;
+                continue;
+            };
+            let mut epochs = edit
+                .precedent
+                .iter()
+                .flat_map(|it| [it.first_epoch, it.epoch]);
+            if epochs.any(|epoch| !(1..self.epoch).contains(&epoch)) {
                 let why = "it is said to have been saved before, but not in an earlier epoch";
                 return Err(Failure::at(entry.seq, why));
             }
@@ -80,6 +88,20 @@ impl Rules {
             };
             return Err(Failure::at(entry.seq, why));
         }
+        Ok(())
+    }
+
+    /// Takes the host's own part in a seal, which follows from things that are not in the log.
+    fn take_seal_step(&mut self, entry: &Entry) -> Result<(), Failure> {
+        let step = entry.seal_step().filter(|_| self.last.is_some());
+        let Ok(due) = step
+            .map(|it| seal::entry_for(self, it.clone(), entry.time_ms))
+            .transpose();
+        let has_seals = self.upgrades.rules_at(entry.seq) >= seal::SINCE_RULES;
+        if !(has_seals && due.as_ref() == Some(entry) && seal::may_take(entry, self.epoch)) {
+            return Err(Failure::at(entry.seq, "the host may not do that to a seal"));
+        }
+        let Ok(()) = reset::enter(self, entry.clone());
         Ok(())
     }
 

@@ -76,6 +76,11 @@ impl Uplink {
         self.window.ponged(now_ms, token)
     }
 
+    /// Whether an upload may explain the server's silence. It does not while a ping ahead of it is unanswered.
+    pub(crate) fn is_uploading(&self) -> bool {
+        self.window.is_behind_bytes()
+    }
+
     /// What the server owes for edits. It cannot answer those that have yet to reach it.
     pub(crate) fn owed(&self, outbox: &Outbox) -> Owed {
         let owed = outbox.owed(self.long.iter().map(|long| long.live_runs).sum());

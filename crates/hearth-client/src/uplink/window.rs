@@ -80,6 +80,11 @@ impl Window {
         !self.marks.is_empty()
     }
 
+    /// Whether the next pong must wait for other bytes to arrive.
+    pub(super) fn is_behind_bytes(&self) -> bool {
+        self.marks.front().is_some_and(|it| it.ahead_bytes > 0)
+    }
+
     /// Whether more may be sent. If not, a pong is due.
     pub(super) fn is_open(&self, now_ms: u64) -> bool {
         let drains = self.bytes == LEAST_BYTES && now_ms >= self.round_trip_at_ms + REMEASURE_MS;

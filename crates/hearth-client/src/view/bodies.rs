@@ -1,27 +1,46 @@
 //! The bodies that a view holds: one version of each post, the oldest arrivals leaving first.
+//!
+//! A busy group's view takes thousands a second, and its memory is cold each time. So they lie end to
+//! end in order of arrival, and only a small index is written out of order. See
+//! `journal/reader-cost.md`.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use hearth_core::{Blob, EditId, Record};
 
 /// What a body costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 160;
+/// How many bodies enter the index together, so that their cache misses overlap.
+const INDEXED_TOGETHER: usize = 32;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Held {
-    bytes: Blob,
+    post: EditId,
+    /// Where it begins, counting all the bytes that have left too.
+    start: u64,
+    size: u32,
     uncached: bool,
-    arrival: u64,
+    is_removed: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bodies {
-    by_post: HashMap<EditId, Held>,
-    /// Oldest first. A body that was removed or replaced stays here for a while.
-    by_arrival: VecDeque<(u64, EditId)>,
-    arrivals: u64,
+    /// Oldest first. One that was removed or replaced keeps its place for a while.
+    held: VecDeque<Held>,
+    /// The bytes of those, in the same order. A removed body's are zeros.
+    contents: VecDeque<u8>,
+    /// The arrival number of the first of them.
+    first: usize,
+    /// Arrival numbers, by post. One that has left stays until the index is full.
+    index: HashTable<usize>,
+    /// How many of the newest are yet to enter it.
+    unindexed: usize,
+    hasher: RandomState,
+    /// What the bodies count for in the budget, without those that were removed.
     bytes: usize,
 }
 
@@ -31,67 +50,199 @@ impl Bodies {
         size + OVERHEAD_BYTES
     }
 
-    pub(crate) fn get(&self, post: &EditId) -> Option<&Blob> {
-        self.by_post.get(post).map(|held| &held.bytes)
+    pub(crate) fn get(&self, post: &EditId) -> Option<Blob> {
+        Some(self.copy(&self.held[self.find(post)?]))
+    }
+
+    pub(crate) fn has(&self, post: &EditId) -> bool {
+        self.find(post).is_some()
     }
 
     /// Whether a post's body is held, and its owner allows others to keep it.
     pub(crate) fn is_cacheable(&self, post: &EditId) -> bool {
-        self.by_post.get(post).is_some_and(|held| !held.uncached)
+        self.find(post).is_some_and(|row| !self.held[row].uncached)
     }
 
     /// Those that may be written to disk, oldest first.
     pub(crate) fn cacheable(&self) -> impl Iterator<Item = (EditId, Blob)> {
-        let all = self.by_arrival.iter().filter_map(|(arrival, post)| {
-            let held = self.by_post.get(post)?;
-            (held.arrival == *arrival).then_some((*post, held))
-        });
-        all.filter(|(_, held)| !held.uncached)
-            .map(|(post, held)| (post, held.bytes.clone()))
+        let kept = self.held.iter().filter(|it| !it.is_removed && !it.uncached);
+        kept.map(|held| (held.post, self.copy(held)))
     }
 
-    pub(crate) fn insert(&mut self, post: EditId, bytes: Blob, uncached: bool) {
-        if self.by_arrival.len() > 2 * self.by_post.len() {
-            let is_held = |arrival, post: &_| {
-                (self.by_post.get(post)).is_some_and(|it| it.arrival == arrival)
-            };
-            self.by_arrival
-                .retain(|(arrival, post)| is_held(*arrival, post));
+    pub(crate) fn insert(&mut self, post: EditId, bytes: &[u8], uncached: bool) {
+        self.remove(&post);
+        self.add(post, bytes, uncached);
+    }
+
+    /// The same for a post that is new, and so has no version to replace.
+    pub(crate) fn add(&mut self, post: EditId, bytes: &[u8], uncached: bool) {
+        // Doubling could leave half of a full view's memory unused.
+        if self.contents.capacity() - self.contents.len() < bytes.len() {
+            (self.contents).reserve_exact(bytes.len() + self.contents.len() / 4);
         }
-        self.arrivals += 1;
+        self.held.push_back(Held {
+            post,
+            start: (self.held.back()).map_or(0, |last| last.start + u64::from(last.size)),
+            size: bytes.len() as u32,
+            uncached: uncached || Record::forbids_caching(bytes),
+            is_removed: false,
+        });
+        self.contents.extend(bytes);
         self.bytes += Self::cost(bytes.len());
-        self.by_arrival.push_back((self.arrivals, post));
-        let held = Held {
-            uncached: uncached || Record::forbids_caching(&bytes),
-            bytes,
-            arrival: self.arrivals,
-        };
-        if let Some(old) = self.by_post.insert(post, held) {
-            self.bytes -= Self::cost(old.bytes.len());
+        self.unindexed += 1;
+        if self.unindexed == INDEXED_TOGETHER {
+            self.index_newest();
         }
     }
 
     pub(crate) fn remove(&mut self, post: &EditId) {
-        if let Some(held) = self.by_post.remove(post) {
-            self.bytes -= Self::cost(held.bytes.len());
+        while let Some(row) = self.find(post) {
+            // Otherwise a post's many versions would lengthen each search for it.
+            let (hash, arrival) = (self.hasher.hash_one(post), self.first + row);
+            if let Ok(entry) = self.index.find_entry(hash, |it| *it == arrival) {
+                entry.remove();
+            }
+            self.blank(row);
+            self.close_gaps();
         }
     }
 
     pub(crate) fn retain(&mut self, keep: impl Fn(&EditId) -> bool) {
-        for (_, held) in self.by_post.extract_if(|post, _| !keep(post)) {
-            self.bytes -= Self::cost(held.bytes.len());
+        for row in 0..self.held.len() {
+            if !self.held[row].is_removed && !keep(&self.held[row].post) {
+                self.blank(row);
+            }
         }
+        self.close_gaps();
     }
 
     pub(crate) fn trim(&mut self, max_bytes: usize) {
+        let mut gone_bytes = 0;
         while self.bytes > max_bytes
-            && let Some((arrival, oldest)) = self.by_arrival.pop_front()
+            && let Some(oldest) = self.held.pop_front()
         {
-            if let Entry::Occupied(held) = self.by_post.entry(oldest)
-                && held.get().arrival == arrival
-            {
-                self.bytes -= Self::cost(held.remove().bytes.len());
+            self.first += 1;
+            gone_bytes += oldest.size as usize;
+            if !oldest.is_removed {
+                self.bytes -= Self::cost(oldest.size as usize);
             }
+        }
+        self.contents.drain(..gone_bytes);
+        self.unindexed = self.unindexed.min(self.held.len());
+    }
+
+    /// The row of a post's body.
+    fn find(&self, post: &EditId) -> Option<usize> {
+        let is_it = |row: &usize| {
+            (self.held.get(*row)).is_some_and(|held| held.post == *post && !held.is_removed)
+        };
+        let row_of = |arrival: &usize| arrival.wrapping_sub(self.first);
+        let mut newest = self.held.len() - self.unindexed..self.held.len();
+        newest.find(is_it).or_else(|| {
+            let hash = self.hasher.hash_one(post);
+            self.index.find(hash, |it| is_it(&row_of(it))).map(row_of)
+        })
+    }
+
+    /// An index that is full is made anew, with room for at least half as many again.
+    fn index_newest(&mut self) {
+        if self.index.capacity() - self.index.len() < self.unindexed {
+            self.index = HashTable::with_capacity(self.held.len() * 3 / 2);
+            self.unindexed = self.held.len();
+        }
+        for row in self.held.len() - std::mem::take(&mut self.unindexed)..self.held.len() {
+            if !self.held[row].is_removed {
+                let hash = self.hasher.hash_one(self.held[row].post);
+                (self.index).insert_unique(hash, self.first + row, |_| unreachable!("it has room"));
+            }
+        }
+    }
+
+    /// Where a body lies in each of the two slices of `contents`.
+    fn spans(&self, held: &Held) -> [Range<usize>; 2] {
+        let start = (held.start - self.held[0].start) as usize;
+        let (end, seam) = (
+            start + held.size as usize,
+            self.contents.as_slices().0.len(),
+        );
+        [
+            start.min(seam)..end.min(seam),
+            start.saturating_sub(seam)..end.saturating_sub(seam),
+        ]
+    }
+
+    fn copy(&self, held: &Held) -> Blob {
+        let ([early, late], (front, back)) = (self.spans(held), self.contents.as_slices());
+        [&front[early], &back[late]].concat().into()
+    }
+
+    fn blank(&mut self, row: usize) {
+        let [early, late] = self.spans(&self.held[row]);
+        let (front, back) = self.contents.as_mut_slices();
+        front[early].fill(0);
+        back[late].fill(0);
+        self.held[row].is_removed = true;
+        self.bytes -= Self::cost(self.held[row].size as usize);
+    }
+
+    /// Begins anew once removed bodies take half as much as the others.
+    fn close_gaps(&mut self) {
+        if self.contents.len() + self.held.len() * OVERHEAD_BYTES > self.bytes + self.bytes / 2 {
+            let old = std::mem::take(self);
+            for held in old.held.iter().filter(|held| !held.is_removed) {
+                self.add(held.post, &old.copy(held), held.uncached);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn it_holds_what_a_plain_list_would_in_bounded_memory() {
+        const MAX_BYTES: usize = 20_000;
+        let (mut rng, mut bodies) = (SmallRng::seed_from_u64(1), Bodies::default());
+        let mut list = Vec::<(EditId, Blob, bool)>::new();
+        for step in 0..20_000 {
+            let post = EditId([rng.random_range(0..200); 28]);
+            match rng.random_range(0..100) {
+                // Every other thousand steps remove far more than they add.
+                draw if draw < [10, 80][step / 1000 % 2] => {
+                    bodies.remove(&post);
+                    list.retain(|it| it.0 != post);
+                }
+                99 => {
+                    bodies.retain(|it| it.0[0] % 5 != post.0[0] % 5);
+                    list.retain(|it| it.0.0[0] % 5 != post.0[0] % 5);
+                }
+                draw => {
+                    let body = Vec::from_iter((0..rng.random_range(0..300)).map(|_| rng.random()));
+                    bodies.insert(post, &body, draw % 7 == 0);
+                    list.retain(|it| it.0 != post);
+                    list.push((post, body.into(), draw % 7 == 0));
+                }
+            }
+            bodies.trim(MAX_BYTES);
+            while list
+                .iter()
+                .map(|it| Bodies::cost(it.1.len()))
+                .sum::<usize>()
+                > MAX_BYTES
+            {
+                list.remove(0);
+            }
+            let asked = EditId([rng.random_range(0..200); 28]);
+            let listed = list.iter().find(|it| it.0 == asked);
+            assert_eq!(bodies.get(&asked), listed.map(|it| it.1.clone()));
+            assert_eq!(bodies.is_cacheable(&asked), listed.is_some_and(|it| !it.2));
+            let cacheable = list.iter().filter(|it| !it.2);
+            assert!((bodies.cacheable()).eq(cacheable.map(|it| (it.0, it.1.clone()))));
+            assert!(bodies.contents.capacity() < 2 * MAX_BYTES);
         }
     }
 }

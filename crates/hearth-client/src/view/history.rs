@@ -33,7 +33,11 @@ impl History {
                 if self.stretches.len() == STRETCHES {
                     self.stretches.pop_front();
                 }
-                self.stretches.push_back((self.tree.clone(), vec![leaf]));
+                // Only a log that has filled a stretch gets all the room at once.
+                let room = self.stretches.back().map_or(1, |_| STRETCH_LEAVES);
+                let mut leaves = Vec::with_capacity(room);
+                leaves.push(leaf);
+                self.stretches.push_back((self.tree.clone(), leaves));
             }
         }
         self.tree.push_leaf(leaf);

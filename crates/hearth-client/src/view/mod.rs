@@ -113,7 +113,7 @@ impl View {
         let mark = self.page(PageKey::marks(at))?.mark(at);
         let mut post = PostView::new(at, wrapper, mark, self.core()?, |key| self.page(key));
         if let Some(body) = self.bodies.get(&wrapper.id) {
-            post.fill(body.clone());
+            post.fill(body);
         }
         Some(post)
     }
@@ -207,7 +207,7 @@ impl View {
             content.matches(&bytes).then_some(wrapper.id)
         };
         if let Some(post) = post() {
-            self.bodies.insert(post, bytes, uncached);
+            self.bodies.insert(post, &bytes, uncached);
         }
     }
 
@@ -226,9 +226,9 @@ impl View {
             history.push(bytes);
         }
         self.pages.apply(&entry, self.channels.as_deref());
-        let body = body.map(|body| Blob::from(body.to_vec()));
-        match (&entry.effect, entry.content(), &body) {
-            (_, Some((post, _)), Some(body)) => self.bodies.insert(post, body.clone(), false),
+        match (&entry.effect, entry.content(), body) {
+            (Effect::Post(_), _, Some(body)) => self.bodies.add(entry.id, body, false),
+            (_, Some((post, _)), Some(body)) => self.bodies.insert(post, body, false),
             (Effect::Revise(revised), ..) => self.bodies.remove(&revised.post),
             (Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. }, ..) => {
                 self.bodies.remove(post);
@@ -239,6 +239,7 @@ impl View {
         if let Some(owner) = entry.hides_all() {
             self.drop_bodies_of(owner);
         }
+        let body = body.map(|body| Blob::from(body.to_vec()));
         Applied { entry, body }
     }
 
@@ -252,7 +253,7 @@ impl View {
     /// Drops a post's body, unless it is known to be someone else's. Returns whether one went.
     pub(crate) fn drop_body(&mut self, PostUri { owner, post }: PostUri) -> bool {
         let is_foreign = |it: &Wrapper| it.id == post && it.owner != owner;
-        let goes = self.bodies.get(&post).is_some() && !self.wrappers().any(is_foreign);
+        let goes = self.bodies.has(&post) && !self.wrappers().any(is_foreign);
         if goes {
             self.bodies.remove(&post);
         }

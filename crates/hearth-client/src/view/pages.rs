@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use hearth_core::log::frame::follows;
+use hearth_core::page::PAGE_ROWS;
 use hearth_core::{ChannelNo, Effect, Entry, Page, PageKey, Seq};
 
 /// The most entries kept for pages that are not held.
@@ -103,7 +104,7 @@ impl Pages {
         };
         for key in entry.opens().into_iter().chain(count).filter(followed) {
             let held = Held {
-                page: Page::empty(key),
+                page: opened(key),
                 changed: entry.seq,
                 used: self.uses,
             };
@@ -120,8 +121,10 @@ impl Pages {
             }
         }
         if missed {
-            if self.tail.len() == TAIL_ENTRIES {
-                self.raise_floor(self.tail[0].seq);
+            if self.tail.len() == TAIL_ENTRIES
+                && let Some(oldest) = self.tail.pop_front()
+            {
+                self.floor = self.floor.max(oldest.seq);
             }
             self.tail.push_back(entry.clone());
         }
@@ -156,5 +159,14 @@ impl Pages {
             let held = self.held.remove(&key).expect("just listed");
             self.raise_floor(held.changed);
         }
+    }
+}
+
+/// An empty page. A channel that has filled one timeline page will fill the next, so that gets all
+/// its room at once, and is not moved as it grows.
+fn opened(key: PageKey) -> Page {
+    match key {
+        PageKey::Timeline(_, 1..) => Page::Timeline(Vec::with_capacity(PAGE_ROWS as usize)),
+        _ => Page::empty(key),
     }
 }

@@ -86,7 +86,7 @@ impl View {
             view.pages.install(key, page, saved.seq);
         }
         for (post, body) in saved.bodies {
-            view.bodies.insert(post, body, false);
+            view.bodies.insert(post, &body, false);
         }
         Ok(view)
     }

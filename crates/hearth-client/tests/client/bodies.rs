@@ -145,3 +145,44 @@ fn every_body_of_a_long_stretch_that_came_without_them_is_fetched() {
     });
     assert_eq!(fetched.sum::<usize>(), POSTS);
 }
+
+fn calls_for_bodies(world: &World) -> usize {
+    let is_call = |message: &&ClientMessage| matches!(message, ClientMessage::Call(it) if matches!(it.call, Call::GetBodies(_)));
+    world.sent.iter().filter(is_call).count()
+}
+
+#[test]
+fn a_reader_who_is_behind_does_not_ask_for_what_a_later_entry_retracts() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.delay_ms = 200;
+    let post = world.host.post("ann", 0, "regret");
+    world.host.bodies.clear();
+    world.run(150);
+    world.host.write("ann", Action::Retract { post });
+    world.run(5000);
+    assert_eq!(
+        (world.status().seq, calls_for_bodies(&world)),
+        (world.host.head(), 0)
+    );
+}
+
+#[test]
+fn a_body_that_is_said_to_be_gone_is_not_polled_for() {
+    let mut world = World::following(Host::new(), Following::default());
+    let (owner, post) = (device("ann").author, world.host.post("ann", 0, "gone"));
+    world.host.bodies.clear();
+    let (uri, cid) = (PostUri { owner, post }, Cid::of(b"gone"));
+    world.meddler = Box::new(move |message| {
+        if let ServerMessage::Reply(Response {
+            reply: Reply::GetBodies(reply),
+            ..
+        }) = message
+        {
+            let (body, why) = (call::BodyRef { uri, cid }, call::Absent::Withdrawn);
+            reply.absent.push(call::Absence { body, why });
+        }
+        true
+    });
+    world.run(25_000);
+    assert_eq!(calls_for_bodies(&world), 1);
+}

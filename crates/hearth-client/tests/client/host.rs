@@ -12,7 +12,7 @@ use hearth_core::rules::{
 use hearth_core::wire::call::{
     self, Bodies, Body, EncodedPage, GetPages, GetView, Log, Pages, PlacedBody,
 };
-use hearth_core::wire::{Call, PostView, Reply, Submission};
+use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply, Submission};
 use hearth_core::*;
 
 pub(crate) fn key(name: &str) -> SecretKey {
@@ -114,6 +114,15 @@ impl Host {
 
     pub(crate) fn head(&self) -> Seq {
         self.ledger.head()
+    }
+
+    /// What a released host says to a run with an edit that it cannot read.
+    pub(crate) fn refusal(&self, submission: &Submission) -> Option<Problem> {
+        let edits = Run::open(&submission.run).unwrap().edits;
+        let is_new = edits
+            .iter()
+            .any(|(_, it)| it.action.least_rules() > self.rules);
+        is_new.then(|| ProblemCode::InvalidRequest.because("unknown field"))
     }
 
     pub(crate) fn submit(&mut self, submission: &Submission) -> Vec<Answer> {
@@ -327,7 +336,12 @@ impl Host {
                     })
                 });
                 let bodies = bodies.collect();
-                Reply::GetBodies(Box::new(Bodies { seq, stale, bodies }))
+                Reply::GetBodies(Box::new(Bodies {
+                    seq,
+                    stale,
+                    bodies,
+                    absent: Vec::new(),
+                }))
             }
             other => panic!("the client has no need of {other:?}"),
         }

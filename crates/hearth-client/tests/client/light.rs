@@ -11,12 +11,13 @@ use crate::host::Host;
 use crate::world::World;
 
 /// How many bodies each reply brought, when frames bring none and the first three replies are emptied.
-fn replies(light: bool) -> Vec<usize> {
+fn replies(light: bool, compact: bool) -> Vec<usize> {
     let following = Following {
         light,
         ..Following::default()
     };
     let mut world = World::following(Host::new(), following);
+    world.compact = compact;
     world.sync();
     let sizes = Rc::new(RefCell::new(Vec::new()));
     let noted = Rc::clone(&sizes);
@@ -42,11 +43,14 @@ fn replies(light: bool) -> Vec<usize> {
     world.host.write("bob", Action::Retract { post: posts[1] });
     world.run(20_000);
     assert_eq!(world.client.entries_taken(world.host.group), 4);
+    assert_eq!(world.compact_frames > 0, compact);
     sizes.take()
 }
 
 #[test]
 fn a_light_follower_asks_for_missing_bodies_as_a_view_does_until_they_come_or_are_retracted() {
-    assert_eq!(replies(false), [2; 4]);
-    assert_eq!(replies(true), [2; 4]);
+    for compact in [false, true] {
+        assert_eq!(replies(false, compact), [2; 4]);
+        assert_eq!(replies(true, compact), [2; 4]);
+    }
 }

@@ -30,6 +30,15 @@ fn a_frozen_server_is_left_within_a_second() {
 }
 
 #[test]
+fn a_long_post_does_not_excuse_a_frozen_server() {
+    let mut world = World::online();
+    world.run(1000);
+    world.health[0] = Health::Frozen;
+    world.post("ann", &"long ".repeat(800));
+    assert!(world.drain() < 500);
+}
+
+#[test]
 fn two_servers_without_a_majority_are_left_within_two_seconds() {
     let (waited_ms, servers) = wait_ms([Health::CutOff, Health::CutOff, Health::Up]);
     assert!(waited_ms < 2000, "{waited_ms}");
@@ -193,4 +202,142 @@ fn an_earlier_outage_does_not_keep_a_client_on_a_server_that_fails_later() {
             );
         }
     }
+}
+
+#[test]
+fn a_call_outlasts_a_slow_message_but_not_a_drip_or_a_silence() {
+    for (bytes, is_waited_for) in [(1_400, true), (10, false)] {
+        let mut world = World::offline();
+        world.meddler = Box::new(|message| {
+            if let ServerMessage::Hello(hello) = message {
+                hello.node = Some(1);
+            }
+            true
+        });
+        world.client.connect();
+        world.run(10);
+        world.health = [Health::Frozen; 3];
+        let group = world.host.group;
+        (world.client).call(Call::GetGroup(call::GetGroup { group }), None);
+        let has_failed =
+            |world: &World| (world.events.iter()).any(|it| matches!(it, Event::Reply { .. }));
+        for _ in 0..600 {
+            world.client.receiving(Socket(1), bytes);
+            world.run(100);
+        }
+        assert_eq!(has_failed(&world), !is_waited_for);
+        world.run(15_000);
+        assert!(has_failed(&world));
+    }
+}
+
+#[test]
+fn a_silent_server_is_left_within_a_quarter_of_a_second() {
+    let (waited_ms, _) = wait_ms([Health::Frozen, Health::Up, Health::Up]);
+    assert!(waited_ms < 250, "{waited_ms}");
+}
+
+#[test]
+fn each_false_alarm_makes_the_next_less_likely_until_the_server_is_quick_again() {
+    let mut world = World::online();
+    world.delay_ms = 1500;
+    for _ in 0..60 {
+        world.post("ann", "hello");
+        world.run(1000);
+    }
+    assert!(world.dials < 10, "{}", world.dials);
+    world.delay_ms = 1;
+    for _ in 0..30 {
+        world.post("ann", "hello");
+        world.run(1000);
+    }
+    world.health[0] = Health::Frozen;
+    world.post("ann", "hello");
+    assert!(world.drain() < 1000);
+}
+
+#[test]
+fn edits_that_wait_their_turn_are_sent_once_and_cost_few_pings() {
+    let mut world = World::online();
+    world.health[0] = Health::Queueing;
+    for _ in 0..100 {
+        world.post("ann", "hello");
+        world.run(1000);
+    }
+    let is_ping = |message: &&ClientMessage| matches!(message, ClientMessage::Ping(_));
+    assert!(world.sent.iter().filter(is_ping).count() < 40);
+    assert_eq!((world.dials, world.submissions().len()), (1, 1));
+    world.health[0] = Health::Up;
+    world.drain();
+    assert!(world.submissions().iter().all(|run| !run.backlog));
+    assert_eq!(world.client.sent(), 100);
+}
+
+#[test]
+fn a_server_that_has_no_room_is_asked_ever_less_often() {
+    let mut world = World::online();
+    world.health = [Health::Busy; 3];
+    world.post("ann", "hello");
+    world.run(60_000);
+    assert!(world.submissions().len() < 30);
+    world.health = [Health::Up; 3];
+    assert!(world.drain() <= 4000);
+}
+
+#[test]
+fn a_reader_leaves_a_server_whose_steady_frames_stop_and_stays_when_only_the_group_does() {
+    for (health, server) in [(Health::Frozen, 1), (Health::Up, 0)] {
+        let mut world = World::following(Host::new(), Following::default());
+        for _ in 0..100 {
+            world.host.post("bob", 0, "chatter");
+            world.run(20);
+        }
+        world.health[0] = health;
+        world.run(300);
+        assert_eq!(world.servers().last(), Some(&server), "{health:?}");
+    }
+}
+
+#[test]
+fn a_server_that_says_it_is_slow_is_left() {
+    let mut world = World::online();
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Pong(beat) = message {
+            *message = ServerMessage::Slow(beat.clone());
+        }
+        true
+    });
+    world.run(16_000);
+    assert!(matches!(world.servers()[..], [0, 1 | 2]));
+}
+
+#[test]
+fn a_returning_backlog_waits_to_be_greeted_until_a_member_writes() {
+    let mut world = World::offline();
+    world.health[0] = Health::Frozen;
+    let (writing, backlog) = (world.writing("old"), true);
+    world.send("ann", Writing { backlog, ..writing });
+    world.client.connect();
+    world.run(4000);
+    assert!(world.dials == 1 && world.client.is_patient(Socket(1)));
+    let post = world.post("bob", "new");
+    assert!(world.until(|world| world.verdict(post).is_some()) < 50);
+}
+
+#[test]
+fn a_busy_server_is_asked_for_few_views_and_is_not_left() {
+    let mut world = World::online();
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Reply(response) = message {
+            response.reply = Reply::Problem(Problem::busy("later", 1000));
+        }
+        true
+    });
+    for group in 0..200 {
+        (world.client).follow(hearth_core::GroupId([group; 20]), Following::default());
+    }
+    world.run(60_000);
+    let is_call = |message: &&ClientMessage| matches!(message, ClientMessage::Call(_));
+    assert!((6..20).contains(&world.sent.iter().filter(is_call).count()));
+    assert_eq!(world.dials, 1);
 }

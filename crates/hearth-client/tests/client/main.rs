@@ -1,11 +1,13 @@
 //! The real client against a simple host in memory, in virtual time.
 
 mod bodies;
+mod compact;
 mod freshness;
 mod host;
 mod light;
 mod link;
 mod offered;
+mod old_hosts;
 mod outbox;
 mod random;
 mod replay;

@@ -174,8 +174,8 @@ fn an_audit_passes_across_a_change_of_rules_but_not_one_that_is_misstated() {
         (host.rules, host.upgrades.0) = (rules, upgrades);
         assert!(audit(&mut host).contains("which rules decided"));
     }
-    (host.rules, host.upgrades.0) = (3, vec![7, 7]);
-    assert!(audit(&mut host).contains("version 3 of the rules"));
+    (host.rules, host.upgrades.0) = (99, vec![7; 98]);
+    assert!(audit(&mut host).contains("version 99 of the rules"));
 }
 
 #[test]

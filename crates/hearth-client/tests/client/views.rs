@@ -225,8 +225,12 @@ fn a_frame_that_was_altered_forged_or_cut_is_refused_whole() {
             frame.sections[0].entries = entries.into();
         },
     ];
-    for forge in forgeries {
+    for (forge, compact) in forgeries
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
         let mut world = World::following(Host::new(), Following::default());
+        world.compact = compact;
         world.meddler = Box::new(move |message| {
             if let ServerMessage::Frame(frame) = message {
                 forge(frame);

@@ -1,8 +1,11 @@
 //! One client and three servers that share a [`Host`].
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
 use hearth_client::*;
+use hearth_core::log::compact::{AuthorTable, Packed, Told};
 use hearth_core::wire::*;
 use hearth_core::*;
 
@@ -20,6 +23,8 @@ pub(crate) enum Health {
     CutOff,
     /// Refuses edits as overload.
     Busy,
+    /// Keeps edits unanswered, and says so with each pong.
+    Queueing,
 }
 
 struct Line {
@@ -27,12 +32,18 @@ struct Line {
     greeted: bool,
     /// Each message with the time that it arrives, in microseconds.
     inbox: VecDeque<(u64, ClientMessage)>,
+    /// The submissions that wait for their turn.
+    queued: Vec<ClientMessage>,
     pieces: Vec<u8>,
     /// What is followed; `after` is the cursor.
     follow: Option<Follow>,
+    feed: Option<Feed>,
     /// The number of the last checkpoint sent.
     checkpoint: Seq,
 }
+
+/// One `#follow`, and what its compact frames have defined.
+type Feed = Rc<RefCell<(Follow, AuthorTable, Told)>>;
 
 /// Changes a message on its way to the client, and says whether it arrives.
 type Meddler = Box<dyn FnMut(&mut ServerMessage) -> bool>;
@@ -51,13 +62,34 @@ pub(crate) struct World {
     uplink_free_us: u64,
     /// Whether servers take `#piece`.
     pub(crate) pieces: bool,
+    /// Whether servers send compact frames to those who ask.
+    pub(crate) compact: bool,
+    /// How many such frames have arrived.
+    pub(crate) compact_frames: usize,
     pub(crate) meddler: Meddler,
     pub(crate) events: Vec<Event>,
     /// All that the client has sent. A message in pieces is here once, and whole.
     pub(crate) sent: Vec<ClientMessage>,
     pub(crate) dials: usize,
     lines: BTreeMap<Socket, Line>,
-    on_the_way: VecDeque<(u64, Socket, ServerMessage)>,
+    on_the_way: VecDeque<(u64, Socket, ServerMessage, Option<Feed>)>,
+}
+
+/// The message as a compact frame, if it is a frame that can be one and that was asked for.
+fn pack(message: &ServerMessage, feed: &Feed) -> Option<Vec<u8>> {
+    let (follow, authors, told) = &mut *feed.borrow_mut();
+    let (ServerMessage::Frame(frame), true) = (message, follow.compact) else {
+        return None;
+    };
+    let whole = frame.entries(&frame.header.unverified().ok()?, None);
+    let cast = whole.ok().and_then(|entries| authors.cast(&entries));
+    let packed = Packed::new(
+        frame,
+        cast.as_ref(),
+        follow.channels.as_deref(),
+        follow.bodies,
+    )?;
+    Some(packed.message(told).into())
 }
 
 pub(crate) fn config() -> Config {
@@ -83,6 +115,8 @@ impl World {
             uplink_bytes_s: None,
             uplink_free_us: 0,
             pieces: true,
+            compact: true,
+            compact_frames: 0,
             meddler: Box::new(|_| true),
             events: Vec::new(),
             sent: Vec::new(),
@@ -243,11 +277,16 @@ impl World {
         let due_ms = due.into_iter().flatten().min().unwrap();
         self.now_ms = due_ms.max(self.now_ms + 1);
         self.client.set_time(self.now_ms);
-        while let Some((_, socket, mut message)) =
+        while let Some((_, socket, mut message, feed)) =
             (self.on_the_way).pop_front_if(|(at_ms, ..)| *at_ms <= self.now_ms)
         {
             if self.lines.contains_key(&socket) && (self.meddler)(&mut message) {
-                self.client.receive(socket, &message.encode());
+                let compact = feed
+                    .filter(|_| self.compact)
+                    .and_then(|it| pack(&message, &it));
+                self.compact_frames += usize::from(compact.is_some());
+                self.client
+                    .receive(socket, &compact.unwrap_or_else(|| message.encode()));
                 self.exchange();
             }
         }
@@ -262,12 +301,17 @@ impl World {
                         server,
                         greeted: false,
                         inbox: VecDeque::new(),
+                        queued: Vec::new(),
                         pieces: Vec::new(),
                         follow: None,
+                        feed: None,
                         checkpoint: 0,
                     };
                     self.lines.insert(socket, line);
                     self.dials += 1;
+                    if self.health[server] != Health::Dead {
+                        self.client.reached(socket);
+                    }
                 }
                 Output::Send { socket, message } => self.carry(socket, message),
                 Output::Close { socket } => drop(self.lines.remove(&socket)),
@@ -283,7 +327,8 @@ impl World {
                 health => {
                     let at_ms = self.now_ms + self.delay_ms;
                     let said = self.serve(&mut line, health).into_iter();
-                    (self.on_the_way).extend(said.map(|message| (at_ms, socket, message)));
+                    (self.on_the_way)
+                        .extend(said.map(|message| (at_ms, socket, message, line.feed.clone())));
                 }
             }
             self.lines.insert(socket, line);
@@ -337,15 +382,20 @@ impl World {
             })
         };
         let now_us = self.now_ms * 1000;
+        if health != Health::Queueing {
+            (line.queued.drain(..).rev()).for_each(|it| line.inbox.push_front((0, it)));
+        }
         while let Some((_, message)) = line.inbox.pop_front_if(|(at_us, _)| *at_us <= now_us) {
             match message {
+                ClientMessage::Submit(_) if health == Health::Queueing => line.queued.push(message),
                 ClientMessage::Submit(submit) => {
                     let runs = submit.runs.iter().map(|run| Answered {
                         token: run.token,
                         outcome: match health {
                             Health::CutOff => retry(Wait::NoMajority),
                             Health::Busy => retry(Wait::Busy),
-                            _ => Outcome::Answers(host.submit(run)),
+                            _ => (host.refusal(run).map(Outcome::Refused))
+                                .unwrap_or_else(|| Outcome::Answers(host.submit(run))),
                         },
                         proof: None,
                     });
@@ -355,7 +405,10 @@ impl World {
                         ServerMessage::Answers(Answers { runs, credit })
                     }));
                 }
-                ClientMessage::Follow(follow) => line.follow = Some(follow),
+                ClientMessage::Follow(follow) => {
+                    let feed = (follow.clone(), AuthorTable::default(), Told::default());
+                    (line.follow, line.feed) = (Some(follow), Some(Rc::new(feed.into())));
+                }
                 ClientMessage::Unfollow(_) => line.follow = None,
                 ClientMessage::Probe(Probe { group, token, .. }) if health != Health::CutOff => {
                     said.push(ServerMessage::Head(Head {
@@ -372,6 +425,11 @@ impl World {
                 ClientMessage::Ping(beat) => {
                     said.push(ServerMessage::Pong(beat.clone()));
                     said.extend((health == Health::CutOff).then_some(ServerMessage::CutOff(beat)));
+                    let note = Answers {
+                        runs: Vec::new(),
+                        credit,
+                    };
+                    said.extend((!line.queued.is_empty()).then_some(ServerMessage::Answers(note)));
                 }
                 _ => {}
             }

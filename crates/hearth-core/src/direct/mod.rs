@@ -6,11 +6,13 @@
 
 mod edit;
 mod entry;
+mod frame;
 mod page;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use self::edit::{read_edit, read_run};
+pub(crate) use self::frame::{write_array_head, write_string};
 pub(crate) use self::page::{read_marks, write_marks, write_timeline};
 use crate::{Cid, EditId, Hash};
 

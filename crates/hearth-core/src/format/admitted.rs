@@ -31,7 +31,7 @@ pub struct Trust {
     pub host: PublicKey,
     /// The present epoch.
     pub epoch: u32,
-    /// Signing keys with a lower serial were replaced before that epoch began.
+    /// Signing keys with a lower serial have been replaced.
     pub least_serial: u32,
 }
 
@@ -89,11 +89,14 @@ impl Grounds {
                 genuine.push(signed.verify(trust.host)?);
             }
         }
+        // Of any later epoch a restored host cannot know that it never was.
+        if genuine.iter().any(|it| it.epoch == 0) {
+            return Err(Invalid::Shape("an attestation's epoch is 1 or more"));
+        }
         if genuine.iter().any(|it| it.epoch >= trust.epoch) {
             return Ok(None);
         }
-        // A founding needs no precedent: nothing can stand in its way.
-        let precedent_in = |said: &[_]| Precedent::of(open.run.group?, id, said);
+        let precedent_in = |said: &[_]| Precedent::of(open.group, id, said);
         let precedent = precedent_in(&genuine);
         // Its author was told no, and must not find it saved because a key was replaced.
         let claimed = || Vec::from_iter(all.iter().flat_map(Signed::unverified));

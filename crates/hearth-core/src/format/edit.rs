@@ -5,8 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::page::Waivers;
 use crate::{
-    Cid, Claim, Did, EditId, GroupId, Hash, Invalid, Nonce, PublicKey, SecretKey, Signature, limits,
+    Cid, Claim, Closings, Did, EditId, GroupId, Hash, Invalid, Nonce, PublicKey, SecretKey,
+    Signature, Signed, Warrant, limits,
 };
 
 /// One request. Its group, author and key are stated once, by the [`Run`](crate::Run) around it.
@@ -165,6 +167,19 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         sig: Option<Box<Signature>>,
     },
+    /// Shows the host's word on closings that it may have lost, so that the seal waits for them.
+    Recall { closings: Box<Signed<Closings>> },
+    /// Says that this device has sent all that it has to bring back in `epoch`. `devices` are the
+    /// author's others.
+    Report { epoch: u32, devices: Vec<PublicKey> },
+    /// Reopens a group that was sealed in `epoch` to writes, and stops waiting for what it waives.
+    /// The operator signs it with the key that the host has warranted `by` this.
+    EndSeal {
+        epoch: u32,
+        waive: Box<Waivers>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        by: Option<Box<Warrant>>,
+    },
 }
 
 /// How a group presents itself, and whom it lets in.
@@ -295,7 +310,7 @@ impl Invitation {
 /// How an action is served under overload. The first comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// Takes something of the author's back. It waits for no other edit, and ignores `after`.
+    /// Takes something of the author's back, or is about the seal. It waits for no other edit, and ignores `after`.
     Withdrawal,
     /// Protects the group.
     Moderation,
@@ -307,9 +322,12 @@ impl Action {
     /// How this action is served under overload.
     pub fn class(&self) -> Class {
         match self {
-            Self::Retract { .. } | Self::Abandon { .. } | Self::RevokeKey { .. } => {
-                Class::Withdrawal
-            }
+            Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::EndSeal { .. } => Class::Withdrawal,
             Self::Hide { .. }
             | Self::ClearReaction { .. }
             | Self::Remove { .. }
@@ -324,11 +342,12 @@ impl Action {
     }
 
     /// The first version of the rules that knows this action.
-    pub(crate) fn least_rules(&self) -> u16 {
+    pub fn least_rules(&self) -> u16 {
         match self {
             Self::ClearReaction { .. }
             | Self::CreateInvite { lasts: Some(_), .. }
             | Self::Timeout { lasts: Some(_), .. } => 2,
+            Self::Recall { .. } | Self::Report { .. } | Self::EndSeal { .. } => 3,
             _ => 1,
         }
     }
@@ -447,6 +466,21 @@ impl Edit {
                 slow: Some(seconds),
                 ..
             } => Invalid::within("slow mode in seconds", seconds.into(), limits::SLOW_SECONDS),
+            Action::Recall { closings } => Invalid::within(
+                "the closings in a recall",
+                closings.unverified()?.closings.len(),
+                Closings::MOST,
+            ),
+            Action::Report { devices, .. } => Invalid::within(
+                "the devices in a report",
+                devices.len(),
+                limits::REPORTED_DEVICES,
+            ),
+            Action::EndSeal { waive, .. } => Invalid::within(
+                "the members and closings that are waived at once",
+                waive.members.len() + waive.closings.len(),
+                limits::WAIVERS,
+            ),
             Action::CreateInvite { uses: 0, .. } => {
                 Err(Invalid::Shape("an invite needs at least one use"))
             }

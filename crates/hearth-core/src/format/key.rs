@@ -4,10 +4,11 @@
 //! useless for another. Checks follow ZIP 215, under which a batch and a single check always agree.
 //! ZIP 215 accepts keys of small order, for which anyone can sign, so those are refused first.
 
+use std::cell::Cell;
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use ed25519_zebra::{VerificationKeyBytes, batch};
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use rand_chacha::{ChaCha8Rng, rand_core::SeedableRng};
 
 use super::id::fixed_bytes;
@@ -96,7 +97,15 @@ pub struct Claim {
 impl Claim {
     /// Checks this claim alone.
     pub fn holds(&self) -> bool {
-        !self.key.is_weak() && self.item().verify_single().is_ok()
+        thread_local! {
+            /// One key signs every frame, and to unpack it takes a tenth of a check.
+            static LAST: Cell<Option<VerificationKey>> = const { Cell::new(None) };
+        }
+        let last = LAST.get().filter(|it| it.as_ref() == self.key.0);
+        let key = last.or_else(|| VerificationKey::try_from(self.key.0).ok());
+        LAST.set(key);
+        let sig = ed25519_zebra::Signature::from_bytes(&self.sig.0);
+        !self.key.is_weak() && key.is_some_and(|key| key.verify(&sig, &self.message.0).is_ok())
     }
 
     /// Checks many claims together, at about half the cost of checking each. `seed` must be fresh

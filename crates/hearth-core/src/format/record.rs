@@ -1,8 +1,10 @@
 //! A member's content, and its address. The encoded record is the post's *body*: group servers
 //! pass it on and cache it, but read only its list of attachments, and never put it in a log.
 
+use std::sync::LazyLock;
 use std::{fmt, str::FromStr};
 
+use memchr::memmem::Finder;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Action, Attachment, Content, Did, EditId, Invalid, Salt, cbor};
@@ -58,8 +60,9 @@ impl Record {
             #[serde(default)]
             uncacheable: bool,
         }
+        static WORD: LazyLock<Finder> = LazyLock::new(|| Finder::new(b"uncacheable\xf5"));
         // One that seems to say so and cannot be decoded is taken at its word.
-        memchr::memmem::find(body, b"uncacheable\xf5").is_some()
+        WORD.find(body).is_some()
             && cbor::decode::<AnyRecord>(body).map_or(true, |record| record.uncacheable)
     }
 

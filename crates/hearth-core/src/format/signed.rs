@@ -32,6 +32,10 @@ impl<T: Signable> Signed<T> {
     pub fn new(value: &T, signer: &impl Signer) -> Self {
         let bytes = Blob::of(value);
         let (sig, by) = signer.sign_for_host(&Hash::of(&[T::LABEL, &bytes]));
+        Self::of_parts(bytes, sig, by)
+    }
+
+    pub(crate) fn of_parts(bytes: Blob, sig: Signature, by: Option<Warrant>) -> Self {
         Self {
             bytes,
             sig,
@@ -43,6 +47,12 @@ impl<T: Signable> Signed<T> {
     /// The object, if `host` or a key that it warranted signed it. The caller judges whether a key
     /// of that [`serial`](Self::serial) is still in use.
     pub fn verify(&self, host: PublicKey) -> Result<T, Invalid> {
+        self.check(host)?;
+        self.unverified()
+    }
+
+    /// The same check, for a caller that has the object already.
+    pub fn check(&self, host: PublicKey) -> Result<(), Invalid> {
         self.by.map_or(Ok(()), |warrant| warrant.verify(host))?;
         let key = self.by.map_or(host, |warrant| warrant.key);
         let message = Hash::of(&[T::LABEL, &self.bytes]);
@@ -55,7 +65,7 @@ impl<T: Signable> Signed<T> {
         {
             return Err(Invalid::Mismatch("the host's signature"));
         }
-        self.unverified()
+        Ok(())
     }
 
     /// The serial of the key that is said to have signed, or 0 for the host's own.

@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Hash, Invalid, PublicKey, SecretKey, Signature};
+use crate::{Claim, Device, Hash, Invalid, PublicKey, SecretKey, Signature};
 
 /// The host's word that `key` signs for it, in place of every key with a lower serial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,11 @@ impl SigningKey {
             return Err(Invalid::Mismatch("the key in a warrant"));
         }
         Ok(Self { key, warrant })
+    }
+
+    /// What signs the operator's edits.
+    pub fn device(&self) -> Device {
+        Device::root(self.key.clone())
     }
 
     /// Its warrant.

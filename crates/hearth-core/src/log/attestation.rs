@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
-use crate::{EditId, GroupId, Seq, Signable, Verdict};
+use crate::{EditId, GroupId, Place, Seq, Signable, Verdict};
 
 /// The verdicts on some of one author's edits. Shown with an edit's signed run in a later epoch, it
 /// gets the edit the same kind of verdict again.
@@ -15,6 +15,9 @@ pub struct Attestation {
     pub group: GroupId,
     /// The epoch in which the verdicts hold.
     pub epoch: u32,
+    /// Where that epoch's log [left the one before](crate::rules::seal::Lineage::base).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<Place>,
     /// Up to [`Attestation::EDITS`] edits, which share the cost of the signature.
     pub edits: Vec<Attested>,
 }
@@ -49,12 +52,18 @@ pub struct Precedent {
     pub verdict: Verdict,
     /// Its entry's time then.
     pub time: u64,
+    /// The attestation's base then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<Place>,
     /// The earliest epoch in which it was saved.
     pub first_epoch: u32,
     /// Its number then, or 0 if it never was.
     pub first_seq: Seq,
     /// Its entry's time then.
     pub first_time: u64,
+    /// The attestation's base then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_base: Option<Place>,
     /// Whether it is a post that its author has barred. An audit says so of a void one, since it
     /// cannot see a bar that has no entry.
     #[serde(skip)]
@@ -68,14 +77,21 @@ impl Precedent {
         let of_group = attestations.iter().filter(|it| it.group == group);
         let rows = of_group.filter_map(|it| {
             let row = it.edits.iter().find(|row| row.id == id)?;
-            Some((matches!(row.verdict, Verdict::Saved(_)), it.epoch, row))
+            Some((
+                matches!(row.verdict, Verdict::Saved(_)),
+                it.epoch,
+                row,
+                it.base,
+            ))
         });
-        let (_, epoch, latest) = rows.clone().max_by_key(|it| (it.0, it.1))?;
-        let (_, first_epoch, first) = rows.min_by_key(|it| (!it.0, it.1))?;
+        let (_, epoch, latest, base) = rows.clone().max_by_key(|it| (it.0, it.1))?;
+        let (_, first_epoch, first, first_base) = rows.min_by_key(|it| (!it.0, it.1))?;
         Some(Self {
             epoch,
             verdict: latest.verdict,
             time: latest.time_ms,
+            base,
+            first_base,
             first_epoch,
             first_seq: match first.verdict {
                 Verdict::Saved(seq) => seq,

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
+use crate::page::SealStep;
 use crate::{
     ChannelNo, Cid, Content, Did, EditId, MemberNo, Profile, PublicKey, RoleNo, RoleSpec, Seq,
 };
@@ -163,8 +164,13 @@ pub enum Effect {
     /// The author's post is retracted. `at` is null if the post has not arrived; the id may then
     /// be of someone else's post, which this does not touch, so erase by author and post together.
     Retract { post: EditId, at: Option<PostAt> },
-    /// The author gives up on an edit that has no verdict yet.
-    Abandon { edit: EditId },
+    /// The author gives up on an edit that has no verdict yet. If `edit` is the entry's own, it does
+    /// nothing but what `seal` says.
+    Abandon {
+        edit: EditId,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        seal: Option<Box<SealStep>>,
+    },
     /// One of the author's device keys is revoked.
     RevokeKey { key: PublicKey },
 }

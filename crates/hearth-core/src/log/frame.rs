@@ -168,8 +168,35 @@ impl Frame {
             let body = body.filter(|body| pinned.is_some_and(|pinned| pinned.matches(body)));
             all.push(Incoming { entry, bytes, body });
         }
-        let numbers = || all.iter().map(|incoming| incoming.entry.seq);
-        let range = header.first..=header.last;
+        header.check_numbers(&all, channels)?;
+        Ok(all)
+    }
+
+    /// Makes the same checks of `entries` that were [rebuilt](crate::log::compact::Rebuilt) with this
+    /// frame and `header`, whose hashes are right by construction.
+    pub fn check_rebuilt(
+        &self,
+        header: &FrameHeader,
+        entries: &[Incoming],
+        channels: Option<&[ChannelNo]>,
+    ) -> Result<(), Invalid> {
+        let pinned = header.sections.iter().map(|it| it.channel);
+        let expected = pinned.filter(|channel| follows(channels, *channel));
+        if !expected.eq(self.sections.iter().map(|it| it.channel)) {
+            return Err(Invalid::Shape("a frame has not the sections that are due"));
+        }
+        header.check_numbers(entries, channels)
+    }
+}
+
+impl FrameHeader {
+    fn check_numbers(
+        &self,
+        entries: &[Incoming],
+        channels: Option<&[ChannelNo]>,
+    ) -> Result<(), Invalid> {
+        let numbers = || entries.iter().map(|incoming| incoming.entry.seq);
+        let range = self.first..=self.last;
         let sound = match channels {
             None => numbers().eq(range),
             Some(_) => {
@@ -179,7 +206,7 @@ impl Frame {
         if !sound {
             return Err(Invalid::Shape("a frame's entries do not fill its range"));
         }
-        Ok(all)
+        Ok(())
     }
 }
 
@@ -228,7 +255,7 @@ impl Section {
         (!bodies.is_empty()).then(|| Blob::of(&bodies))
     }
 
-    fn hash(&self) -> SectionHash {
+    pub(super) fn hash(&self) -> SectionHash {
         SectionHash {
             channel: self.channel,
             hash: Hash::of(&[&self.entries]),

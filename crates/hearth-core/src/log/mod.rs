@@ -2,6 +2,8 @@
 
 pub mod attestation;
 pub mod checkpoint;
+pub mod closings;
+pub mod compact;
 pub mod entry;
 pub mod frame;
 pub mod receipt;

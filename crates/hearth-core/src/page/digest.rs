@@ -11,9 +11,14 @@ use crate::{Hash, text};
 pub(crate) struct KeyDigest(AtomicU64);
 
 impl KeyDigest {
-    /// What texts that read the same share, and others all but never do. It is not 0.
+    /// What texts that read the same share, and others all but never do. It is not 0. Texts
+    /// that were the same under an earlier version of the rules share it too.
     pub(crate) fn of(text: &str) -> u64 {
-        let Hash(hash) = Hash::of(&[text::key(text).as_bytes()]);
+        Self::of_key(&text::key(text))
+    }
+
+    pub(crate) fn of_key(key: &str) -> u64 {
+        let Hash(hash) = Hash::of(&[key.as_bytes()]);
         u64::from_le_bytes(*hash.first_chunk().expect("8 of 32 bytes")) | 1
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Door, KeyDigest, PinList, pins, put};
+use super::{Door, KeyDigest, PinList, Seal, pins, put, seal};
 use crate::{
     ChannelNo, Did, EditId, Effect, Entry, MemberNo, Permission, Profile, PublicKey, RoleNo,
     RoleSpec, Seq, Standing, text,
@@ -37,6 +37,9 @@ pub struct Core {
     /// Those whose ban hides all their posts, sorted by DID. Every reader holds the core, so no page
     /// of posts has to change, however old it is and whenever it is loaded.
     pub hidden: Vec<HiddenAuthor>,
+    /// What the group waits for, since its host lost data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Box<Seal>>,
 }
 
 /// Someone all of whose posts are hidden.
@@ -120,11 +123,14 @@ impl Core {
 
     /// The open channel whose name reads as this one does, or else the newest closed one.
     pub fn channel_named(&self, name: &str) -> Option<(ChannelNo, &Channel)> {
+        let wanted = KeyDigest::of(name);
         [true, false].into_iter().find_map(|open| {
             let all = (0..self.channels.len() as ChannelNo)
                 .zip(&self.channels)
                 .rev();
-            let alike = all.filter(|(_, channel)| channel.closed.is_none() == open);
+            let alike = all.filter(|(_, channel)| {
+                channel.closed.is_none() == open && channel.digest.get(&channel.name) == wanted
+            });
             text::find(alike, name, |(_, channel)| &channel.name)
         })
     }
@@ -141,10 +147,15 @@ impl Core {
 
     /// The list whose name reads as this one does.
     pub fn list_named(&self, name: &str) -> Option<&PinList> {
+        self.list_like(name, text::same)
+    }
+
+    /// The same, where `same` says which names a version of the rules takes for one.
+    pub(crate) fn list_like(&self, name: &str, same: fn(&str, &str) -> bool) -> Option<&PinList> {
         self.list(name).or_else(|| {
             let wanted = KeyDigest::of(name);
             let mut lists = self.lists.iter();
-            lists.find(|list| list.digest.get(&list.name) == wanted && text::same(&list.name, name))
+            lists.find(|list| list.digest.get(&list.name) == wanted && same(&list.name, name))
         })
     }
 
@@ -156,6 +167,11 @@ impl Core {
     /// The ban that hides all of `owner`'s posts.
     pub fn hides(&self, owner: &Did) -> Option<Seq> {
         Some(self.hidden_author(owner)?.seq)
+    }
+
+    /// Whether a seal withholds the body that entry `version` pins.
+    pub fn withholds(&self, version: Seq) -> bool {
+        self.seal.as_ref().is_some_and(|it| it.withholds(version))
     }
 
     pub(crate) fn hidden_author(&self, did: &Did) -> Option<&HiddenAuthor> {
@@ -308,6 +324,9 @@ impl Core {
                     version,
                 })
             }
+            Effect::Abandon {
+                seal: Some(step), ..
+            } => seal::apply(&mut self.seal, entry, step),
             _ => pins::apply(&mut self.lists, entry),
         }
     }

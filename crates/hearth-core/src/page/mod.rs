@@ -13,6 +13,7 @@ mod members;
 mod names;
 mod pins;
 mod posts;
+mod seal;
 
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
@@ -25,6 +26,7 @@ pub use self::members::{Member, Timeout};
 pub use self::names::DisplayName;
 pub use self::pins::{Pin, PinList};
 pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
+pub use self::seal::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::log::entry::{Posted, Revised};
 use crate::{Did, Effect, Entry, Invalid, PostAt, cbor, direct};
 
@@ -266,7 +268,7 @@ impl Entry {
                 [Some(PageKey::marks(at)), None, None]
             }
             Effect::Retract { at, .. } => [at.map(PageKey::marks), None, None],
-            Effect::Abandon { .. } | Effect::RevokeKey { .. } => [None; 3],
+            Effect::Abandon { seal: None, .. } | Effect::RevokeKey { .. } => [None; 3],
             Effect::Name { .. } => [Some(PageKey::names(&self.author)), None, None],
             Effect::Profile { .. }
             | Effect::CreateInvite { .. }
@@ -276,6 +278,7 @@ impl Entry {
             | Effect::LimitChannel { .. }
             | Effect::Door { .. }
             | Effect::Role { .. }
+            | Effect::Abandon { .. }
             | Effect::Pin { .. }
             | Effect::Unpin { .. } => [Some(PageKey::Core), None, None],
         };

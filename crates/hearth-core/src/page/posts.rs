@@ -163,10 +163,18 @@ impl Wrapper {
         }
     }
 
-    /// What pins the only body that may be shown or served: none, if the post is retracted or hidden.
+    /// Whether a seal withholds the current version's body.
+    pub fn is_withheld(&self, mark: Option<&Mark>, core: &Core) -> bool {
+        let revised = mark.and_then(|mark| mark.revision.as_ref()?.history.last());
+        core.withholds(revised.copied().unwrap_or(self.seq))
+    }
+
+    /// What pins the only body that may be shown or served: none, if the post is retracted, hidden or
+    /// withheld.
     pub fn showable(&self, mark: Option<&Mark>, core: &Core) -> Option<Content> {
         let barred = mark.is_some_and(|mark| mark.retracted.or(mark.hidden).is_some());
-        (!barred && core.hides(&self.owner).is_none()).then(|| self.current(mark).1)
+        let barred = barred || core.hides(&self.owner).is_some() || self.is_withheld(mark, core);
+        (!barred).then(|| self.current(mark).1)
     }
 }
 

@@ -1,12 +1,13 @@
 //! Closings: the entries that take reading from someone, or shut a way in.
 //!
 //! If a host loses one, a post that came after it could return to more readers than it had. So the
-//! rules chain them, and the post's owner withholds its body until all that they know of are back.
+//! rules chain them, members keep the host's word on each, and the [seal](super::seal) lasts until
+//! all that they know of are back.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Memo};
-use crate::{EditId, Effect, Entry, Seq, Standing};
+use super::{Ledger, Memo, seal};
+use crate::{Closes, EditId, Entry, Seq};
 
 /// One closing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,31 +36,24 @@ impl Memo for ClosingAt {
     type Value = (EditId, Option<Seq>);
 }
 
-impl Entry {
-    /// This entry, if it is a closing.
-    pub fn closing(&self) -> Option<Closing> {
-        let closes = match &self.effect {
-            Effect::Standing { from, to, .. } => match to {
-                Standing::Banned | Standing::Removed => true,
-                Standing::Left => *from == Some(Standing::Active),
-                Standing::Active | Standing::Requested => false,
-            },
-            Effect::Profile { profile } => !profile.public,
-            Effect::Door { approval, .. } => *approval,
-            Effect::RevokeInvite { .. } | Effect::RevokeKey { .. } => true,
-            _ => false,
-        };
-        let (id, seq) = (self.id, self.seq);
-        closes.then_some(Closing { id, seq })
-    }
+/// Names what the closing with this number shuts. Version 2 of the rules did not note that.
+#[derive(Serialize)]
+pub struct ShutAt(pub Seq);
+
+impl Memo for ShutAt {
+    const KIND: &str = "shut";
+    type Value = Closes;
 }
 
 /// Adds a new entry to the chain, if it is a closing.
-pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<(), L::Error> {
-    if let Some(Closing { id, seq }) = entry.closing() {
+pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry, rules: u16) -> Result<(), L::Error> {
+    if let Some(closes) = entry.closes() {
         let before = LastClosing.get(ledger)?;
-        ClosingAt(seq).put(ledger, &(id, before));
-        LastClosing.put(ledger, &seq);
+        ClosingAt(entry.seq).put(ledger, &(entry.id, before));
+        LastClosing.put(ledger, &entry.seq);
+        if rules >= seal::SINCE_RULES {
+            ShutAt(entry.seq).put(ledger, &closes);
+        }
     }
     Ok(())
 }

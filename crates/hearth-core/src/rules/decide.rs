@@ -6,7 +6,7 @@
 //! 4. The edits that it names were saved.
 //! 5. The action's own rules: permission, then the state of its object.
 //!
-//! Withdrawals skip 2 to 4, and a join or a request to join skips 3.
+//! A [seal](super::seal) comes before them all. Withdrawals skip 2 to 4, and a join or a request to join skips 3.
 
 use super::{Barred, Decided, Ledger, Made, Signer, Tombstone};
 use crate::page::{Core, Member};
@@ -81,7 +81,10 @@ pub(super) struct Case<'a, L> {
 
 impl<L: Ledger> Case<'_, L> {
     pub(super) fn decide(&mut self, edit: &Edit) -> Ruling<Effect, L> {
-        let mut effect = self.effect(edit)?;
+        let mut effect = match self.ledger.head() {
+            0 => self.effect(edit)?,
+            _ => self.past_the_seal(&edit.action, |case| case.effect(edit))?,
+        };
         self.end_invites(&mut effect)?;
         if self.rules >= 2 {
             self.follow_returned(edit, &effect)?;
@@ -89,7 +92,7 @@ impl<L: Ledger> Case<'_, L> {
         Ok(effect)
     }
 
-    fn effect(&mut self, edit: &Edit) -> Ruling<Effect, L> {
+    pub(super) fn effect(&mut self, edit: &Edit) -> Ruling<Effect, L> {
         match (&edit.action, self.ledger.head()) {
             (Action::Found { host, profile }, 0) => {
                 return Ok(Effect::Found {
@@ -98,6 +101,7 @@ impl<L: Ledger> Case<'_, L> {
                 });
             }
             (_, 0) => return Err(Halt::Waiting(None)),
+            (Action::Recall { closings }, _) => return self.recall(closings),
             _ => {}
         }
         self.not_barred(Barred::Key(self.signer.key), Reason::KeyRevoked)?;
@@ -108,6 +112,12 @@ impl<L: Ledger> Case<'_, L> {
             Action::Retract { post } => return self.retract(post),
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
+            Action::Report { epoch, ref devices } => return self.report(epoch, devices),
+            Action::EndSeal {
+                epoch,
+                ref waive,
+                ref by,
+            } => return self.end_seal(epoch, waive, by.as_deref()),
             _ => self.not_barred(Barred::Edit(self.id), Reason::Abandoned)?,
         }
 
@@ -197,7 +207,10 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RequestJoin {}
             | Action::Retract { .. }
             | Action::Abandon { .. }
-            | Action::RevokeKey { .. } => {
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::EndSeal { .. } => {
                 unreachable!("decided above")
             }
         }
@@ -213,6 +226,7 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn sameness(&self) -> Sameness {
         match self.rules {
             ..2 => |a, b| a == b,
+            2 => |a, b| text::key_2(a) == text::key_2(b),
             _ => text::same,
         }
     }

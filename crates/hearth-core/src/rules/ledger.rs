@@ -35,6 +35,11 @@ pub trait Ledger {
     /// An encoded [`Memo`](super::Memo).
     fn memo(&mut self, key: MemoKey) -> Result<Option<Blob>, Self::Error>;
 
+    /// The keys that an author has lately signed entries with, if they are known.
+    fn devices(&mut self, _: &Did) -> Result<Vec<PublicKey>, Self::Error> {
+        Ok(Vec::new())
+    }
+
     /// Whether one more rejection of someone who never joined may be stored, which counts it. If
     /// not, they are told to retry, so that strangers cannot fill the table of verdicts.
     fn has_room_for_stranger(&mut self) -> bool {

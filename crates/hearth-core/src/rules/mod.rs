@@ -18,12 +18,13 @@ mod posts;
 mod reactions;
 pub mod reset;
 mod returning;
+pub mod seal;
 mod spans;
 mod terms;
 pub mod verdict;
 mod withdraw;
 
-pub use self::closings::{Closing, ClosingAt, LastClosing};
+pub use self::closings::{Closing, ClosingAt, LastClosing, ShutAt};
 use self::decide::{Case, Halt};
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memo::{Memo, MemoKey};
@@ -146,7 +147,8 @@ fn admit_edit<L: Ledger>(
                 signer.known.take_turn(channel, now_ms);
             }
             if rules >= 2 {
-                closings::note(ledger, &entry)?;
+                closings::note(ledger, &entry, rules)?;
+                seal::note(ledger, &entry)?;
             }
             save(ledger, signer, entry)?
         }

@@ -62,8 +62,8 @@ impl<L: Ledger> Case<'_, L> {
 
     /// The name of the list that counts as `name`, as its first pin spelled it.
     fn list_name(&mut self, name: &str) -> Ruling<String, L> {
-        let is_exact = self.rules < 2;
-        let list = self.core()?.list_named(name).filter(|_| !is_exact);
+        let same = self.sameness();
+        let list = self.core()?.list_like(name, same);
         Ok(list.map_or(name, |list| &list.name).into())
     }
 }

@@ -95,15 +95,14 @@ impl<L: Ledger> Case<'_, L> {
 
     /// The reactions to a shown post that count as `emoji`, oldest first.
     fn spellings(&mut self, at: PostAt, owner: MemberNo, emoji: &str) -> Ruling<Spellings, L> {
-        let is_exact = self.rules < 2;
+        let same = self.sameness();
         let reactions = self
             .shown_mark(at, owner)?
             .map_or(&[][..], |mark| &mark.reactions);
         let exact = reactions.iter().find(|held| held.emoji == *emoji);
         let kind = LazyCell::new(|| exact.map_or_else(|| KeyDigest::of(emoji), Reaction::kind));
         let counts = |held: &&Reaction| {
-            held.emoji == *emoji
-                || !is_exact && held.kind() == *kind && text::same(&held.emoji, emoji)
+            held.emoji == *emoji || held.kind() == *kind && same(&held.emoji, emoji)
         };
         Ok(reactions.iter().filter(counts).cloned().collect())
     }
@@ -124,11 +123,12 @@ impl<L: Ledger> Case<'_, L> {
         if spellings.iter().any(shows) {
             return Ok(());
         }
+        let kind = match self.rules {
+            2 => |it: &Reaction| KeyDigest::of_key(&text::key_2(&it.emoji)),
+            _ => Reaction::kind,
+        };
         let reactions = self.mark(at)?.into_iter().flat_map(|mark| &mark.reactions);
-        let shown: BTreeSet<_> = reactions
-            .filter(|it| shows(it))
-            .map(Reaction::kind)
-            .collect();
+        let shown: BTreeSet<_> = reactions.filter(|it| shows(it)).map(kind).collect();
         let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
         Ok(ensure(
             fits && shown.len() < limits::EMOJIS,

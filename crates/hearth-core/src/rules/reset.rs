@@ -57,8 +57,9 @@ pub fn plan<L: Ledger>(ledger: &mut L, was_ms: u64, now_ms: u64) -> Result<Vec<E
     Ok((ledger.head() + 1..).zip(effects).map(entry).collect())
 }
 
-/// Adds the next entry of a [`plan`].
+/// Adds the next entry of a [`plan`], or another in the host's name.
 pub fn enter<L: Ledger>(ledger: &mut L, entry: Entry) -> Result<(), L::Error> {
+    super::seal::note(ledger, &entry)?;
     for key in entry.touches() {
         ledger.page_mut(key)?.apply(key, &entry);
     }
@@ -84,7 +85,7 @@ fn acts_after<L: Ledger>(ledger: &mut L, time_ms: u64) -> Result<Vec<Entry>, L::
 }
 
 /// An id that no edit can have: where that has its hash, this has 12 zeros and its number.
-fn id_of(seq: Seq, time_ms: u64) -> EditId {
+pub(super) fn id_of(seq: Seq, time_ms: u64) -> EditId {
     let mut id = [0; 28];
     id[..8].copy_from_slice(&time_ms.saturating_mul(1000).to_be_bytes());
     id[20..].copy_from_slice(&seq.to_be_bytes());
@@ -92,8 +93,13 @@ fn id_of(seq: Seq, time_ms: u64) -> EditId {
 }
 
 impl Entry {
-    /// Whether this is part of a reset of its group's time, and so has no edit behind it.
-    pub fn is_reset(&self) -> bool {
+    /// Whether this is in the host's name, and so has no edit behind it.
+    pub fn is_hosts(&self) -> bool {
         self.id == id_of(self.seq, self.time_ms)
+    }
+
+    /// Whether this is part of a reset of its group's time.
+    pub fn is_reset(&self) -> bool {
+        self.is_hosts() && self.seal_step().is_none()
     }
 }

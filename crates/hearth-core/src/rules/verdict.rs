@@ -144,15 +144,53 @@ impl Reason {
 
 /// Why nothing was decided, and when to try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
+#[serde(from = "WrittenRetry", into = "WrittenRetry")]
 pub struct Retry {
     /// What is in the way.
     pub why: Wait,
     /// How long to wait first.
     pub delay_ms: u32,
     /// The edit that is waited for.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edit: Option<EditId>,
+}
+
+/// A seal is written as a kind of suspension. A client may pass over a key that it does not know,
+/// but would lose all the answers in a message to a `why` that it does not.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct WrittenRetry {
+    why: Wait,
+    delay_ms: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    edit: Option<EditId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    sealed: bool,
+}
+
+impl From<Retry> for WrittenRetry {
+    fn from(retry: Retry) -> Self {
+        let sealed = retry.why == Wait::Sealed;
+        Self {
+            why: if sealed { Wait::Suspended } else { retry.why },
+            delay_ms: retry.delay_ms,
+            edit: retry.edit,
+            sealed,
+        }
+    }
+}
+
+impl From<WrittenRetry> for Retry {
+    fn from(retry: WrittenRetry) -> Self {
+        Self {
+            why: if retry.sealed {
+                Wait::Sealed
+            } else {
+                retry.why
+            },
+            delay_ms: retry.delay_ms,
+            edit: retry.edit,
+        }
+    }
 }
 
 /// What keeps an edit from a verdict for now.
@@ -174,4 +212,10 @@ pub enum Wait {
     /// As many have joined in the last minute as the group allows, or as many wait for approval as
     /// it can hold.
     JoinLimit,
+    /// The host has lost data, and the group takes only what returns or tightens until its
+    /// [seal](crate::rules::seal) ends.
+    Sealed,
+    /// The host is too old to read this edit, or one that it waits for. A client concludes this from
+    /// a refusal, and no server sends it.
+    OldHost,
 }

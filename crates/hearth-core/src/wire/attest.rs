@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::call::EditVerdict;
 use crate::rules::Closing;
-use crate::{Attestation, EditId, GroupId, Seq, Signed};
+use crate::{Attestation, Closings, EditId, GroupId, Seq, Signed};
 
 /// Asks for proof of the verdicts on edits of the member whose pass comes with the call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,10 @@ pub struct Attestations {
     /// Who can read the group. It is left out for a stranger and for a revoked key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub readers: Option<Readers>,
+    /// Whether the asker's device is to report once its edits are back. A host that has no seals
+    /// leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub report: Option<bool>,
 }
 
 /// What stands between a group and a wider audience.
@@ -47,6 +51,9 @@ pub struct Readers {
     pub closings: Vec<Closing>,
     /// The number of the newest closing that is not listed, or 0.
     pub before: Seq,
+    /// The host's word on those that are listed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub words: Vec<Signed<Closings>>,
 }
 
 /// What comes with the answers to a run whose sender has named an epoch.

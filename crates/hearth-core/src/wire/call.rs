@@ -429,6 +429,30 @@ pub struct Bodies {
     pub stale: bool,
     /// The bodies, in no order.
     pub bodies: Vec<Body>,
+    /// Those that may not be given. Any other that is missing was not to be had just now.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<Absence>,
+}
+
+/// A body that was asked for, and may not be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    /// Which.
+    pub body: BodyRef,
+    /// Why not.
+    pub why: Absent,
+}
+
+/// Why a body may not be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Absent {
+    /// Its post is retracted or hidden, or a ban hides its owner's posts.
+    Withdrawn,
+    /// Its post has another version now.
+    Replaced,
+    /// The host keeps it back, though its post stands.
+    Withheld,
 }
 
 /// Asks for parts of the attachments of a post's current version.

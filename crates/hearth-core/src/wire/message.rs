@@ -117,6 +117,8 @@ messages! {
         Pong(Beat) = "#pong",
         /// Follows a `#pong` on a node that knows of no leader, and so may be cut off from the rest.
         CutOff(Beat) = "#cutOff",
+        /// The node keeps being held up while others are not, so another would serve the client better.
+        Slow(Beat) = "#slow",
         /// Says where the host's nodes are.
         Servers(Servers) = "#servers",
         /// Answers a `#catchUp`.
@@ -155,6 +157,12 @@ pub struct Hello {
 }
 
 impl Hello {
+    /// Whether the server can read a call. It would end the connection on one that it cannot. These
+    /// two calls came with `#piece`.
+    pub fn knows(&self, call: &Call) -> bool {
+        self.pieces || !matches!(call, Call::GetOwnPosts(_) | Call::GetAttestations(_))
+    }
+
     /// The server's clock, in milliseconds since 1970. A challenge begins with it, in seconds.
     pub fn time_ms(&self) -> Option<u64> {
         u64::from_be_bytes(*self.challenge.first_chunk()?).checked_mul(1000)
@@ -193,6 +201,9 @@ pub struct Follow {
     pub channels: Option<Vec<ChannelNo>>,
     /// Whether live frames should bring their bodies.
     pub bodies: bool,
+    /// Whether the reader takes [compact frames](crate::log::compact) as well as plain ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub compact: bool,
     /// Needed for a private group.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass: Option<Box<Pass>>,

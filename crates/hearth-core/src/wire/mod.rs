@@ -21,3 +21,6 @@ pub use self::submit::{Answered, AttachedBody, Outcome, Submission};
 
 /// The path of the WebSocket.
 pub const CONNECT_PATH: &str = "/xrpc/example.hearth.connect";
+/// A client offers this protocol in a TLS handshake, after `http/1.1`, if nobody waits for the
+/// connection. It is never chosen.
+pub const PATIENT_ALPN: &[u8] = b"hearth-patient";

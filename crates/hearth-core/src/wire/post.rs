@@ -52,6 +52,9 @@ pub struct PostView {
     pub reactions: Vec<ReactionCount>,
     /// Whether the body can be shown.
     pub status: PostStatus,
+    /// Whether it is unavailable because the group's seal withholds its body.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withheld: bool,
     /// The encoded record, exactly when the post is available.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub body: Option<Blob>,
@@ -89,13 +92,14 @@ impl PostView {
             replies: mark.map_or(0, |mark| mark.replies),
             reactions: mark.map_or_else(Vec::new, |mark| shown(at, mark, core, page)),
             status,
+            withheld: status == PostStatus::Unavailable && wrapper.is_withheld(mark, core),
             body: None,
         }
     }
 
     /// Makes the post available, if it may be shown and `body` is the one that it pins.
     pub fn fill(&mut self, body: Blob) {
-        if self.status == PostStatus::Unavailable && Cid::of(&body) == self.cid {
+        if self.status == PostStatus::Unavailable && !self.withheld && Cid::of(&body) == self.cid {
             (self.status, self.body) = (PostStatus::Available, Some(body));
         }
     }

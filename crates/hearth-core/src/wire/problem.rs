@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::rules::RULES_VERSION;
 use crate::{Did, Invalid, Seq, Standing};
 
 /// A refusal, in the shape of an XRPC error.
@@ -15,6 +16,33 @@ pub struct Problem {
     /// Where the asker stands, if a private group that knows them and their key refuses them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asker: Option<Box<Outsider>>,
+    /// The newest version of the rules that is known to whoever found a request invalid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<u16>,
+    /// If the server works and only has too much to do: when to ask it again. Another would do no better.
+    #[serde(default, rename = "retryMs", skip_serializing_if = "Option::is_none")]
+    pub retry_ms: Option<u32>,
+}
+
+impl Problem {
+    /// Whether a server may have refused an edit only because it does not know this version of the
+    /// rules. One that names no version is sure to know only the first.
+    pub fn may_be_for_lack_of(&self, rules: u16) -> bool {
+        self.error == ProblemCode::InvalidRequest && self.rules.unwrap_or(1) < rules
+    }
+
+    /// The refusal of a server that has too much to do.
+    pub fn busy(message: &str, retry_ms: u32) -> Self {
+        Self {
+            retry_ms: Some(retry_ms),
+            ..ProblemCode::Unavailable.because(message)
+        }
+    }
+
+    /// Whether the server could not answer, and another may.
+    pub fn is_outage(&self) -> bool {
+        self.error == ProblemCode::Unavailable && self.retry_ms.is_none()
+    }
 }
 
 /// Someone who was in a private group or asked to be, and may not read it.
@@ -50,12 +78,17 @@ impl ProblemCode {
             error: self,
             message: message.into(),
             asker: None,
+            rules: None,
+            retry_ms: None,
         }
     }
 }
 
 impl From<Invalid> for Problem {
     fn from(invalid: Invalid) -> Self {
-        ProblemCode::InvalidRequest.because(invalid.to_string())
+        Self {
+            rules: Some(RULES_VERSION),
+            ..ProblemCode::InvalidRequest.because(invalid.to_string())
+        }
     }
 }

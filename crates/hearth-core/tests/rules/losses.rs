@@ -3,8 +3,9 @@
 use std::ops::{Deref, DerefMut};
 
 use hearth_core::format::admitted::Trust;
-use hearth_core::page::Member;
-use hearth_core::rules::{Ledger, MemoryLedger, Terms, admit};
+use hearth_core::page::{Member, SealStep, Waiver};
+use hearth_core::rules::seal::{self, LineageOf};
+use hearth_core::rules::{Ledger, Memo, MemoryLedger, Terms, admit, reset};
 use hearth_core::*;
 
 use crate::stage::{Stage, Written, did, key};
@@ -22,6 +23,8 @@ pub(crate) struct Host {
     backup: MemoryLedger,
     /// The run behind each entry since the backup, as it was admitted.
     evidence: Vec<Blob>,
+    /// Whether seals are waived as soon as they begin, for the tests of what returns past them.
+    waives: bool,
 }
 
 impl Deref for Host {
@@ -47,12 +50,18 @@ impl Host {
             stage,
             epoch: 1,
             evidence: Vec::new(),
+            waives: true,
         }
     }
 
     pub(crate) fn back_up(&mut self) {
         self.backup = self.ledger.clone();
         self.evidence.clear();
+    }
+
+    pub(crate) fn restore_sealed(&mut self) {
+        self.restore();
+        self.waives = false;
     }
 
     pub(crate) fn restore(&mut self) {
@@ -113,10 +122,12 @@ impl Host {
             Answer::Rejected(rejection) => (Verdict::Rejected(rejection), 0),
             _ => return answer,
         };
+        let Ok(lineage) = LineageOf.get(&mut self.stage.ledger);
         let attestation = Attestation {
             v: FORMAT_VERSION,
             group: self.group.unwrap(),
             epoch: self.epoch,
+            base: lineage.and_then(|it| it.base(self.epoch, self.head())),
             edits: vec![Attested {
                 id,
                 verdict,
@@ -139,10 +150,28 @@ impl Host {
 
     fn deliver(&mut self, written: &Written) -> Answer {
         self.now_ms += 10;
+        let run = Run::open_admitted(&written.run).unwrap();
+        let Ok(step) = seal::before_run(&mut self.stage.ledger, &run, self.epoch);
+        self.take_step(step);
+        if let Some(seal) = self.core().seal.as_ref().filter(|_| self.waives) {
+            let members = seal.awaited.iter().map(|it| Waiver::Member(it.did));
+            let waive = members.collect();
+            self.take_step(Some(SealStep::Ended { waive }));
+        }
         let (head, answer) = (self.head(), self.send(written));
         let is_new = self.head() > head;
         self.evidence.extend(is_new.then(|| written.run.clone()));
+        let Ok(step) = seal::after_run(&mut self.stage.ledger, &run, self.epoch, false);
+        self.take_step(step);
         answer
+    }
+
+    fn take_step(&mut self, step: Option<SealStep>) {
+        let Stage { ledger, now_ms, .. } = &mut self.stage;
+        if let Some(step) = step {
+            let Ok(entry) = seal::entry_for(ledger, step, *now_ms);
+            let Ok(()) = reset::enter(ledger, entry);
+        }
     }
 
     pub(crate) fn entry(&self, seq: Seq) -> &Entry {
@@ -163,7 +192,14 @@ impl Host {
     /// An audit sees only the saved edits, and must come to the same entries.
     pub(crate) fn audit(&self) {
         let mut ledger = self.backup.clone();
+        let take_hosts = |ledger: &mut MemoryLedger| {
+            let rest = self.ledger.entries[ledger.entries.len()..].iter();
+            for entry in rest.take_while(|it| it.is_hosts()) {
+                let Ok(()) = reset::enter(ledger, entry.clone());
+            }
+        };
         for run in &self.evidence {
+            take_hosts(&mut ledger);
             let terms = Terms::at(self.entry(ledger.head() + 1).time_ms);
             let mut run = Run::open_admitted(run).unwrap();
             run.edits[0].1.after = None;
@@ -174,6 +210,7 @@ impl Host {
             let Ok(answers) = admit(&mut ledger, &run, terms);
             assert_eq!(answers, [Answer::Saved(ledger.head())]);
         }
+        take_hosts(&mut ledger);
         assert_eq!(ledger.entries, self.ledger.entries);
     }
 }

@@ -11,5 +11,6 @@ mod reactions;
 mod resetting;
 mod returning;
 mod returning_late;
+mod sealing;
 mod stage;
 mod waiting;

@@ -49,6 +49,40 @@ fn no_new_channel_role_or_list_has_a_name_that_reads_as_anothers() {
 }
 
 #[test]
+fn a_dotless_i_and_a_greek_stress_count_only_under_version_2() {
+    for (small, capitals, mixed) in [("ılgın", "ILGIN", "Ilgın"), ("οδός", "ΟΔΟΣ", "Οδός")]
+    {
+        let mut s = Stage::under(2);
+        let post = s.save("ann", s.post());
+        let list = |name: &str| Action::Pin {
+            list: name.into(),
+            post,
+            below: None,
+        };
+        let react = |emoji: &str| Action::React {
+            post,
+            emoji: emoji.into(),
+            on: true,
+        };
+        for name in [small, capitals] {
+            s.save("mod", channel(name));
+            s.save("mod", list(name));
+            s.save("ann", react(name));
+        }
+        assert_eq!(s.core().lists.len(), 2);
+
+        let mut s = Stage::under(2);
+        let first = s.save("mod", channel(capitals));
+        let seq = s.head();
+        s.rules = 3;
+        for name in [small, mixed] {
+            s.reject("mod", channel(name), Reason::NameTaken, seq);
+            assert_eq!(s.core().channel_named(name).unwrap().1.id, first);
+        }
+    }
+}
+
+#[test]
 fn twins_from_version_1_keep_their_names_and_are_each_found_by_their_own() {
     let mut s = Stage::under(1);
     let twin = s.save("mod", channel("General"));

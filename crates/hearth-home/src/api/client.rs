@@ -2,20 +2,25 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hearth_client::replay::Request;
 use ureq::SendBody;
 
-use super::{Follow, Follower, LocateLog, MEMBER_HEADER, Method};
+use super::{Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method};
 use crate::Error;
 use crate::folder::{Contact, Folder};
 use crate::keys::KeyFiles;
 
 /// How long to wait for a server that may be starting.
 const START_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a server may take to begin its reply.
-const REPLY_PATIENCE: Duration = Duration::from_secs(120);
+/// While a reply has not begun, the server is asked this often whether it is alive.
+const CHECK_PERIOD: Duration = Duration::from_secs(30);
+/// How long it may take to say so.
+const CHECK_PATIENCE: Duration = Duration::from_secs(90);
+
+type Reply = Box<dyn BufRead + Send>;
 
 /// Talks to the personal server that runs in one folder.
 #[derive(Clone)]
@@ -56,8 +61,7 @@ impl Client {
     fn new(folder: Folder, contact: Contact) -> Self {
         let config = ureq::Agent::config_builder()
             .proxy(None)
-            .http_status_as_error(false)
-            .timeout_recv_response(Some(REPLY_PATIENCE));
+            .http_status_as_error(false);
         Self {
             agent: config.build().into(),
             folder,
@@ -89,22 +93,43 @@ impl Client {
         (self.call(&LocateLog { group })?).request(&KeyFiles(self.folder.keys()))
     }
 
-    fn send<M: Method>(&self, request: &M) -> Result<Box<dyn BufRead + Send>, Error> {
-        let body = serde_json::to_vec(request).expect("plain data");
+    /// A reply may wait for a transfer of any length, so only the server's silence ends the wait.
+    fn send<M: Method>(&self, request: &M) -> Result<Reply, Error> {
+        let (this, body, (sender, reply)) = (self.clone(), encode(request), mpsc::channel());
+        let post = move || drop(sender.send(this.post(M::NAME, &body, None)));
+        std::thread::Builder::new().spawn(post).map_err(lost)?;
+        loop {
+            match reply.recv_timeout(CHECK_PERIOD) {
+                Err(RecvTimeoutError::Timeout) => {
+                    self.post(
+                        GetStatus::NAME,
+                        &encode(&GetStatus {}),
+                        Some(CHECK_PATIENCE),
+                    )?;
+                }
+                reply => return reply.map_err(lost)?,
+            }
+        }
+    }
+
+    fn post(&self, name: &str, body: &[u8], patience: Option<Duration>) -> Result<Reply, Error> {
         let limit = super::REQUEST_BYTES;
         hearth_core::Invalid::within("the request's size in bytes", body.len(), limit)?;
         let mut call = (self.agent)
-            .post(format!("http://{}/api/{}", self.contact.address, M::NAME))
+            .post(format!("http://{}/api/{}", self.contact.address, name))
             .header("authorization", format!("Bearer {}", self.contact.token))
             .header("content-length", body.len())
-            .content_type("application/json");
+            .content_type("application/json")
+            .config()
+            .timeout_global(patience)
+            .build();
         if let Some(member) = &self.member {
             if !member.bytes().all(|byte| byte.is_ascii_graphic()) {
                 return Err(crate::members::unknown(member));
             }
             call = call.header(MEMBER_HEADER, member);
         }
-        let mut body = StillThere(self).chain(&body[..]);
+        let mut body = StillThere(self).chain(body);
         let response = call.send(SendBody::from_reader(&mut body)).map_err(lost)?;
         let accepted = response.status().is_success();
         let reader = BufReader::new(response.into_body().into_reader());
@@ -113,6 +138,10 @@ impl Client {
         }
         Ok(Box::new(reader))
     }
+}
+
+fn encode(request: &impl Method) -> Vec<u8> {
+    serde_json::to_vec(request).expect("plain data")
 }
 
 /// The empty start of a request's body, which fails unless the server that was found still listens.

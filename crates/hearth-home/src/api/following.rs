@@ -35,6 +35,16 @@ pub struct Line {
     pub epoch: u32,
 }
 
+/// An update as a [`Follower`] gives it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Dated {
+    /// What it tells.
+    #[serde(flatten)]
+    pub update: Update,
+    /// The epoch that its numbers belong to.
+    pub epoch: u32,
+}
+
 /// Asks what has been withdrawn from a group that is being followed, after one entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListWithdrawals {
@@ -111,16 +121,13 @@ impl Follower {
             client,
             lines: stream.lines(),
             held: None,
-            said: AsOf {
-                seq: 0,
-                stale: true,
-            },
+            said: AsOf::NOTHING,
             told_stale: None,
             withdrawals: None,
         }
     }
 
-    fn next_update(&mut self) -> Result<Option<Update>, Error> {
+    fn next_update(&mut self) -> Result<Option<Dated>, Error> {
         loop {
             let mut line: Line = match self.held.take() {
                 Some(line) => line,
@@ -130,15 +137,22 @@ impl Follower {
                 },
             };
             let age_ms = now_ms().abs_diff(line.sent);
-            if let Update::View(as_of) = line.update {
-                self.said = as_of;
+            if let Update::View { seq, stale } = line.update {
+                (self.said.seq, self.said.stale) = (seq, stale);
             }
             let stale = self.said.stale || Duration::from_millis(age_ms) > STALE_LAG;
             let is_news = self.told_stale.replace(stale) != Some(stale);
-            let mark = Update::View(AsOf { stale, ..self.said });
+            let epoch = line.epoch;
+            // A mark that goes ahead of a `rewound` still has a number of the epoch before.
+            let is_rewound = matches!(line.update, Update::Rewound { .. });
+            let mark = Dated {
+                update: AsOf { stale, ..self.said }.into(),
+                epoch: self.said.epoch.filter(|_| is_rewound).unwrap_or(epoch),
+            };
+            self.said.epoch = Some(mark.epoch);
             match &mut line.update {
-                Update::View(_) if is_news => return Ok(Some(mark)),
-                Update::View(_) => continue,
+                Update::View { .. } if is_news => return Ok(Some(mark)),
+                Update::View { .. } => continue,
                 _ if is_news => {
                     self.held = Some(line);
                     return Ok(Some(mark));
@@ -154,7 +168,8 @@ impl Follower {
                 Update::Rewound { .. } => self.told_stale = None,
                 Update::Ended { .. } => {}
             }
-            return Ok(Some(line.update));
+            let update = line.update;
+            return Ok(Some(Dated { update, epoch }));
         }
     }
 
@@ -182,7 +197,7 @@ impl Follower {
 }
 
 impl Iterator for Follower {
-    type Item = Result<Update, Error>;
+    type Item = Result<Dated, Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_update().transpose()

@@ -152,4 +152,7 @@ pub struct ListRetractions {}
 pub struct DecideRetractions {
     /// Whether to sign them.
     pub sign: bool,
+    /// Only these are signed, so that none is which has come since the member looked.
+    #[serde(default)]
+    pub only: Option<Vec<hearth_core::EditId>>,
 }

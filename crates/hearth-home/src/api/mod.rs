@@ -62,6 +62,7 @@ methods! {
     "sign-out" SignOut -> Done,
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
+    "weigh" Weigh -> Questions,
     "add-member" AddMember -> Identity,
     "list-residents" ListResidents -> Residents,
     "show-phrase" ShowPhrase -> Phrase,

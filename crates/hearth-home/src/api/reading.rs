@@ -1,6 +1,7 @@
 //! Reading the members' views. Every reply about a group states its number, and is stale unless a
 //! majority of the group's replicas confirmed it after the request arrived.
 
+use hearth_core::page::{Seal, Waiver};
 use hearth_core::wire::{PostStatus, ReactionCount};
 use hearth_core::{
     Cid, Did, EditId, Entry, GroupId, MemberNo, PostUri, Profile, PublicKey, RoleSpec, Seq,
@@ -17,6 +18,18 @@ pub struct AsOf {
     pub seq: Seq,
     /// Whether there may be later entries.
     pub stale: bool,
+    /// The epoch that the view's numbers belong to. In a later one they may be given again.
+    #[serde(default)]
+    pub epoch: Option<u32>,
+}
+
+impl AsOf {
+    /// There is no view.
+    pub const NOTHING: Self = Self {
+        seq: 0,
+        stale: true,
+        epoch: None,
+    };
 }
 
 /// Asks how the server is doing.
@@ -32,6 +45,9 @@ pub struct ServerStatus {
     pub members: usize,
     /// The host's key, once it is known.
     pub host: Option<PublicKey>,
+    /// The host's newest epoch that is known.
+    #[serde(default)]
+    pub epoch: Option<u32>,
     /// The host's addresses.
     pub servers: Vec<String>,
     /// Whether one of them is connected.
@@ -115,6 +131,48 @@ pub struct GroupInfo {
     pub roles: Vec<RoleInfo>,
     /// Its invites that are in force, oldest first.
     pub invites: Vec<InviteInfo>,
+    /// What it waits for, if its host has lost data.
+    pub seal: Option<SealInfo>,
+}
+
+/// A group's seal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealInfo {
+    /// Whether the owner or the operator has ended it, so that it only withholds posts.
+    pub ended: bool,
+    /// What it waits for.
+    pub waits_for: Vec<Wanted>,
+}
+
+/// Something that a seal waits for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    /// What to waive it by.
+    pub name: Waiver,
+    /// What it is, in words.
+    pub what: String,
+}
+
+impl SealInfo {
+    pub(crate) fn of(seal: &Seal, call: impl Fn(&Did) -> String) -> Self {
+        let wants = seal.wants(call).into_iter();
+        Self {
+            ended: seal.ended.is_some(),
+            waits_for: wants.map(|(name, what)| Wanted { name, what }).collect(),
+        }
+    }
+
+    /// What it means for members.
+    pub fn sentence(&self) -> &'static str {
+        match self.ended {
+            false => {
+                "The host lost data, so this group is sealed. New edits wait, and posts that have come back have no text yet."
+            }
+            true => {
+                "The host lost data. This group takes edits again, but some posts have no text yet."
+            }
+        }
+    }
 }
 
 /// A channel.
@@ -261,6 +319,9 @@ pub struct Post {
     pub seq: Seq,
     /// Whether its text can be shown.
     pub status: PostStatus,
+    /// Whether it is unavailable because the group's seal withholds it.
+    #[serde(default)]
+    pub withheld: bool,
     /// Its text, if it is available and has any.
     pub text: Option<String>,
     /// Its attachments, if it is available.
@@ -315,7 +376,12 @@ pub struct Follow {
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Update {
     /// The stream begins, or the view turns stale or fresh.
-    View(AsOf),
+    View {
+        /// The last entry that the stream accounts for.
+        seq: Seq,
+        /// Whether there may be later entries.
+        stale: bool,
+    },
     /// The next entry.
     Entry(Box<NewEntry>),
     /// Entries up to this number were skipped. Read again to see what they did.
@@ -333,6 +399,12 @@ pub enum Update {
         /// Why.
         message: String,
     },
+}
+
+impl From<AsOf> for Update {
+    fn from(AsOf { seq, stale, .. }: AsOf) -> Self {
+        Self::View { seq, stale }
+    }
 }
 
 /// An entry, with what it takes to show it.

@@ -69,12 +69,6 @@ pub enum Item {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         parts: Vec<Blob>,
         uncached: bool,
-        /// Whether the body is for a private group.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        private: bool,
-        /// Whether it is withheld from the group, since the host lost who may read it.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        withheld: bool,
         text: Option<String>,
     },
     /// The last line, by which a file that was cut short is known.

@@ -30,6 +30,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, _: MakeWebLink| async move { home.web_link(&me).await })
             .member(|home, me, _: SignOut| async move { home.sign_out(&me).await })
             .member(|home, me, it: Dismiss| async move { home.dismiss(&me, it.edit).await })
+            .member(|home, me, it: Weigh| async move { home.weigh(&me, it).await })
             .member(|home, me, _: ShowPhrase| async move { home.phrase(&me) })
             .member(|home, me, it: RemoveRootKey| async move {
                 home.remove_root_key(&me, &it.phrase).await
@@ -42,7 +43,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
                 |home, me, _: ListRetractions| async move { home.disowned_retractions(&me).await },
             )
             .member(|home, me, it: DecideRetractions| async move {
-                home.decide_retractions(&me, it.sign).await
+                home.decide_retractions(&me, it).await
             })
             .member(|home, me, it: OfferPairing| async move { home.offer_pairing(me, it) })
             .server(|home, it: AcceptPairing| async move { home.accept_pairing(it).await })

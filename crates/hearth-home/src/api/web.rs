@@ -3,6 +3,8 @@
 use hearth_core::EditId;
 use serde::{Deserialize, Serialize};
 
+use super::{Resend, Write};
+
 /// Makes a link that opens the web app as the member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MakeWebLink {}
@@ -23,6 +25,30 @@ pub struct SignOut {}
 pub struct Dismiss {
     /// The edit.
     pub edit: EditId,
+}
+
+/// Asks what the member must agree to before these requests are made together. Nothing is sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Weigh {
+    /// The requests.
+    pub requests: Vec<Intended>,
+}
+
+/// A request that is yet to be made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Intended {
+    /// Sending an edit again.
+    Resend(Resend),
+    /// A change to a profile or a door.
+    Write(Box<Write>),
+}
+
+/// What to ask a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Questions {
+    /// Each needs a yes.
+    pub questions: Vec<String>,
 }
 
 /// Adds a peer that is dialled only where a published address would be. A browser's member need not

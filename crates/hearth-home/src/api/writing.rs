@@ -2,6 +2,7 @@
 //!
 //! A group is named by its id or its name, and a channel or role by its name or its id.
 
+use hearth_core::page::Waiver;
 use hearth_core::{Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq};
 use serde::{Deserialize, Serialize};
 
@@ -145,6 +146,11 @@ pub enum Change {
     Retract { post: PostUri },
     /// Gives up on a pending edit that waits for one that is lost.
     Abandon { edit: EditId },
+    /// Reopens a sealed group to writes, and stops waiting for the members and closings in `waive`.
+    EndSeal {
+        #[serde(default)]
+        waive: Vec<Waiver>,
+    },
 }
 
 /// The edits that one request made.
@@ -189,6 +195,9 @@ pub struct EditState {
     pub group: GroupId,
     /// The name of its action.
     pub action: String,
+    /// What it asks for in words, in a list of the outbox, if it is not saved and brings no record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<String>,
     /// The member's post that it makes, revises or retracts.
     pub uri: Option<PostUri>,
     /// Where it stands.
@@ -199,7 +208,8 @@ pub struct EditState {
     pub reason: Option<String>,
     /// The entry that caused its rejection.
     pub cause: Option<Seq>,
-    /// The code of what keeps it pending.
+    /// The code of what keeps it pending, or of what else there is to know. `done` marks a retraction
+    /// that has no entry because its post has none.
     pub why: Option<String>,
     /// `reason` or `why`, as a sentence.
     pub message: Option<String>,

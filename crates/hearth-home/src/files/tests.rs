@@ -3,13 +3,18 @@
 use std::io::Cursor;
 
 use exif::{In, Tag};
-use img_parts::{DynImage, ImageICC};
+use img_parts::{Bytes, DynImage, ImageEXIF, ImageICC};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::*;
 
 const PLACE: &[u8] = b"Tidewell";
-const KINDS: [&str; 7] = ["jpg", "png", "webp", "gif", "heic", "avif", "mp4"];
+const STILLS: [&str; 6] = ["jpg", "png", "webp", "gif", "heic", "avif"];
+const FILMS: [&str; 5] = ["mp4", "logged.mp4", "live.mp4", "mov", "webm"];
+
+fn kinds() -> impl Iterator<Item = &'static str> {
+    STILLS.into_iter().chain(FILMS)
+}
 
 fn sample(kind: &str) -> Vec<u8> {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/photos");
@@ -17,7 +22,12 @@ fn sample(kind: &str) -> Vec<u8> {
 }
 
 fn clean(bytes: &[u8]) -> Option<Bytes> {
-    cleaned(Bytes::copy_from_slice(bytes), "image/unknown")
+    clean_as(bytes, "image/unknown")
+}
+
+fn clean_as(bytes: &[u8], kind: &str) -> Option<Bytes> {
+    let cleaner = kinds::cleaner(bytes, kind);
+    (cleaner.map_or(Some(bytes.to_vec()), |clean| clean(bytes))).map(Bytes::from)
 }
 
 fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
@@ -33,7 +43,7 @@ fn tags(bytes: &[u8]) -> Vec<(Tag, Option<u32>)> {
 
 #[test]
 fn every_kind_loses_its_place_and_cleaning_it_again_changes_nothing() {
-    for kind in KINDS {
+    for kind in kinds() {
         assert!(find(&sample(kind), PLACE).is_some(), "{kind}");
         let cleaned = clean(&sample(kind)).expect(kind);
         assert_eq!(find(&cleaned, PLACE), None, "{kind}");
@@ -66,7 +76,6 @@ fn the_pixels_stay() {
         ("png", b"IDAT", 0, 40),
         ("webp", b"VP8 ", 0, 40),
         ("gif", b",\0\0\0\0@\0", 0, usize::MAX),
-        ("mp4", b"mdat", 4, 700),
     ] {
         let photo = sample(kind);
         let pixels = &photo[find(&photo, start).unwrap() + skipped..];
@@ -83,12 +92,14 @@ fn the_pixels_stay() {
 #[test]
 fn nothing_hides_after_an_image_or_between_its_scans() {
     let jpeg = sample("jpg");
-    for kind in ["jpg", "png", "webp", "gif"] {
-        let motion_photo = [sample(kind), jpeg.clone(), sample("mp4")].concat();
-        assert_eq!(clean(&motion_photo), clean(&sample(kind)), "{kind}");
+    let (video, data) = (boxed(b"mpvd", &sample("mp4")), boxed(b"mdat", PLACE));
+    for kind in kinds().chain(["bmp"]) {
+        let alone = clean(&sample(kind)).expect(kind);
+        for more in [&jpeg, &sample("mp4"), &video, &data, PLACE] {
+            let long = [&sample(kind), more].concat();
+            assert_eq!(clean(&long).as_ref(), Some(&alone), "{kind}");
+        }
     }
-    let boxed = [&sample("heic")[..], b"\0\0\0\x10mpvd", PLACE].concat();
-    assert_eq!(find(&clean(&boxed).unwrap(), PLACE), None);
     let last_scan = jpeg.windows(2).rposition(|it| it == b"\xff\xda").unwrap();
     let (head, tail) = jpeg.split_at(last_scan);
     let between = [head, b"\xff\xe1\0\x0a", PLACE, tail].concat();
@@ -135,51 +146,161 @@ fn a_movie_loses_its_place_however_it_begins_and_with_sound_alone() {
     let mut memo = movie.clone();
     memo[find(&movie, b"vide").unwrap()..][..4].copy_from_slice(b"soun");
     assert_eq!(find(&clean(&memo).unwrap(), b"loci"), None);
-
-    let mut song = memo.clone();
-    for sign in [&b"loci"[..], b"xmpmeta", b"\xa9xyz", b"ISO6709"] {
-        while let Some(at) = find(&song, sign) {
-            song[at] = b'_';
-        }
-    }
-    assert_eq!(clean(&song).unwrap(), song);
+    assert!(
+        find(&clean(&memo).unwrap(), b"\xa9nam").is_some(),
+        "its title"
+    );
 }
 
 #[test]
-fn a_place_that_no_cleaner_reaches_is_refused() {
+fn every_frame_and_sound_stays_where_it_was_and_nothing_between_them_does() {
+    for kind in FILMS {
+        let (mut film, mut is_frame) = (sample(kind), vec![false; sample(kind).len()]);
+        let cleaned = clean(&film).expect(kind);
+        for line in String::from_utf8(sample(&format!("{kind}.csv")))
+            .unwrap()
+            .lines()
+        {
+            let fields = Vec::from_iter(line.split(','));
+            let [size, at] = [1, 2].map(|field| fields[field].parse::<usize>().unwrap());
+            // A frame of pictures may begin with metadata.
+            let kept = at
+                + if fields[0] == "video" {
+                    size.saturating_sub(40)
+                } else {
+                    0
+                }..at + size;
+            match kind {
+                "mov" => assert!(find(&cleaned[at..at + size], &film[kept]).is_some()),
+                _ => assert_eq!(cleaned[kept.clone()], film[kept], "{kind}"),
+            }
+            is_frame[at..at + size].fill(true);
+        }
+        if kind == "logged.mp4" {
+            let data = find(&film, b"mdat").unwrap() + 4;
+            let gaps = (data..film.len()).filter(|&at| !is_frame[at]);
+            assert!(gaps.map(|at| film[at] ^= 0x55).count() > PLACE.len());
+            assert_eq!(clean(&film).unwrap(), cleaned);
+        }
+    }
+}
+
+/// Puts `more` at the end of a box, whose parents are before it and end with it or later.
+fn grown(file: &[u8], path: &[&[u8]], more: &[u8]) -> Vec<u8> {
+    let (mut file, mut end) = (file.to_vec(), 0);
+    for kind in path {
+        let (start, size) = (find(&file, kind).unwrap() - 4, box_in(&file, kind).len());
+        file[start..][..4].copy_from_slice(&((size + more.len()) as u32).to_be_bytes());
+        end = start + size;
+    }
+    [&file[..end], more, &file[end..]].concat()
+}
+
+#[test]
+fn nothing_hides_in_a_movies_data_or_at_any_depth_of_its_header() {
+    let movie = sample("mov");
+    let path: [&[u8]; 6] = [b"moov", b"trak", b"mdia", b"minf", b"stbl", b"stco"];
+    let old_header = boxed(b"hoov", &box_in(&sample("mp4"), b"moov")[8..]);
+    let paths = (1..=path.len()).map(|depth| &path[..depth]);
+    for path in paths.chain([&[&b"mdat"[..]][..]]) {
+        let cleaned = clean(&grown(&movie, path, &old_header)).unwrap();
+        assert_eq!(find(&cleaned, PLACE), None, "{}", path.len());
+    }
+}
+
+#[test]
+fn a_jpeg_keeps_its_rows_whatever_fills_it_and_however_many_scans_it_has() {
+    let jpeg = clean(&sample("jpg")).unwrap();
+    let last_scan = jpeg.windows(2).rposition(|it| it == b"\xff\xda").unwrap();
+    let (head, scan) = jpeg[..jpeg.len() - 2].split_at(last_scan);
+    let restart = find(scan, b"\xff\xd0").unwrap();
+    let filled = [&scan[..restart], b"\xff\xff", &scan[restart..]].concat();
+    for scans in [filled, scan.repeat(1000)] {
+        let photo = [head, &scans, b"\xff\xd9"].concat();
+        assert_eq!(clean(&photo).unwrap(), photo);
+    }
+    let endless = [head, scan, PLACE].concat();
+    assert_eq!(clean(&endless), None);
+}
+
+#[test]
+fn a_colour_space_that_only_exif_names_stays_in_every_kind() {
+    let exif = DynImage::from_bytes(sample("mov.jpg").into()).unwrap();
+    let exif = exif.unwrap().exif();
+    for kind in ["jpg", "png", "webp"] {
+        let mut image = DynImage::from_bytes(sample(kind).into()).unwrap().unwrap();
+        image.set_exif(exif.clone());
+        let cleaned = clean(&image.encoder().bytes()).unwrap();
+        assert!(find(&cleaned, b"R03\0").is_some(), "{kind}");
+        assert!(tags(&cleaned).iter().any(|(tag, _)| *tag == Tag::Gamma));
+        assert_eq!(find(&cleaned, PLACE), None);
+    }
+}
+
+#[test]
+fn a_png_may_be_damaged_only_in_what_is_left_out() {
+    let png = sample("png");
+    let damaged = |at: usize| [&png[..at], &[!png[at]], &png[at + 1..]].concat();
+    let comment = find(&png, b"tEXt").unwrap() + 5;
+    assert_eq!(clean(&damaged(comment)), clean(&png));
+    assert_eq!(clean(&damaged(find(&png, b"IDAT").unwrap() + 20)), None);
+
+    let (body, end) = png.split_at(png.len() - 12);
+    let sum = crc32fast::hash(b"IDATTidewell").to_be_bytes();
+    let past_the_pixels = [body, b"\0\0\0\x08IDAT", PLACE, &sum, end].concat();
+    assert_eq!(clean(&past_the_pixels), clean(&png));
+}
+
+#[test]
+fn a_drawing_keeps_only_what_is_drawn() {
+    let drawing = |more: &str, inside: &str| {
+        format!("<svg{more}><text x=\"1\">a &amp; b</text>{inside}<use xlink:href='\"'/></svg>")
+    };
+    let hidden = "<!-- Tidewell --><metadata><a>Tidewell</a></metadata><geo:at>Tidewell</geo:at>";
+    let noted = drawing(" editor:file='Tidewell'", hidden) + "Tidewell";
+    assert_eq!(clean(noted.as_bytes()).unwrap(), drawing("", ""));
+}
+
+#[test]
+fn a_picture_of_a_kind_that_is_not_listed_is_refused() {
     let movie = sample("mp4");
-    let logging = |line: &[u8]| [movie.clone(), boxed(b"mdat", line)].concat();
     let compressed = boxed(b"moov", &boxed(b"cmov", box_in(&movie, b"moov")));
+    let renamed = |kind, old: &[u8], new: &[u8]| {
+        let mut file = sample(kind);
+        let at = file.windows(4).rposition(|it| it == old).unwrap();
+        file[at..][..4].copy_from_slice(new);
+        file
+    };
+    let inside = b"<svg><image href='data:image/png;base64,'/></svg>";
     for (what, file) in [
-        ("a camera's log", logging(b"$GPRMC,1,A,5257.07,N")),
-        ("a drone's subtitles", logging(b"F/2.8, GPS (1.0, 52.9)")),
         ("a compressed header", compressed),
-        ("WebM", [MATROSKA, b"LOCATION+52.9512"].concat()),
+        ("a raw codec", renamed("mp4", b"avc1", b"CRAW")),
+        ("a raw item", renamed("heic", b"hvc1", b"unci")),
+        ("a needed property", renamed("heic", b"hvcC", b"what")),
+        ("a codec in WebM", renamed("webm", b"_VP9", b"_ABC")),
         ("a shifted JPEG", [b"\r\n", &sample("jpg")[..]].concat()),
-        ("SVG", b"<svg><image href='data:image/jpeg;base64,".into()),
+        ("a photo in a drawing", inside.into()),
     ] {
         assert_eq!(clean(&file), None, "{what}");
     }
-    for plain in [MATROSKA, b"<svg/>", b"BM"] {
-        assert_eq!(clean(plain).unwrap(), plain);
+    assert_eq!(clean_as(b"\0unheard of", "video/x-new"), None);
+    assert_eq!(clean_as(b"RIFF\0\0\0\0AVI ", "text/plain"), None);
+    for (other, kind) in [("\0data", "application/zip"), ("let a;", "video/mp2t")] {
+        assert_eq!(clean_as(other.as_bytes(), kind).unwrap(), other);
     }
-    let notes = Bytes::from_static(b"Look for GPSLatitude.");
-    assert_eq!(cleaned(notes.clone(), "text/plain"), Some(notes));
 }
 
-/// Each table's items would be held against each box of data.
 #[test]
-fn an_image_with_several_tables_or_a_great_many_boxes_of_data_is_refused() {
+fn a_second_table_of_an_images_items_is_left_out() {
     let photo = sample("heic");
-    for more in [box_in(&photo, b"meta"), &boxed(b"mdat", b"").repeat(100)] {
-        assert_eq!(clean(&[&photo, more].concat()), None);
-    }
+    let doubled = [&photo, box_in(&photo, b"meta")].concat();
+    assert_eq!(clean(&doubled), Some(clean(&photo).unwrap()));
 }
 
 #[test]
 fn damage_causes_no_panic_and_no_growth() {
     let mut rng = SmallRng::seed_from_u64(1);
-    for photo in KINDS.map(sample) {
+    for photo in kinds().chain(["bmp"]).map(sample) {
         for _ in 0..3_000 {
             let mut damaged = photo.clone();
             for _ in 0..rng.random_range(1..8) {
@@ -187,7 +308,7 @@ fn damage_causes_no_panic_and_no_growth() {
                 damaged[rng.random_range(0..photo.len())] = byte;
             }
             damaged.truncate(rng.random_range(0..4 * photo.len()));
-            assert!(clean(&damaged).is_none_or(|it| it.len() <= damaged.len() + 2));
+            assert!(clean(&damaged).is_none_or(|it| it.len() <= damaged.len() + 12));
         }
     }
 }

@@ -3,35 +3,28 @@
 //! An attestation comes with each verdict. The host is asked only for the rest: edits that a carrier
 //! or another device delivered, and all of them once it has a new epoch or a new signing key.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::Applied;
-use hearth_core::rules::Closing;
-use hearth_core::wire::call::{EditVerdict, GetAttestations, Proof, Readers};
+use hearth_core::wire::call::{EditVerdict, GetAttestations, Proof};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Did, EditId, Effect, GroupId, Receipt, Verdict};
+use hearth_core::{Did, EditId, GroupId, Receipt, Verdict};
 use tokio::time::{Instant, timeout};
 
 use super::{Link, Note};
 use crate::Error;
-use crate::home::Home;
-use crate::store::attestations;
+use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
-use crate::store::readers::{self, Source};
+use crate::store::{attestations, closings};
 
 /// How long to leave a group whose call failed, and how often to look for one.
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// Where closings may have been missed while the host was out of reach.
-#[derive(Default)]
-pub(super) struct Unseen {
-    /// The edits that a receipt shows to be saved, ahead of their view.
-    edits: HashSet<EditId>,
-    /// The groups whose view jumped.
-    groups: HashSet<GroupId>,
-}
+/// Each member waits a random time of up to this much for each member of the group, before asking for
+/// the host's word on a closing that they saw. So some soon have it, and a large group does not swamp the host.
+const SPREAD_MS: u64 = 10;
 
 impl Link {
     /// Takes a receipt that a peer brought for an edit of `author`'s.
@@ -40,14 +33,6 @@ impl Link {
         self.proven(Some(receipt.epoch), group, author, id, receipt.verdict);
         self.notes
             .extend(receipt.attestation.clone().map(Note::Carried));
-        let seen = self.client().view(group).map_or(0, |view| view.seq());
-        if let Verdict::Saved(seq) = receipt.verdict
-            && (seq > seen || self.unseen.groups.contains(&group))
-            && Some(receipt.epoch) >= self.host.epoch
-        {
-            self.unseen.edits.insert(id);
-            self.notes.push(Note::Unseen(id, seq));
-        }
     }
 
     /// Takes the proof that came with some verdicts.
@@ -58,50 +43,33 @@ impl Link {
             .and_then(|it| it.unverified().ok());
         if let Some((readers, it)) = proof.readers.zip(epoch) {
             self.notes
-                .push(Note::Readers((group, it.epoch), readers, Source::Verdict));
+                .push(Note::Readers((group, it.epoch), readers, false));
         }
         self.notes
             .extend(proof.attestations.into_iter().map(Note::Attested));
     }
 
-    /// Notes what a view shows of a group's readers, for posts that get no verdict before a loss.
-    /// With no `entries`, the view has begun anew.
-    pub(super) fn note_readers(
+    /// Notes that a private group's view shows a closing. With no `entries` it has begun anew, and
+    /// may have skipped some.
+    pub(super) fn note_closings(
         &mut self,
         group: GroupId,
         entries: Option<&[Applied]>,
     ) -> Option<()> {
-        if entries.is_none() && self.trouble().is_some() {
-            self.unseen.groups.insert(group);
-        }
-        for Applied { entry, .. } in entries.unwrap_or_default() {
-            if self.unseen.edits.remove(&entry.id) && !self.unseen.groups.contains(&group) {
-                self.notes.push(Note::Seen(entry.id));
-            }
-        }
         let view = self.connection.peek().view(group)?;
-        let (core, epoch) = (view.core()?, view.epoch()?);
-        let closings: Vec<_> = match entries {
-            Some(entries) => entries.iter().filter_map(|it| it.entry.closing()).collect(),
-            None => Vec::from_iter(core.profile_version.map(|it| Closing {
-                id: it.id,
-                seq: it.seq,
-            })),
+        let (core, epoch) = (view.core().filter(|it| !it.profile.public)?, view.epoch()?);
+        let seq = match entries {
+            Some(all) => {
+                all.iter()
+                    .rfind(|it| it.entry.closes().is_some())?
+                    .entry
+                    .seq
+            }
+            None => view.seq(),
         };
-        let sets_profile = |it: &Applied| matches!(it.entry.effect, Effect::Profile { .. });
-        let public = core.profile.public;
-        let is_news = entries.is_none_or(|all| all.iter().any(sets_profile))
-            || !public && !closings.is_empty();
-        let readers = Readers {
-            seq: view.seq(),
-            public,
-            closings: if public { Vec::new() } else { closings },
-            before: 0,
-        };
-        is_news.then(|| {
-            self.notes
-                .push(Note::Readers((group, epoch), readers, Source::View))
-        })
+        let due_ms = now_us() / 1000 + rand::random_range(0..=u64::from(core.active) * SPREAD_MS);
+        self.notes.push(Note::Unlisted((group, epoch), seq, due_ms));
+        Some(())
     }
 }
 
@@ -114,7 +82,10 @@ impl Home {
             failed.retain(|_, at| at.elapsed() < PAUSE);
             let mut due = Vec::new();
             if self.link.lock().trouble().is_none() {
-                let found = self.db.read(attestations::due).await;
+                let found = self.db.read(|db| {
+                    Ok([attestations::due(db)?, closings::due(db, now_us() / 1000)?].concat())
+                });
+                let found = found.await;
                 due = found
                     .inspect_err(|error| tracing::error!("{error}"))
                     .unwrap_or_default();
@@ -144,7 +115,7 @@ impl Home {
                 .filter(|it| matches!(it.verdict, Verdict::Saved(_)));
             link.notes
                 .extend(saved.map(|it| Note::Settled(it.id, Fate::Decided(it.verdict))));
-            link.notes.push(Note::Checked(group, ids));
+            link.notes.push(Note::Checked(ids));
         })
         .await?;
         self.save(false).await
@@ -159,19 +130,29 @@ impl Home {
         ids: Vec<EditId>,
         take: impl FnOnce(&mut Link, Vec<EditVerdict>) -> T,
     ) -> Result<T, Error> {
+        Ok(self.ask_about(group, author, ids, take).await?.0)
+    }
+
+    /// The same, and also whether the host wants this device's report, if it says.
+    pub(super) async fn ask_about<T>(
+        &self,
+        group: GroupId,
+        author: Did,
+        ids: Vec<EditId>,
+        take: impl FnOnce(&mut Link, Vec<EditVerdict>) -> T,
+    ) -> Result<(T, Option<bool>), Error> {
         let (device, epoch) = {
             let link = self.link.lock();
             (link.devices.get(&author).cloned(), link.host.epoch)
         };
         let device =
             device.ok_or_else(|| Error::NotFound(format!("{author} does not live here")))?;
-        let listed = self
-            .db
-            .read(move |db| readers::listed(db, group, epoch.unwrap_or(0)));
+        let log = (group, epoch.unwrap_or(0));
+        let (listed, seen) = self.db.read(move |db| closings::listing(db, log)).await?;
         let question = GetAttestations {
             group,
             ids,
-            closings_after: listed.await?,
+            closings_after: listed,
         };
         let reply = self.call(&device, question).await;
         let mut link = self.link.lock();
@@ -180,21 +161,22 @@ impl Home {
         let taken = match reply {
             Ok(found) if is_current && !found.stale && Some(found.epoch) == epoch => {
                 let taken = take(&mut link, found.verdicts);
-                let of = (group, found.epoch);
-                let readers = found.readers.map(|it| Note::Readers(of, it, Source::Call));
+                let readers = found.readers.map(|it| Note::Readers(log, it, true));
                 let attested = found.attestations.into_iter().map(Note::Attested);
                 link.notes.extend(readers.into_iter().chain(attested));
-                Ok(taken)
+                Ok((taken, found.report))
             }
             Err(Problem {
                 error: ProblemCode::NotFound,
                 ..
-            }) if is_current => Ok(take(&mut link, Vec::new())),
+            }) if is_current => Ok((take(&mut link, Vec::new()), None)),
             Ok(_) => Err(Error::Unavailable(
                 "the host could not confirm its answer".into(),
             )),
             Err(problem) => Err(Error::Unavailable(problem.to_string())),
         };
+        link.notes
+            .extend((taken.is_ok() && seen > 0).then_some(Note::Listed(log, seen)));
         self.unsaved.notify_one();
         taken
     }

@@ -14,8 +14,10 @@
 //!
 //! A member who lives alone needs no admission. All that is in their views was given to them.
 
-use hearth_client::View;
+use std::collections::HashSet;
+
 use hearth_client::home::Inquiry;
+use hearth_client::{Client, View};
 use hearth_core::wire::call::MemberView;
 use hearth_core::{Device, Did, GroupId, Place};
 
@@ -30,18 +32,41 @@ impl Link {
         (view.core()?.profile.public || inside).then_some(view)
     }
 
+    /// The client, to read from a group's view and fetch what that lacks, if `member` may see it.
+    pub(crate) fn client_for(&mut self, group: GroupId, member: &Did) -> Option<&mut Client> {
+        self.view_for(group, member)?;
+        Some(self.client())
+    }
+
     /// Whether a member seems to be in a private group, and only the host's word is missing.
     pub(crate) fn awaits_admission(&mut self, group: GroupId, member: &Did) -> bool {
         let seat = self.seat(group, member).copied().unwrap_or_default();
         (self.client().view(group)).is_some_and(|view| seat.awaits_admission(view))
     }
 
-    /// The devices of all the members who do.
-    pub(crate) fn awaiting_admission(&mut self, group: GroupId) -> Vec<Device> {
-        let mut members = self.seated(group);
+    /// Notes that one member of a group, or else all, may await admission. Returns whether someone
+    /// must now begin on [`Self::next_inquiries`].
+    pub(super) fn call_for_inquiry(&mut self, group: GroupId, only: Option<Did>) -> bool {
+        if only.is_some_and(|member| !self.awaits_admission(group, &member)) {
+            return false;
+        }
+        let is_new = !self.inquiries.contains_key(&group);
+        self.inquiries.entry(group).or_default().insert(only);
+        is_new
+    }
+
+    /// The devices of the members to ask for next. They are asked for a round at a time, so that many
+    /// calls for everyone make one inquiry each. `None` ends the rounds.
+    pub(crate) fn next_inquiries(&mut self, group: GroupId) -> Option<Vec<Device>> {
+        let called = self.inquiries.remove(&group).filter(|it| !it.is_empty())?;
+        self.inquiries.insert(group, HashSet::new());
+        let mut members = match called.contains(&None) {
+            true => self.seated(group),
+            false => called.into_iter().flatten().collect(),
+        };
         members.retain(|did| self.awaits_admission(group, did));
         let device = |did| self.devices.get(did).cloned();
-        members.iter().filter_map(device).collect()
+        Some(members.iter().filter_map(device).collect())
     }
 
     /// What to ask, if the host may know something of a member's standing that the view missed.
@@ -101,5 +126,24 @@ impl Link {
             followed.tell(News::Changed);
             self.notes.push(Note::Admission(group, member, given));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::settings::Host;
+
+    #[tokio::test]
+    async fn many_calls_to_ask_for_everyone_make_one_round_at_a_time() {
+        let (host, group) = (Host::default(), GroupId([1; 20]));
+        let mut link = Link::new(host.clone(), host.network().unwrap(), Default::default());
+        assert!(link.call_for_inquiry(group, None));
+        for _ in 0..2 {
+            assert!((0..1000).all(|_| !link.call_for_inquiry(group, None)));
+            assert!(link.next_inquiries(group).is_some());
+        }
+        assert!(link.next_inquiries(group).is_none());
+        assert!(link.call_for_inquiry(group, None));
     }
 }

@@ -43,7 +43,7 @@ impl Link {
             return;
         }
         self.client().set_epoch(epoch);
-        if let Some(old) = std::mem::replace(&mut self.host.epoch, epoch) {
+        if std::mem::replace(&mut self.host.epoch, epoch).is_some() {
             tracing::warn!("the host has started a new epoch; saved edits are sent again");
             let seats = self
                 .groups
@@ -54,7 +54,7 @@ impl Link {
             self.cargo.start_epoch();
             (self.errands, self.retries, self.moves, self.waits) = Default::default();
             self.returns = Returns::reopening();
-            self.notes.push(Note::NewEpoch(old, epoch));
+            self.notes.push(Note::NewEpoch(epoch));
         }
         self.notes.push(Note::Host(self.host.clone()));
     }

@@ -24,8 +24,8 @@ const SKEW_SLACK_MS: u64 = 10_000;
 /// What an event calls for that cannot be done while the link is locked.
 enum Chore {
     Supply(Want),
-    /// Asks about one member who awaits admission to a group, or all of them.
-    CheckStandings(GroupId, Option<Did>),
+    /// Asks about the members who await admission to a group.
+    CheckStandings(GroupId),
 }
 
 impl Home {
@@ -42,8 +42,8 @@ impl Home {
         for chore in chores {
             match chore {
                 Chore::Supply(want) => self.supply(want).await,
-                Chore::CheckStandings(group, only) => {
-                    tokio::spawn(self.clone().check_standings(group, only));
+                Chore::CheckStandings(group) => {
+                    tokio::spawn(self.clone().check_standings(group));
                 }
             }
         }
@@ -137,8 +137,7 @@ impl Link {
             self.warm(group);
         }
         let (group, only) = duties.inquire?;
-        let is_needed = only.is_none_or(|member| self.awaits_admission(group, &member));
-        is_needed.then_some(Chore::CheckStandings(group, only))
+        (self.call_for_inquiry(group, only)).then_some(Chore::CheckStandings(group))
     }
 
     fn handle(&mut self, event: Event) -> Option<Chore> {
@@ -196,8 +195,10 @@ impl Link {
             Event::Reset { group, seq, .. } => {
                 self.files.forget(group);
                 self.client().view(group)?;
-                self.note_readers(group, None);
+                self.note_closings(group, None);
+                self.heed_seal(group);
                 self.returns.stir(group, None);
+                self.waits.jumped(Instant::now(), group);
                 self.followed(group)?.reset(seq);
             }
             Event::Erase { group, .. } => {
@@ -208,6 +209,7 @@ impl Link {
                 self.followed(group)?.unsaved = true;
             }
             Event::Fresh { group, .. } => {
+                self.heed_seal(group);
                 self.client().view(group)?;
                 let followed = self.followed(group)?;
                 followed.problem = None;
@@ -227,6 +229,7 @@ impl Link {
     fn connected(&mut self, server: usize) {
         tracing::info!("connected to {}", self.network().servers()[server]);
         self.offline = None;
+        self.waits.reconnected(Instant::now());
         if self.host.key.is_none() {
             self.host.key = self.client().host();
             self.notes.push(Note::Host(self.host.clone()));
@@ -241,7 +244,12 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
-        let is_its_own = |why| matches!(why, Wait::Waiting | Wait::SlowMode | Wait::JoinLimit);
+        let is_its_own = |why| {
+            matches!(
+                why,
+                Wait::Waiting | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::OldHost
+            )
+        };
         if !matches!(answer, Answer::Retry(retry) if !is_its_own(retry.why)) {
             self.errands.unanswered.remove(&id);
         }
@@ -250,26 +258,33 @@ impl Link {
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),
             Answer::Retry(retry) => {
                 self.retries.insert(id, retry);
-                self.note_wait(id, retry);
+                // A host that has never lost anything has no edit that is lost.
+                if self.host.epoch > Some(1) {
+                    self.waits.hear(Instant::now(), (group, author), id, retry);
+                }
                 return;
             }
         };
         self.retries.remove(&id);
-        self.waits.0.remove(&id);
+        self.waits.end(Instant::now(), group, id);
+        self.returns.decided((group, author), id);
         self.stirred.insert(author);
         if let Verdict::Saved(seq) = verdict {
             self.doubt_records(group, author, seq);
         }
         self.notes.push(Note::Settled(id, Fate::Decided(verdict)));
-        if let Some((standing, since)) = standing_after(verdict, self.moves.remove(&id)) {
+        if let Some((standing, since)) = standing_after(verdict, self.moves.remove(&id).flatten()) {
             self.learn_standing(group, author, standing, since);
         }
     }
 
     fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
-        let epoch = epoch.unwrap_or_default();
-        self.note_readers(group, Some(&entries));
+        let (epoch, now) = (epoch.unwrap_or_default(), Instant::now());
+        self.note_closings(group, Some(&entries));
+        if entries.iter().any(|it| it.entry.seal_step().is_some()) {
+            self.heed_seal(group);
+        }
         self.returns.stir(group, Some(&entries));
         for Applied { entry, .. } in &entries {
             let (author, seq) = (entry.author, entry.seq);
@@ -278,6 +293,7 @@ impl Link {
                 self.notes.push(Note::Overruled(entry.id, seq));
             }
             self.files.observe(group, entry);
+            self.waits.see(now, group, entry);
             match entry.effect {
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {
                     self.learn_standing(group, did, to, seq);
@@ -315,6 +331,42 @@ impl Link {
                 matches!(entry.effect, Effect::Hide { .. }) || entry.hides_all().is_some()
             });
             followed.tell(News::Entries(entries.into(), last, Instant::now()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_client::Writing;
+    use hearth_core::{Action, Device, SecretKey};
+
+    use super::*;
+    use crate::store::edits::Stored;
+    use crate::store::settings::Host;
+
+    #[tokio::test]
+    async fn a_saved_leave_puts_its_author_out_unless_it_returned_and_may_be_void() {
+        for (is_returning, standing) in [(false, Standing::Left), (true, Standing::Active)] {
+            let (host, group) = (Host::default(), GroupId([1; 20]));
+            let mut link = Link::new(host.clone(), host.network().unwrap(), Default::default());
+            let device = Device::root(SecretKey::from_seed(&[1; 32]));
+            let writing = Writing {
+                action: Action::Leave {},
+                created_us: now_us(),
+                body: None,
+                uncached: false,
+                chained: false,
+                backlog: false,
+                nonce: None,
+            };
+            let queued = link.client().draft(&device, Some(group), writing).unwrap();
+            let run = device.seal(Some(group), [&queued.draft].into_iter());
+            let leave = Stored::open(run, Fate::Pending).unwrap();
+            link.learn_standing(group, device.author, Standing::Active, 15);
+            link.note_move(&leave, is_returning);
+            link.answered(group, device.author, leave.id(), Answer::Saved(18));
+            let seat = link.seat(group, &device.author).unwrap();
+            assert_eq!(seat.standing, Some(standing));
         }
     }
 }

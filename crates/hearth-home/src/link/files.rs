@@ -1,19 +1,38 @@
-//! The attachments that were shown last. They are kept only in memory, and go when their post's text
-//! goes.
+//! The attachments that were shown last, and the parts of those that have yet to come whole. They
+//! are kept only in memory, and go when their post's text goes.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use hearth_core::wire::call::BodyRef;
-use hearth_core::{Blob, Effect, Entry, GroupId};
+use hearth_core::{Blob, Cid, Effect, Entry, GroupId};
 
 const MOST_BYTES: usize = 64 << 20;
 const MOST_FILES: usize = 256;
+
+/// Some of an attachment's parts.
+pub(crate) type Parts = HashMap<Cid, Blob>;
+
+/// What has come of one attachment.
+#[derive(Clone)]
+pub(crate) enum Download {
+    Begun(Parts),
+    Whole(Blob),
+}
+
+impl Download {
+    fn size_bytes(&self) -> usize {
+        match self {
+            Self::Begun(parts) => parts.values().map(|part| part.len()).sum(),
+            Self::Whole(bytes) => bytes.len(),
+        }
+    }
+}
 
 struct Held {
     group: GroupId,
     post: BodyRef,
     file: u8,
-    bytes: Blob,
+    download: Download,
 }
 
 /// Least recently shown first.
@@ -25,12 +44,12 @@ impl Files {
         (self.0.iter()).position(|it| (it.group, it.post, it.file) == (group, post, file))
     }
 
-    pub(crate) fn get(&self, group: GroupId, post: BodyRef, file: u8) -> Option<Blob> {
-        Some(self.0[self.place(group, post, file)?].bytes.clone())
+    pub(crate) fn get(&self, group: GroupId, post: BodyRef, file: u8) -> Option<Download> {
+        Some(self.0[self.place(group, post, file)?].download.clone())
     }
 
     /// The caller has just seen that the view shows this version.
-    pub(crate) fn insert(&mut self, group: GroupId, post: BodyRef, file: u8, bytes: Blob) {
+    pub(crate) fn insert(&mut self, group: GroupId, post: BodyRef, file: u8, download: Download) {
         if let Some(place) = self.place(group, post, file) {
             self.0.remove(place);
         }
@@ -38,10 +57,15 @@ impl Files {
             group,
             post,
             file,
-            bytes,
+            download,
         });
         while self.0.len() > MOST_FILES
-            || self.0.iter().map(|it| it.bytes.len()).sum::<usize>() > MOST_BYTES
+            || self
+                .0
+                .iter()
+                .map(|it| it.download.size_bytes())
+                .sum::<usize>()
+                > MOST_BYTES
         {
             self.0.pop_front();
         }

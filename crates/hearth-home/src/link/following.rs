@@ -194,6 +194,7 @@ impl Link {
         }
         if to != Standing::Active {
             self.note_last_channels(group, member);
+            self.report_on_parting(group, member);
             self.shut_out(group, member);
         }
         let seat = self.keep_seat(group, member);

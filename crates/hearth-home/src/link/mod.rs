@@ -13,9 +13,11 @@ mod events;
 mod files;
 mod following;
 mod news;
+mod reporting;
 mod returning;
 mod saving;
 mod stranded;
+mod waits;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -33,17 +35,18 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::erasing::Sweeps;
 use self::errands::Errands;
+pub(crate) use self::files::{Download, Parts};
 pub(crate) use self::following::{Followed, VIEW_BODY_BYTES};
 pub(crate) use self::news::News;
 use self::returning::Returns;
 pub(crate) use self::saving::Note;
-use self::stranded::Waits;
+use self::waits::Waits;
 use crate::Error;
 use crate::home::{Home, now_us};
 use crate::store::edits::Stored;
 use crate::store::settings::Host;
 
-/// How long a call may take.
+/// How long a call waits on a silent line.
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// How often members' requests may cut short the pause between attempts to connect.
 const HURRY_PERIOD: Duration = Duration::from_millis(250);
@@ -63,7 +66,7 @@ pub(crate) struct Link {
     /// The latest retry of each pending edit that has had one.
     retries: HashMap<EditId, Retry>,
     /// The pending edits that change their author's standing, and to what.
-    moves: HashMap<EditId, Standing>,
+    moves: HashMap<EditId, Option<Standing>>,
     /// Those who wait for replies, by token.
     calls: HashMap<u64, oneshot::Sender<Reply>>,
     /// What is yet to be written to disk, in order.
@@ -71,11 +74,14 @@ pub(crate) struct Link {
     errands: Errands,
     returns: Returns,
     waits: Waits,
-    unseen: attesting::Unseen,
+    /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
+    inquiries: HashMap<GroupId, HashSet<Option<Did>>>,
     pub(crate) sweeps: Sweeps,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
     pub(crate) files: files::Files,
+    /// Whether posts have been listed to be offered again since the last round began.
+    pub(crate) has_new_offers: bool,
     /// The members who have had a new edit or verdict since peers last looked.
     pub(crate) stirred: HashSet<Did>,
 }
@@ -109,10 +115,11 @@ impl Link {
             errands: Errands::default(),
             returns: Returns::default(),
             waits: Waits::default(),
-            unseen: Default::default(),
+            inquiries: HashMap::new(),
             sweeps: Sweeps::default(),
             files: Default::default(),
             cargo: Cargo::new(quota),
+            has_new_offers: false,
             stirred: HashSet::new(),
         }
     }
@@ -174,6 +181,11 @@ impl Link {
         Some((since.elapsed(), why))
     }
 
+    /// Whether a new epoch is known that the disk has yet to hear of.
+    pub(crate) fn is_reopening(&self) -> bool {
+        self.returns.reopening
+    }
+
     /// Tries to connect at once, for a member who is waiting.
     pub(crate) fn hurry(&mut self) {
         if self.offline.is_some() && self.hurried.elapsed() > HURRY_PERIOD {
@@ -208,6 +220,7 @@ impl Link {
         record: Option<Body>,
         backlog: bool,
     ) -> Result<(), Error> {
+        self.note_withdrawal(stored);
         // A retraction that a member is waiting on must not be held behind edits that return.
         let is_urgent = !backlog && stored.edit.action.class() == Class::Withdrawal;
         if !is_urgent
@@ -254,14 +267,16 @@ impl Link {
             }
             None => self.errands.add(stored),
         }
-        self.note_move(stored);
+        self.note_move(stored, false);
         self.keep_seat(stored.group, stored.author);
         Ok(())
     }
 
-    fn note_move(&mut self, stored: &Stored) {
-        self.moves
-            .extend(stored.moves_to().map(|to| (stored.id(), to)));
+    /// A leaving that `is_returning` is saved even if a later join makes it void, so its verdict
+    /// shows nothing. The log or the host's refusal then says where its author stands.
+    fn note_move(&mut self, stored: &Stored, is_returning: bool) {
+        let shown = |to| Some(to).filter(|to| !is_returning || *to != Standing::Left);
+        (self.moves).extend(stored.moves_to().map(|to| (stored.id(), shown(to))));
     }
 
     /// Sends an edit in the run that is stored: one that another key signed, or that has `grounds`.
@@ -301,7 +316,7 @@ impl Link {
         self.client().cancel(group, author, id);
         self.errands.unanswered.remove(&id);
         self.retries.remove(&id);
-        self.waits.0.remove(&id);
+        self.waits.end(Instant::now(), group, id);
         self.moves.remove(&id);
     }
 }
@@ -322,6 +337,25 @@ impl Home {
         }
     }
 
+    /// Waits for `work` until the line to the host has been [silent](hearth_client::silence) for
+    /// `patience`.
+    pub(crate) async fn unless_silent<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (since_ms, patience_ms) = (hearth_client::now_ms(), patience.as_millis() as u64);
+        let (mut work, mut wait) = (std::pin::pin!(work), patience);
+        while !wait.is_zero() {
+            if let Ok(done) = timeout(wait, &mut work).await {
+                return Some(done);
+            }
+            let ends_ms = (self.link.lock().connection.peek()).wait_ends_ms(since_ms, patience_ms);
+            wait = Duration::from_millis(ends_ms.saturating_sub(hearth_client::now_ms()));
+        }
+        None
+    }
+
     /// Makes a call to the host, with a member's pass.
     pub(crate) async fn call<M: Method>(
         &self,
@@ -331,7 +365,7 @@ impl Home {
         self.call_within(CALL_PATIENCE, device, input).await
     }
 
-    /// The same, for a call that may take longer.
+    /// The same, for a call that the host may take longer to answer.
     pub(crate) async fn call_within<M: Method>(
         &self,
         patience: Duration,
@@ -348,10 +382,10 @@ impl Home {
             link.calls.insert(token, sender);
             token
         };
-        let reply = timeout(patience, reply).await;
+        let reply = self.unless_silent(patience, reply).await;
         self.link.lock().calls.remove(&token);
         match reply {
-            Ok(Ok(reply)) => M::output(reply),
+            Some(Ok(reply)) => M::output(reply),
             _ => Err(ProblemCode::Unavailable.because("the host did not answer")),
         }
     }

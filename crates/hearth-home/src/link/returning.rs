@@ -1,6 +1,7 @@
 //! Bringing one member's edits back to a group, after the host may have lost them.
 //!
-//! Their verdicts are looked up first, so those that survived cost little. The rest are sent with
+//! The closings that this server knows of are [recalled](super::reporting) first, and it reports last.
+//! The edits' verdicts are looked up, so those that survived cost little. The rest are sent with
 //! their attestations. Meanwhile the member's other edits to that group are held, since a new post
 //! must not overtake the join that it rests on. What cannot be finished yet rests, and the whole is
 //! tried again when what it waits for shows in the log, and ever more rarely otherwise.
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use hearth_client::Applied;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, EditId, Effect, Grounds, GroupId, Verdict, limits};
+use hearth_core::{Action, Did, EditId, Effect, Grounds, GroupId, Verdict, Wait};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -19,9 +20,9 @@ use tokio::time::Instant;
 use super::{Link, Note};
 use crate::Error;
 use crate::home::Home;
+use crate::store::attestations;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::returning::{self, Returning};
-use crate::store::{attestations, readers};
 
 /// A member in a group.
 pub(super) type Pair = (GroupId, Did);
@@ -29,12 +30,12 @@ pub(super) type Pair = (GroupId, Did);
 /// How many pairs are at work at once.
 const AT_ONCE: usize = 32;
 /// How long the next edits wait for the answers to those before them.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// The first rest, which doubles up to the longest.
 const REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
 
-/// The pairs that have edits to bring back, or bodies to release.
+/// The pairs that have edits to bring back, or a report to make.
 #[derive(Default)]
 pub(super) struct Returns {
     /// Whether a new epoch is known that the disk has yet to hear of. Nothing is sent or supplied.
@@ -57,10 +58,10 @@ struct Return {
 }
 
 /// An edit that is about to be sent again.
-struct Parcel {
-    stored: Stored,
-    record: Option<Body>,
-    grounds: Option<Grounds>,
+pub(super) struct Parcel {
+    pub(super) stored: Stored,
+    pub(super) record: Option<Body>,
+    pub(super) grounds: Option<Grounds>,
 }
 
 impl Returns {
@@ -81,6 +82,27 @@ impl Returns {
         let of = self.pairs.entry(pair).or_default();
         of.held.get_or_insert_default();
         of.due = Some(Instant::now());
+    }
+
+    /// Whether a pair's first round is still to end.
+    pub(super) fn holds(&self, pair: Pair) -> bool {
+        self.reopening || self.pairs.get(&pair).is_some_and(|of| of.held.is_some())
+    }
+
+    /// Plans a round for now.
+    pub(super) fn hurry(&mut self, pair: Pair) {
+        self.pairs.entry(pair).or_default().due = Some(Instant::now());
+    }
+
+    /// One of a pair's own edits has a verdict, which a view need not show.
+    pub(super) fn decided(&mut self, pair: Pair, id: EditId) {
+        if self
+            .pairs
+            .get(&pair)
+            .is_some_and(|of| of.awaited.contains(&id))
+        {
+            self.hurry(pair);
+        }
     }
 
     /// Holds an edit, if its pair's are held.
@@ -170,7 +192,11 @@ impl Parcel {
         }
     }
 
-    fn load(db: &Connection, id: EditId, epoch: Option<u32>) -> Result<Option<Self>, Error> {
+    pub(super) fn load(
+        db: &Connection,
+        id: EditId,
+        epoch: Option<u32>,
+    ) -> Result<Option<Self>, Error> {
         let Some(stored) = edits::get(db, id)? else {
             return Ok(None);
         };
@@ -193,9 +219,13 @@ impl Link {
         self.returns.begin((group, author));
     }
 
+    fn meets_seal(&self, id: &EditId) -> bool {
+        self.retry(id).is_some_and(|it| it.why == Wait::Sealed)
+    }
+
     /// Whether the host has said all that it will for now of an edit that was sent.
-    fn has_answered(&self, id: &EditId) -> bool {
-        !self.errands.unanswered.contains(id) || self.waits.0.contains_key(id)
+    pub(super) fn has_answered(&self, id: &EditId) -> bool {
+        !self.errands.unanswered.contains(id) || self.waits.has(id)
     }
 }
 
@@ -242,23 +272,54 @@ impl Home {
     }
 
     async fn make_round(&self, pair: Pair, epoch: Option<u32>) -> Result<(), Error> {
-        let (group, author) = pair;
-        self.release_bodies(pair).await?;
-        let mut place = 0;
+        let mut unrecalled = self.recall(pair, epoch).await?;
+        if !unrecalled.is_empty() {
+            // The group's founding, or those very closings, may be among these.
+            self.return_all(pair, epoch, false).await?;
+            unrecalled = self.recall(pair, epoch).await?;
+        }
+        let joins = self.return_all(pair, epoch, true).await?;
+        if joins.is_empty() {
+            self.send_held(pair, epoch).await?;
+        }
+        let obstacle = match unrecalled.is_empty() {
+            true => self.report(pair, epoch).await?,
+            false => Some(unrecalled),
+        };
+        for awaited in obstacle
+            .into_iter()
+            .chain((!joins.is_empty()).then_some(joins))
+        {
+            self.link_in(epoch)?.returns.rest(pair, &awaited);
+        }
+        Ok(())
+    }
+
+    /// Sends what is to return. Gives the joins that have no proof, and so wait for the seal.
+    async fn return_all(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        with_posts: bool,
+    ) -> Result<Vec<EditId>, Error> {
+        let ((group, author), mut place, mut joins) = (pair, 0, Vec::new());
         loop {
             let page = self
                 .db
                 .read(move |db| returning::page(db, group, &author, place));
             let page = page.await?;
-            let Some(last) = page.last() else { break };
+            let Some(last) = page.last() else {
+                return Ok(joins);
+            };
             place = last.place;
-            self.return_page(pair, epoch, page).await?;
+            let ids = Vec::from_iter(page.iter().map(|it| it.id));
+            self.return_page(pair, epoch, page, with_posts).await?;
+            let link = self.link_in(epoch)?;
+            joins.extend(
+                ids.iter()
+                    .filter(|id| link.moves.contains_key(id) && link.meets_seal(id)),
+            );
         }
-        let awaited = self.release_bodies(pair).await?;
-        if !awaited.is_empty() {
-            self.link_in(epoch)?.returns.rest(pair, &awaited);
-        }
-        self.send_held(pair, epoch).await
     }
 
     /// The link, unless yet another epoch has begun.
@@ -275,6 +336,7 @@ impl Home {
         (group, author): Pair,
         epoch: Option<u32>,
         mut page: Vec<Returning>,
+        with_posts: bool,
     ) -> Result<(), Error> {
         let ids = page.iter().map(|it| it.id).collect();
         self.look_up(group, author, ids, |link, found| {
@@ -284,7 +346,7 @@ impl Home {
                 let stands = |it: &&Verdict| matches!(it, Verdict::Saved(_)) || edit.is_rejected;
                 let verdict = found.get(&edit.id).filter(stands);
                 verdict.inspect(|&&it| link.answered(group, author, edit.id, it.into()));
-                verdict.is_none()
+                verdict.is_none() && !link.waits.has(&edit.id)
             });
         })
         .await?;
@@ -295,6 +357,7 @@ impl Home {
             each.collect::<Result<Vec<_>, _>>()
         });
         let mut parcels = parcels.await?;
+        parcels.retain(|it| with_posts || it.wave() == 0 && it.stored.uri().is_none());
         parcels.sort_by_key(Parcel::wave);
         for wave in parcels.chunk_by(|a, b| a.wave() == b.wave()) {
             self.send_wave(epoch, wave).await?;
@@ -317,7 +380,7 @@ impl Home {
                     link.notes.push(Note::Returned(stored.id()));
                     continue;
                 }
-                link.note_move(stored);
+                link.note_move(stored, grounds.is_some());
                 link.carry(stored, record.clone(), true, grounds.clone())?;
                 link.errands.unanswered.insert(stored.id());
                 sent.push(stored.id());
@@ -327,40 +390,12 @@ impl Home {
         }
         self.until(Instant::now() + PATIENCE, |link| {
             while sent.pop_if(|id| link.has_answered(id)).is_some() {}
-            joins.retain(|id| link.moves.contains_key(id));
+            joins.retain(|id| link.moves.contains_key(id) && !link.meets_seal(id));
             (sent.is_empty() && joins.is_empty()).then_some(())
         })
         .await;
         self.unsaved.notify_one();
         Ok(())
-    }
-
-    /// Releases the withheld bodies whose closings are back, and returns what the rest wait for.
-    async fn release_bodies(&self, (group, author): Pair) -> Result<Vec<EditId>, Error> {
-        let epoch = self.link.lock().host.epoch;
-        let awaited = self.db.read(move |db| readers::awaited(db, group, &author));
-        let (awaited, mut saved) = (awaited.await?, HashMap::new());
-        if awaited.is_empty() {
-            return Ok(Vec::new());
-        }
-        let ids: Vec<_> = awaited.iter().flat_map(readers::Awaited::ids).collect();
-        for ids in ids.chunks(limits::CALL_ITEMS) {
-            let found = self.look_up(group, author, ids.to_vec(), |_, found| found);
-            saved.extend(found.await?.into_iter().filter_map(|it| match it.verdict {
-                Verdict::Saved(seq) => Some((it.id, seq)),
-                Verdict::Rejected(_) => None,
-            }));
-        }
-        // No newer epoch can reach the disk between this check and the write.
-        let _saving = self.saving.lock().await;
-        drop(self.link_in(epoch)?);
-        let missing = self.db.write(move |db| {
-            let each = awaited
-                .iter()
-                .map(|it| it.release(db, (group, author), &saved));
-            each.collect::<Result<Vec<_>, _>>()
-        });
-        Ok(missing.await?.concat())
     }
 
     /// Sends the edits that were held, oldest first, and holds no more.

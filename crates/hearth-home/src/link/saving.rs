@@ -26,10 +26,9 @@ use crate::api::KnownDevice;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::readers::{self, Source};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
-use crate::store::{attestations, journal, members, parcels, peers, records, returning};
+use crate::store::{attestations, closings, journal, members, parcels, peers, records, returning};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -38,8 +37,8 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) enum Note {
     Host(Host),
-    /// The first epoch has ended and the second begun, so the host may have lost saved edits.
-    NewEpoch(u32, Option<u32>),
+    /// This epoch has begun, so the host may have lost saved edits.
+    NewEpoch(Option<u32>),
     /// The host signs with a new key.
     NewKey,
     Settled(EditId, Fate),
@@ -48,18 +47,20 @@ pub(crate) enum Note {
     Attested(Signed<Attestation>),
     /// An attestation from a receipt, which says nothing of readers. So the host is still asked.
     Carried(Signed<Attestation>),
-    /// A carrier saved an edit under this number, and the entries before it have not all been seen.
-    Unseen(EditId, Seq),
-    /// Now they have.
-    Seen(EditId),
-    /// The host has been asked to attest these edits to a group.
-    Checked(GroupId, Vec<EditId>),
-    /// Who could read a group in an epoch.
-    Readers((GroupId, u32), Readers, Source),
+    /// The host has been asked to attest these edits.
+    Checked(Vec<EditId>),
+    /// A group's closings in an epoch, and whether the host was asked for them.
+    Readers((GroupId, u32), Readers, bool),
+    /// There may be more up to this entry, which are to be asked for by this time.
+    Unlisted((GroupId, u32), Seq, u64),
+    /// They have been, up to this entry.
+    Listed((GroupId, u32), Seq),
     /// An edit has waited in vain for a lost one.
     Stranded(EditId),
     /// A rejection cannot be taken back to the host.
     Returned(EditId),
+    /// A member has reported to a group, or has no need to.
+    Reported(GroupId, Did),
     Membership(Membership),
     /// Where the host admitted a member to a group, or that this has ended.
     Admission(GroupId, Did, Option<Place>),
@@ -234,8 +235,8 @@ impl Batch {
         for note in &self.notes {
             match note {
                 Note::Host(host) => settings::set_host(db, host)?,
-                &Note::NewEpoch(old, new) => sending.extend(reopen(db, old, new)?),
-                Note::NewKey => attestations::renew(db)?,
+                &Note::NewEpoch(new) => sending.extend(reopen(db, new)?),
+                Note::NewKey => attestations::renew(db).and_then(|()| closings::renew(db))?,
                 &Note::Overruled(id, seq) => {
                     if !returning::holds(db, id)? {
                         edits::settle(db, id, &Fate::Decided(Verdict::Saved(seq)))?;
@@ -243,18 +244,12 @@ impl Batch {
                 }
                 Note::Attested(signed) => attestations::put(db, signed, true)?,
                 Note::Carried(signed) => attestations::put(db, signed, false)?,
-                &Note::Unseen(id, seq) => {
-                    if let Some(stored) = edits::get(db, id)? {
-                        readers::withhold(db, &stored, Some(seq), false)?;
-                    }
-                }
-                Note::Seen(id) => readers::trust(db, *id)?,
-                Note::Checked(group, ids) => {
-                    attestations::check(db, ids)?;
-                    readers::give_up(db, *group)?;
-                }
-                Note::Readers(of, found, source) => readers::learn(db, *of, found, *source)?,
+                Note::Checked(ids) => attestations::check(db, ids)?,
+                Note::Readers(log, found, is_asked) => closings::learn(db, *log, found, *is_asked)?,
+                &Note::Unlisted(log, seq, due_ms) => closings::see(db, log, seq, due_ms)?,
+                &Note::Listed(log, seq) => closings::hear(db, log, seq)?,
                 Note::Stranded(id) => returning::strand(db, *id)?,
+                Note::Reported(group, author) => returning::reported(db, *group, author)?,
                 Note::Returned(id) => returning::remove(db, *id)?,
                 Note::Settled(id, fate) => sending.extend(settle(db, *id, fate)?),
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
@@ -300,9 +295,9 @@ impl Batch {
 }
 
 /// Puts every verdict in doubt, and says what is to be sent.
-fn reopen(db: &Connection, old: u32, new: Option<u32>) -> Result<Vec<Sending>, Error> {
+fn reopen(db: &Connection, new: Option<u32>) -> Result<Vec<Sending>, Error> {
     groups::unnumber_memberships(db)?;
-    readers::withhold_all(db, old)?;
+    closings::reopen(db)?;
     returning::reopen_all(db)?;
     attestations::renew(db)?;
     // They are held until those that return have gone ahead, and their records are read then.

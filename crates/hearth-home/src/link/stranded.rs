@@ -1,148 +1,234 @@
 //! Edits that wait for one which the host has lost.
 //!
-//! An edit that only follows such an edit, by its `after`, is unchained from it at once. One that
-//! names a lost edit cannot be decided without it. After a while it is *stranded*: it leaves the
-//! outbox and is shown as lost, but is still [brought back](super::returning) if that edit returns.
+//! An edit that only follows such an edit, by its `after`, is unchained from it. One that names a
+//! lost edit cannot be decided without it. After a while it is *stranded*: it leaves the outbox and is
+//! shown as lost, but is still sent again if that edit returns. [`Waits`](super::waits) decides all
+//! that, and this is its disk and its host.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, EditId, Grounds, GroupId, Retry, Wait};
-use tokio::time::{Instant, sleep};
+use hearth_core::{Action, EditId, Grounds, Verdict, limits};
+use rusqlite::Connection;
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::returning::{Pair, Parcel};
+use super::waits::{Awaited, Facts, Local};
 use super::{Link, Note};
 use crate::Error;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
+use crate::store::returning;
 
-/// How long an edit waits for a lost one before it is stranded.
-const PATIENCE: Duration = Duration::from_secs(45);
-/// How often the waiting edits are looked over.
-const PERIOD: Duration = Duration::from_millis(500);
-
-/// The edits whose last answer was to wait for another, and since when.
-#[derive(Default)]
-pub(super) struct Waits(pub(super) HashMap<EditId, Instant>);
+/// How long to wait after the disk failed.
+const PAUSE: Duration = Duration::from_secs(1);
 
 impl Link {
-    /// Notes an edit's latest retry. A host that has never lost anything has no edit that is lost.
-    pub(super) fn note_wait(&mut self, id: EditId, retry: Retry) {
-        if self.host.epoch > Some(1) && matches!(retry.why, Wait::Waiting | Wait::UnknownGroup) {
-            self.waits.0.entry(id).or_insert_with(Instant::now);
+    /// Tells the waits of a withdrawal that is being sent.
+    pub(super) fn note_withdrawal(&mut self, stored: &Stored) {
+        if let Action::Retract { post: edit } | Action::Abandon { edit } = stored.edit.action {
+            self.waits.withdraw(stored.id(), edit);
         }
     }
 
-    /// The edit that `stored` waits for, if it does only because that is its `after`.
-    fn only_follows(&self, stored: &Stored) -> Option<EditId> {
-        let awaited = self.retry(&stored.id())?.edit;
-        let is_named = stored.edit.action.names().contains(&awaited);
-        awaited.filter(|_| awaited == stored.edit.after && !is_named)
+    /// What unchains an edit, if this server's key signed it.
+    fn unchaining(&self, stored: &Stored) -> Option<Grounds> {
+        let device = self.devices.get(&stored.author)?;
+        (device.key.public() == stored.key).then(|| Grounds::unchain(device, stored.id()))
     }
 
-    /// Whether an edit is no reason to hold up the one after it. A join is, unless to another try at
-    /// joining, and so is an edit that is on its way or is itself about to be unchained.
-    fn is_stuck(&self, before: Option<&Stored>, next: &Stored) -> bool {
-        let joins = matches!(
-            next.edit.action,
-            Action::Join { .. } | Action::RequestJoin {}
-        );
-        before.is_none_or(|before| match before.fate {
-            Fate::Decided(_) => true,
-            _ if before.moves_to().is_some() && !joins => false,
-            Fate::Pending => {
-                self.waits.0.contains_key(&before.id()) && self.only_follows(before).is_none()
-            }
-            Fate::Refused(_) => true,
-        })
-    }
-
-    fn review(
-        &mut self,
-        Waiting {
-            stored,
-            record,
-            before,
-        }: Waiting,
-    ) -> Result<(), Error> {
-        let (id, group, author): (_, GroupId, Did) = (stored.id(), stored.group, stored.author);
-        let Some((&since, retry)) = self.waits.0.get(&id).zip(self.retry(&id)) else {
-            return Ok(());
-        };
-        let signer = self
-            .devices
-            .get(&author)
-            .filter(|it| it.key.public() == stored.key);
-        if let Some(device) = signer
-            && self.only_follows(&stored).is_some()
-            && self.is_stuck(before.as_ref(), &stored)
-        {
-            let grounds = Grounds::unchain(device, id);
-            self.cancel(group, &author, id);
-            self.note_move(&stored);
-            return self.carry(&stored, record, false, Some(grounds));
+    /// Takes the edits that have just been parked out of the client, before it hears more of them.
+    fn stop_parked(&mut self) {
+        let mut stopped = BTreeMap::<Pair, BTreeSet<EditId>>::new();
+        for (pair, id) in self.waits.take_stopped() {
+            stopped.entry(pair).or_default().insert(id);
+            self.errands.unanswered.remove(&id);
+            self.moves.remove(&id);
         }
-        if stored.fate != Fate::Pending || since.elapsed() > PATIENCE {
-            self.cancel(group, &author, id);
-            self.returns.rest((group, author), retry.edit.as_slice());
-            self.notes
-                .extend((stored.fate == Fate::Pending).then_some(Note::Stranded(id)));
+        for ((group, author), ids) in stopped {
+            self.client().cancel_each(group, &author, &ids);
         }
-        Ok(())
+        let stranded = self.waits.take_stranded().into_iter();
+        self.notes.extend(stranded.map(Note::Stranded));
     }
 }
 
-/// An edit that waits, and the one that it follows.
-struct Waiting {
-    stored: Stored,
-    record: Option<Body>,
-    before: Option<Stored>,
+fn facts_of(db: &Connection, stored: &Stored) -> Result<Facts, Error> {
+    let local = |id| {
+        let found = edits::get(db, id)?;
+        let local = match found.as_ref().map(|it| &it.fate) {
+            Some(Fate::Pending) => Local::Pending,
+            Some(Fate::Refused(_)) => Local::Refused,
+            Some(Fate::Decided(_)) | None => Local::Other,
+        };
+        Ok::<_, Error>((id, local, found.is_some_and(|it| it.moves_to().is_some())))
+    };
+    let action = &stored.edit.action;
+    let names = action.names().into_iter().flatten();
+    let names = names.map(|id| local(id).map(|(id, local, _)| (id, local)));
+    Ok(Facts {
+        id: stored.id(),
+        after: stored.edit.after.map(local).transpose()?,
+        names: names.collect::<Result<_, _>>()?,
+        unnamed: match *action {
+            Action::AssignRole { member, .. }
+            | Action::Timeout { member, .. }
+            | Action::HandOver { member } => Awaited::Member(member),
+            Action::CreateInvite { .. } => Awaited::Right,
+            _ => Awaited::Member(stored.author),
+        },
+        moves: stored.moves_to().is_some(),
+        joins: matches!(action, Action::Join { .. } | Action::RequestJoin {}),
+        can_unchain: false,
+        returns: returning::holds(db, stored.id())?,
+        is_stranded: stored.is_stranded(),
+    })
 }
 
 impl Home {
-    /// Looks over the edits that wait, for ever.
+    /// Attends to the edits that wait, for ever.
     pub(crate) async fn keep_reviewing_waits(self: Arc<Self>) {
         loop {
             let changed = self.changed.notified();
-            if self.link.lock().waits.0.is_empty() {
-                changed.await;
-                continue;
-            }
-            sleep(PERIOD).await;
-            if let Err(error) = self.review_waits().await {
-                tracing::warn!("{error}");
+            let (due, epoch) = {
+                let link = self.link.lock();
+                let due = link.waits.has_woken().then(Instant::now);
+                let due = due.or(link.waits.next_due());
+                (due.filter(|_| link.trouble().is_none()), link.host.epoch)
+            };
+            match due {
+                None => changed.await,
+                Some(due) if due > Instant::now() => drop(timeout_at(due, changed).await),
+                // It fails only in a new epoch, which begins with no waits.
+                Some(_) => drop(self.attend_to_waits(epoch).await),
             }
         }
     }
 
-    async fn review_waits(&self) -> Result<(), Error> {
-        let (mut ids, epoch) = {
-            let link = self.link.lock();
-            // While there is no host, nobody else can return either.
-            let ids = link.waits.0.keys().filter(|_| link.trouble().is_none());
-            (Vec::from_iter(ids.copied()), link.host.epoch)
+    async fn attend_to_waits(&self, epoch: Option<u32>) -> Result<(), Error> {
+        self.review_waits(epoch).await?;
+        self.send_woken(epoch).await?;
+        let asked = {
+            let mut link = self.link_in(epoch)?;
+            let asked = link.waits.poll(Instant::now());
+            link.stop_parked();
+            asked
         };
-        ids.sort_unstable();
-        let waiting = self.db.read(move |db| {
-            let load = |stored: Stored| {
-                let before = stored.edit.after.map(|id| edits::get(db, id)).transpose()?;
-                Ok(Waiting {
-                    record: stored.record(db)?,
-                    before: before.flatten(),
-                    stored,
-                })
-            };
-            let each = ids
-                .into_iter()
-                .filter_map(|id| edits::get(db, id).transpose());
-            each.map(|it| it.and_then(load))
+        for (pair, ids) in asked {
+            let found = self.verdicts(pair, ids).await;
+            let (mut link, now) = (self.link_in(epoch)?, Instant::now());
+            for (id, verdict) in found {
+                let saved = verdict.map(|it| matches!(it, Verdict::Saved(_)));
+                link.waits.polled(now, pair.0, id, saved);
+            }
+            link.stop_parked();
+        }
+        self.send_woken(epoch).await
+    }
+
+    /// What the host confirms of some edits. Those that it does not answer for are left out.
+    async fn verdicts(
+        &self,
+        (group, author): Pair,
+        ids: BTreeSet<EditId>,
+    ) -> Vec<(EditId, Option<Verdict>)> {
+        let mut known = Vec::new();
+        for ids in Vec::from_iter(ids).chunks(limits::CALL_ITEMS) {
+            let found = self.look_up(group, author, ids.to_vec(), |_, found| found);
+            let Ok(found) = found.await else { break };
+            let found: HashMap<_, _> = found.iter().map(|it| (it.id, it.verdict)).collect();
+            known.extend(ids.iter().map(|id| (*id, found.get(id).copied())));
+        }
+        known
+    }
+
+    /// Reads from the disk, and tries again until that works. Nothing else would send these edits.
+    async fn read_surely<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Connection) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> T {
+        loop {
+            match self.db.read(read.clone()).await {
+                Ok(found) => return found,
+                Err(error) => tracing::error!("{error}"),
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn review_waits(&self, epoch: Option<u32>) -> Result<(), Error> {
+        let ids = self.link_in(epoch)?.waits.take_unreviewed(Instant::now());
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let waiting = self.read_surely(move |db| {
+            let each = ids.iter().filter_map(|id| edits::get(db, *id).transpose());
+            let with_facts = |stored: Stored| Ok((facts_of(db, &stored)?, stored));
+            each.map(|it| it.and_then(with_facts))
                 .collect::<Result<Vec<_>, Error>>()
         });
-        let (waiting, mut link) = (waiting.await?, self.link_in(epoch)?);
-        waiting.into_iter().try_for_each(|it| link.review(it))?;
+        let mut waiting = waiting.await;
+        // Where something is lost, one call says which edits of a long chain need it.
+        let mut named = BTreeMap::<Pair, BTreeSet<EditId>>::new();
+        {
+            let link = self.link_in(epoch)?;
+            for (facts, stored) in &mut waiting {
+                let device = link.devices.get(&stored.author);
+                facts.can_unchain = device.is_some_and(|it| it.key.public() == stored.key);
+                let awaited = link.retry(&facts.id).and_then(|it| it.edit);
+                let follows = awaited.is_some() && awaited == stored.edit.after;
+                if follows && link.waits.misses_any(stored.group) {
+                    let names = named.entry((stored.group, stored.author)).or_default();
+                    names.extend(facts.names.iter().map(|(id, _)| id));
+                }
+            }
+        }
+        let mut missing = BTreeSet::new();
+        for (pair, ids) in named {
+            let found = self.verdicts(pair, ids).await.into_iter();
+            missing.extend(found.filter_map(|(id, verdict)| verdict.is_none().then_some(id)));
+        }
+        let (mut link, now) = (self.link_in(epoch)?, Instant::now());
+        for (facts, _) in &waiting {
+            link.waits.review(now, facts, &missing);
+        }
+        link.stop_parked();
+        Ok(())
+    }
+
+    async fn send_woken(&self, epoch: Option<u32>) -> Result<(), Error> {
+        let sent = self.link_in(epoch)?.waits.take_woken();
         self.unsaved.notify_one();
         self.changed.notify_waiters();
+        if sent.is_empty() {
+            return Ok(());
+        }
+        let loaded = self.read_surely(move |db| {
+            let load = |(&id, &unchains)| {
+                let parcel = Parcel::load(db, id, epoch)?;
+                let is_wanted = returning::is_wanted(db, id)?;
+                Ok(parcel.map(|parcel| (parcel, is_wanted, unchains)))
+            };
+            sent.iter().map(load).collect::<Result<Vec<_>, Error>>()
+        });
+        let (loaded, mut link) = (loaded.await, self.link_in(epoch)?);
+        for (parcel, is_wanted, unchains) in loaded.into_iter().flatten() {
+            let Parcel {
+                stored,
+                record,
+                grounds,
+            } = parcel;
+            if !is_wanted {
+                link.waits.end(Instant::now(), stored.group, stored.id());
+            }
+            if link.waits.has(&stored.id()) {
+                let unchaining = unchains.then(|| link.unchaining(&stored)).flatten();
+                link.note_move(&stored, grounds.is_some());
+                let carried = link.carry(&stored, record, !unchains, unchaining.or(grounds));
+                carried.unwrap_or_else(|error| tracing::error!("{error}"));
+            }
+        }
         Ok(())
     }
 }

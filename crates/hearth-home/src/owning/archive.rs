@@ -20,7 +20,7 @@ use crate::members::Member;
 use crate::peers::whole_item;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{attestations, readers, returning};
+use crate::store::{attestations, closings, offers, returning};
 use crate::store::{members, records, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
@@ -129,8 +129,6 @@ fn exported(item: peer::Item) -> Item {
         uncached: item.uncached,
         body: item.body,
         parts: item.parts,
-        private: item.private,
-        withheld: item.withheld,
     }
 }
 
@@ -143,7 +141,7 @@ pub(crate) struct Checked {
     pub(crate) tombstones: Vec<(GroupId, PostUri)>,
     pub(crate) memberships: Vec<Membership>,
     /// Each with whether its body is for a private group.
-    pub(crate) edits: Vec<(Prepared, bool)>,
+    pub(crate) edits: Vec<Prepared>,
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The groups in which some of those edits have to be brought back after a loss.
     pub(crate) returning: HashSet<(GroupId, Did)>,
@@ -196,8 +194,6 @@ impl Checked {
                     body,
                     parts,
                     uncached,
-                    private,
-                    withheld,
                     ..
                 } => {
                     let erased = false;
@@ -210,8 +206,7 @@ impl Checked {
                         verdict,
                         refusal,
                         attestations: Vec::new(),
-                        private,
-                        withheld,
+                        withheld: false,
                     });
                 }
             }
@@ -228,10 +223,7 @@ impl Checked {
     /// Adds an edit whose signatures and record have been checked.
     pub(crate) fn add(&mut self, mut item: peer::Item) -> Result<(), Invalid> {
         self.attestations.append(&mut item.attestations);
-        let (private, withheld) = (item.private, item.withheld);
-        let mut edit = Prepared::of(item)?;
-        edit.stored.withheld = withheld;
-        self.edits.push((edit, private));
+        self.edits.push(Prepared::of(item)?);
         Ok(())
     }
 
@@ -256,8 +248,8 @@ impl Checked {
         self.attestations
             .iter()
             .try_for_each(|it| attestations::put(db, it, true))?;
-        for (mut edit, is_private) in self.edits.drain(..) {
-            let (id, seq) = (edit.stored.id(), edit.stored.seq());
+        for mut edit in self.edits.drain(..) {
+            let id = edit.stored.id();
             let is_returning = match edit.stored.fate {
                 Fate::Decided(_) => is_outdated,
                 _ => !attestations::before(db, id, epoch)?.is_empty(),
@@ -267,13 +259,10 @@ impl Checked {
             }
             if edit.store(db)? {
                 let stored = &mut edit.stored;
-                if stored.withheld || is_private && (is_outdated || seq.is_some()) {
-                    let seq = seq.filter(|_| !stored.withheld);
-                    stored.withheld |= is_outdated;
-                    readers::withhold(db, stored, seq, stored.withheld)?;
-                }
+                stored.withheld = closings::withhold(db, stored.group)?;
                 if is_returning {
                     returning::add(db, id)?;
+                    offers::add(db, id)?;
                     self.returning.insert((stored.group, stored.author));
                 }
                 let sent = edit.stored.fate == Fate::Pending;
@@ -294,6 +283,7 @@ impl Checked {
         }
         for &(group, author) in &self.returning {
             link.resume_return(group, author);
+            link.has_new_offers = true;
         }
         let mut imported = Imported::default();
         for edit in added {

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::search::Traces;
 use crate::Error;
-use crate::api::{EditState, Outbox, RetractAll, Retracting};
+use crate::api::{DecideRetractions, EditState, Outbox, RetractAll, Retracting};
 use crate::home::Home;
 use crate::link::Note;
 use crate::members::Member;
@@ -24,7 +24,7 @@ use crate::writes::writing;
 
 /// How long the posts that are known here wait for the search, which may show them retracted.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// How long one request searches.
+/// How long one request searches, unless a slow reply is under way.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Home {
@@ -68,7 +68,7 @@ impl Home {
         let (mut found, mut edits) = (untraced(), Vec::new());
         let (mut unsearched, mut refused) = (groups.clone(), Vec::new());
         {
-            let mut search = pin!(timeout(SEARCH_PATIENCE, async {
+            let mut search = pin!(self.unless_silent(SEARCH_PATIENCE, async {
                 for (group, traces) in &mut found {
                     let searched = self.search_posts(member, *group, traces).await;
                     match searched.map_err(|problem| problem.error) {
@@ -178,7 +178,7 @@ impl Home {
     pub(crate) async fn decide_retractions(
         &self,
         member: &Member,
-        sign: bool,
+        DecideRetractions { sign, only }: DecideRetractions,
     ) -> Result<Outbox, Error> {
         let (did, _turn) = (member.did, member.turn.lock().await);
         if !sign {
@@ -190,8 +190,10 @@ impl Home {
             .db
             .read(move |db| edits::disowned_retractions(db, &did))
             .await?;
+        let only = only.map(HashSet::<_>::from_iter);
         let again = offered
             .into_iter()
+            .filter(|it| only.as_ref().is_none_or(|only| only.contains(&it.id())))
             .map(|it| self.prepare(&member.device, Some(it.group), writing(it.edit.action)));
         let edits = self.accept(again.collect::<Result<_, _>>()?).await?;
         Ok(Outbox { edits })

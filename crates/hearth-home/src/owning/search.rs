@@ -17,7 +17,7 @@ use crate::members::Member;
 /// The entries in one question, and the questions that are out at once.
 const STRETCH: Seq = 8192;
 const STRETCHES: usize = 4;
-/// How long one may take: megabytes, behind as many others.
+/// How long the host may take to begin one: megabytes, behind as many others.
 const LOG_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What a log shows of one member.
@@ -71,8 +71,7 @@ impl Home {
         let found = self
             .call_within(LOG_PATIENCE, &member.device, request)
             .await?;
-        let host = self.link.lock().host_key().expect("the host has answered");
-        let list = found.signed.verify(host)?;
+        let list = self.link.lock().client().believe(&found.signed)?;
         let goes_on = list.after <= cursor && (list.last > cursor || !list.more);
         if (list.group, list.author) != (group, member.did) || !goes_on {
             return Err(Invalid::Mismatch("the range of a list of posts").into());
@@ -133,12 +132,11 @@ impl Home {
             let log = self
                 .call_within(LOG_PATIENCE, &member.device, request)
                 .await?;
-            let host = self.link.lock().host_key().expect("the host has answered");
+            let frame = log
+                .frame
+                .ok_or_else(|| ProblemCode::Unavailable.because("the server is behind"))?;
+            let header = self.link.lock().client().believe(&frame.header)?;
             let read = tokio::task::spawn_blocking(move || {
-                let frame = log
-                    .frame
-                    .ok_or_else(|| ProblemCode::Unavailable.because("the server is behind"))?;
-                let header = frame.header.verify(host)?;
                 if header.group != group || !(header.first..=header.last).contains(&(after + 1)) {
                     return Err(Invalid::Mismatch("the range of a frame").into());
                 }

@@ -19,7 +19,7 @@ use crate::store::peers;
 
 /// How long a connection may take until both sides know who the other is.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
-/// How long the groups may take. What is left waits for the next meeting.
+/// How long the groups may take, unless a slow message is under way. What is left waits for the next meeting.
 const GROUPS_PATIENCE: Duration = Duration::from_secs(100);
 /// The connections that are answered at once: in all, and from one address.
 const CALLERS: usize = 256;
@@ -182,10 +182,9 @@ impl Resident {
         if peer.did == did {
             self.sync_own(session, peer).await?;
         }
+        let ear = session.line().ear();
         let groups = session.sync_groups(self, peer, chosen.is_some());
-        timeout(GROUPS_PATIENCE, groups)
-            .await
-            .map_err(io::Error::from)?
+        ear.within(GROUPS_PATIENCE, groups).await?
     }
 }
 

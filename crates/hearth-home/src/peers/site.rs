@@ -16,7 +16,7 @@ use crate::home::Home;
 use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Stored};
-use crate::store::{attestations, members, readers, records, settings, stamps};
+use crate::store::{attestations, members, records, settings, stamps};
 
 /// A member, at home.
 pub(super) struct Resident {
@@ -57,6 +57,9 @@ impl Site for Resident {
 
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {
         let did = self.member.did;
+        let groups = self.groups().into_iter();
+        let in_doubt = |group: &GroupId| self.home.link.lock().is_in_doubt(*group, did);
+        let in_doubt = HashSet::<_>::from_iter(groups.filter(in_doubt));
         let batch = self.home.db.read(move |db| {
             let (epoch, mut bytes) = (settings::host(db)?.epoch, 0);
             let mut given = HashSet::new();
@@ -70,7 +73,9 @@ impl Site for Resident {
                 }
                 batch.answered += 1;
                 if let Some(stored) = edits::get(db, id)?.filter(|stored| stored.author == did) {
+                    let withheld = stored.withheld || in_doubt.contains(&stored.group);
                     let mut item = whole_item(db, stored, bare)?;
+                    item.withheld = withheld;
                     let attested = attestations::of(db, id)?.into_iter();
                     let new = attested.filter(|(number, _)| given.insert(*number));
                     item.attestations = new.map(|(_, signed)| signed).collect();
@@ -200,8 +205,7 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     let (verdict, refusal) = stored.fate.parts();
     Ok(Item {
         attestations: Vec::new(),
-        private: pins.is_some() && readers::is_private(db, stored.group)?,
-        withheld: stored.withheld,
+        withheld: false,
         parts,
         run: stored.run,
         uncached: record.as_ref().is_some_and(|record| record.uncached),

@@ -64,13 +64,10 @@ pub(crate) fn before(
     Ok(all.filter(is_older).collect())
 }
 
-/// The members who have verdicts to ask about, or who have posted where closings are due, each with
-/// the group.
+/// The members who have verdicts to ask about, each with the group.
 pub(crate) fn due(db: &Connection) -> Result<Vec<(GroupId, Did)>, Error> {
     let sql = "SELECT DISTINCT grp, author FROM edits INDEXED BY unchecked_edits
-                   WHERE NOT checked AND NOT pending
-               UNION SELECT grp, member FROM readers JOIN memberships USING (grp)
-                   WHERE due AND standing IS NOT NULL";
+                   WHERE NOT checked AND NOT pending";
     rows(db, sql, [], |row| {
         Ok((GroupId(row.get(0)?), did(row, "author")?))
     })
@@ -129,6 +126,7 @@ mod tests {
             v: FORMAT_VERSION,
             group: GroupId([1; 20]),
             epoch: 1,
+            base: None,
             edits: vec![Attested {
                 id,
                 verdict: Verdict::Saved(7),

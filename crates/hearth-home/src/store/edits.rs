@@ -27,9 +27,9 @@ const HOLDING: [Reason; 3] = [
     Reason::AlreadyRetracted,
 ];
 
-/// Whether the edit's body is [withheld](super::readers).
-const WITHHELD: &str = "EXISTS (SELECT 1 FROM withheld
-    WHERE withheld.id = edits.id AND NOT released) AS is_withheld";
+/// Whether the edit's body is [withheld](super::closings).
+const WITHHELD: &str = "EXISTS (SELECT 1 FROM closings
+    WHERE closings.grp = edits.grp AND unrecalled) AS is_withheld";
 
 /// The edit that was [sent in place](super::resends) of a failed one.
 const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (

@@ -5,16 +5,17 @@
 
 pub(crate) mod attestations;
 mod ballast;
+pub(crate) mod closings;
 mod database;
 pub(crate) mod edits;
 pub(crate) mod groups;
 pub(crate) mod guesses;
 pub(crate) mod journal;
 pub(crate) mod members;
+pub(crate) mod offers;
 pub(crate) mod parcels;
 pub(crate) mod peers;
 pub(crate) mod read_marks;
-pub(crate) mod readers;
 pub(crate) mod records;
 pub(crate) mod resends;
 pub(crate) mod returning;

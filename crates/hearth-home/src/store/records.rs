@@ -7,7 +7,7 @@ use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Record};
 use rusqlite::Connection;
 
-use super::{execute, readers, resends, rows, slots};
+use super::{closings, execute, resends, rows, slots};
 use crate::Error;
 
 /// Stores a record or a part, unless it is here already or its post is retracted.
@@ -49,7 +49,7 @@ pub(crate) fn get_shown(
     group: GroupId,
     at: &BodyRef,
 ) -> Result<Option<Body>, Error> {
-    let is_withheld = readers::is_withheld(db, at)?;
+    let is_withheld = closings::withhold(db, group)?;
     Ok(get(db, group, at)?.filter(|_| !is_withheld))
 }
 
@@ -67,14 +67,9 @@ pub(crate) fn get_all(
 /// Those of the parts of a record's attachments that are here.
 pub(crate) fn parts(db: &Connection, group: GroupId, record: &Body) -> Result<Vec<Blob>, Error> {
     let (uri, pinned) = (record.uri, Record::parts_of(&record.bytes));
-    let refs: Vec<_> = pinned
-        .iter()
-        .map(|part| BodyRef { uri, cid: part.cid })
-        .collect();
-    Ok(get_all(db, group, &refs)?
-        .into_iter()
-        .map(|part| part.bytes)
-        .collect())
+    let part = |cid| Ok(get(db, group, &BodyRef { uri, cid })?.map(|part| part.bytes));
+    let found = pinned.iter().filter_map(|it| part(it.cid).transpose());
+    found.collect()
 }
 
 /// Erases every version of a post, with its attachments, for good. So go the copies of it that were

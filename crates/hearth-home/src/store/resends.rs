@@ -42,12 +42,41 @@ pub(crate) fn latest(db: &Connection, mut stored: Stored) -> Result<Stored, Erro
     Ok(stored)
 }
 
-/// The post that was rejected, and then sent again as this one.
-pub(super) fn copied_by(db: &Connection, uri: &PostUri) -> Result<Option<PostUri>, Error> {
+/// The edit that was rejected, and then sent again as this one.
+fn replaced_by(db: &Connection, author: &Did, id: EditId) -> Result<Option<Stored>, Error> {
     let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws AND author = ?1
                AND substr(id, -8) = (SELECT nonce FROM edits WHERE id = ?2 AND author = ?1)";
-    let found = edits::select(db, sql, (uri.owner.as_str(), uri.post.0))?;
-    Ok(found.iter().find(|it| is_post(it)).and_then(Stored::uri))
+    Ok(edits::select(db, sql, (author.as_str(), id.0))?.pop())
+}
+
+/// The edit as it was first written, before any sending again.
+pub(crate) fn earliest(db: &Connection, mut stored: Stored) -> Result<Stored, Error> {
+    while let Some(earlier) = replaced_by(db, &stored.author, stored.id())? {
+        stored = earlier;
+    }
+    Ok(stored)
+}
+
+/// The post that was rejected, and then sent again as this one.
+pub(super) fn copied_by(db: &Connection, uri: &PostUri) -> Result<Option<PostUri>, Error> {
+    let found = replaced_by(db, &uri.owner, uri.post)?;
+    Ok(found.filter(is_post).and_then(|it| it.uri()))
+}
+
+/// The member's edits to the same group, other than posts and withdrawals, that were written after
+/// this one. On one device that is their order here; across devices, only their clocks tell.
+pub(crate) fn written_after(db: &Connection, first: &Stored) -> Result<Vec<Stored>, Error> {
+    let after = |order: &str, is_same_device: bool| {
+        let sql = format!(
+            "WHERE author = ?1 AND grp = ?2 AND NOT withdraws AND post IS NOT id AND {order}"
+        );
+        let params = (first.author.as_str(), first.group.0, first.id().0);
+        let mut found = edits::select(db, &sql, params)?;
+        found.retain(|it| (it.key == first.key) == is_same_device);
+        Ok::<_, Error>(found)
+    };
+    let here = after("place > (SELECT place FROM edits WHERE id = ?3)", true)?;
+    Ok([here, after("id > ?3", false)?].concat())
 }
 
 /// Ties an edit that has just been stored to the one that it replaces, and to any that replaces it.

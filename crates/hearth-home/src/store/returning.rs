@@ -26,7 +26,16 @@ pub(crate) fn reopen_all(db: &Connection) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO returns SELECT author, grp, place FROM edits
                WHERE coalesce(seq, reason) IS NOT NULL OR id IN (SELECT id FROM attested)";
     execute(db, sql, [])?;
+    let sql = "INSERT OR IGNORE INTO unreported SELECT member, grp FROM memberships
+               WHERE standing IS NOT NULL UNION SELECT author, grp FROM returns";
+    execute(db, sql, [])?;
     edits::reopen(db)
+}
+
+/// A member has reported to a group, or has no need to.
+pub(crate) fn reported(db: &Connection, group: GroupId, author: &Did) -> Result<(), Error> {
+    let sql = "DELETE FROM unreported WHERE author = ? AND grp = ?";
+    execute(db, sql, (author.as_str(), group.0)).map(drop)
 }
 
 /// Adds one edit.
@@ -53,11 +62,17 @@ pub(crate) fn holds(db: &Connection, id: EditId) -> Result<bool, Error> {
     Ok(db.prepare_cached(sql)?.exists([id.0])?)
 }
 
-/// The members who have such edits or withheld bodies, each with the group.
+/// Whether an edit is still to be sent.
+pub(crate) fn is_wanted(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let sql = format!("SELECT 1 FROM edits WHERE {WANTED} AND id = ?");
+    Ok(db.prepare_cached(&sql)?.exists((LOST, id.0))?)
+}
+
+/// The members who have such edits or have yet to report, each with the group.
 pub(crate) fn due(db: &Connection) -> Result<Vec<(GroupId, Did)>, Error> {
     let sql = format!(
         "SELECT returns.grp, returns.author FROM returns JOIN edits USING (place) WHERE {WANTED}
-         UNION SELECT grp, author FROM withheld WHERE NOT released"
+         UNION SELECT grp, author FROM unreported"
     );
     rows(db, &sql, [LOST], |row| {
         Ok((GroupId(row.get(0)?), did(row, "author")?))

@@ -68,7 +68,6 @@ pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error
 pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Vec<Stamp>, Error> {
     let sql = "SELECT id, withdraws, NOT withdraws AND EXISTS (SELECT 1 FROM records AS r
                    WHERE r.post = edits.post AND r.owner = author AND r.grp = edits.grp AND NOT uncached)
-                   AND NOT EXISTS (SELECT 1 FROM withheld AS w WHERE w.id = edits.id AND NOT released)
                FROM edits INDEXED BY pending_edits WHERE pending AND author = ? AND grp = ?
                    AND place NOT IN (SELECT place FROM returns)";
     rows(db, sql, (author.as_str(), group.0), |row| {

@@ -56,39 +56,68 @@ pub(crate) fn unsaved(
     group: Option<GroupId>,
     limit: usize,
 ) -> Result<Vec<Stored>, Error> {
-    let sql = "INDEXED BY unsaved_edits WHERE author = ? AND seq IS NULL AND NOT dismissed
-               AND (pending OR NOT withdraws) AND (?2 IS NULL OR grp = ?2) ORDER BY place DESC LIMIT ?";
-    let mut found = edits::select(db, sql, (author.as_str(), group.map(|it| it.0), limit))?;
+    let sql = format!(
+        "INDEXED BY unsaved_edits WHERE author = ? AND seq IS NULL AND NOT dismissed
+               AND (pending OR NOT withdraws AND {UNERASED}) AND (?2 IS NULL OR grp = ?2)
+               ORDER BY place DESC LIMIT ?"
+    );
+    let mut found = edits::select(db, &sql, (author.as_str(), group.map(|it| it.0), limit))?;
     found.reverse();
     Ok(found)
 }
 
+/// A retracted post leaves nothing to send again or to dismiss.
+const UNERASED: &str = "NOT EXISTS (SELECT 1 FROM tombstones AS it
+    WHERE (it.post, it.owner, it.grp) = (edits.post, edits.author, edits.grp))";
+
 /// A member's rejected edits that are not dismissed.
-const REJECTED: &str = "INDEXED BY rejected_edits WHERE author = ?1
-    AND coalesce(reason, refusal) IS NOT NULL AND seq IS NULL AND NOT dismissed AND NOT withdraws";
+fn rejected() -> String {
+    format!(
+        "INDEXED BY rejected_edits WHERE author = ?1 AND coalesce(reason, refusal) IS NOT NULL
+         AND seq IS NULL AND NOT dismissed AND NOT withdraws AND {UNERASED}"
+    )
+}
 
 pub(crate) fn count_rejected(db: &Connection, author: &Did) -> Result<u64, Error> {
-    let mut count = db.prepare_cached(&format!("SELECT count(*) FROM edits {REJECTED}"))?;
+    let mut count = db.prepare_cached(&format!("SELECT count(*) FROM edits {}", rejected()))?;
     Ok(count.query_row([author.as_str()], |row| row.get(0))?)
 }
 
-/// A page of a member's rejected edits and then their pending ones, each newest first.
+/// A page of a member's rejected edits and then their pending ones. Each are in the order of writing,
+/// so that sending them again from the top keeps it.
 pub(crate) fn outbox(
     db: &Connection,
     author: &Did,
     (skip, limit): (u64, usize),
 ) -> Result<Vec<Stored>, Error> {
     let page = |which: &str, skip: u64, limit: usize| {
-        let sql = format!("{which} ORDER BY place DESC LIMIT ?2 OFFSET ?3");
+        let sql = format!("{which} ORDER BY place LIMIT ?2 OFFSET ?3");
         edits::select(db, &sql, (author.as_str(), limit, skip))
     };
-    let rejected = page(REJECTED, skip, limit)?;
+    let rejected = page(&rejected(), skip, limit)?;
     let pending = page(
         "WHERE place IN (SELECT place FROM edits INDEXED BY pending_edits WHERE pending AND author = ?1)",
         skip.saturating_sub(count_rejected(db, author)?),
         limit - rejected.len(),
     )?;
     Ok([rejected, pending].concat())
+}
+
+/// Those of a member's newest pending edits to a group that bring or erase no record, oldest first.
+pub(crate) fn pending_acts(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "WHERE post IS NULL AND place IN (SELECT place FROM edits INDEXED BY pending_edits
+               WHERE pending AND author = ? AND grp = ? ORDER BY place DESC LIMIT 500) ORDER BY place";
+    edits::select(db, sql, (author.as_str(), group.0))
+}
+
+/// Whether an edit is one that the member has dealt with.
+pub(crate) fn is_dismissed(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM edits WHERE id = ? AND dismissed";
+    Ok(db.prepare_cached(sql)?.exists([id.0])?)
 }
 
 /// Those of a member's last few edits that are saved in a group, in order.

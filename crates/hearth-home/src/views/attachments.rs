@@ -1,26 +1,33 @@
 //! Getting an attachment: from a member's own records, from memory, or from the host.
 
-use std::collections::HashMap;
-use std::time::Duration;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
+use hearth_client::silence::Portion;
 use hearth_core::wire::PostStatus;
-use hearth_core::wire::call::{BodyRef, GetParts};
+use hearth_core::wire::call::{BodyRef, GetParts, Part};
 use hearth_core::{Attachment, Blob, Cid, GroupId, PostAt, PostUri, Record};
 
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
-use crate::api::{Fetched, File, GetAttachment};
+use crate::api::{AsOf, Fetched, File, GetAttachment};
 use crate::home::Home;
-use crate::link::Link;
+use crate::link::{Download, Link, Parts};
 use crate::members::Member;
+use crate::store::edits::{self, Stored};
 use crate::store::records;
 
 /// Parts that are asked for at once. Their owner goes on sending those that miss a reply.
-const BATCH: usize = 8;
-/// How long a call may take. The host waits eight seconds for an owner.
+const BATCH: RangeInclusive<usize> = 1..=8;
+/// How long a call waits on a silent line. The host waits eight seconds for an owner.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// A file is unavailable once this many calls in a row have brought none of it.
+/// A reply without parts that comes sooner than this means that their owner is not connected.
+/// The host waits longer for one who is, even for a record that stands behind a part.
+const AT_ONCE: Duration = Duration::from_millis(1200);
+/// A file is unavailable after this many such replies in a row.
 const MISSES: u8 = 2;
+/// Or once an owner who is connected has sent no part for this long: one takes that at 16 kbit/s.
+const OWNER_SILENCE: Duration = Duration::from_secs(30);
 /// The host answers a repeated miss from memory for a moment.
 const MISS_STAY: Duration = Duration::from_millis(300);
 
@@ -39,6 +46,15 @@ impl Home {
             Some(name) => self.group_named(member, &name).await?,
             None => self.group_of(member, uri).await?,
         };
+        if let Some(file) = self.unsaved_file(member, uri, file).await? {
+            return Ok(Fetched {
+                file,
+                as_of: AsOf {
+                    stale: false,
+                    ..AsOf::NOTHING
+                },
+            });
+        }
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
         visit.view(&mut self.link.lock())?;
         let unknown = || {
@@ -48,31 +64,67 @@ impl Home {
         };
         let at = self.place_of(visit, uri.post).await.ok_or_else(unknown)?;
         let (post, record) = self.record_at(visit, at, uri).await?;
-        let attachment = record.and_then(|it| it.attachments.into_iter().nth(file.into()));
-        let attachment = attachment.ok_or_else(|| {
-            Error::NotFound("the post has no such attachment; `hearth read` lists them".into())
-        })?;
+        let attachment = nth(record, file)?;
+        // Fetching takes time, and the post may be retracted meanwhile.
+        let keep = |link: &mut Link, download| {
+            if current(visit, link, at, uri)?.0 != post {
+                return Err(unavailable());
+            }
+            link.files.insert(group, post, file, download);
+            Ok(())
+        };
         let held = self.link.lock().files.get(group, post, file);
-        let bytes = match held {
-            Some(bytes) => bytes,
-            None => self.assemble(member, group, post, &attachment).await?,
+        let bytes = match held.unwrap_or(Download::Begun(Parts::new())) {
+            Download::Whole(bytes) => bytes,
+            Download::Begun(mut parts) => {
+                let cids = &attachment.parts;
+                parts.extend(self.own_parts(group, post, cids).await?);
+                let missing = cids.iter().filter(|cid| !parts.contains_key(cid));
+                let ask = GetParts {
+                    group,
+                    post,
+                    parts: missing.copied().collect(),
+                    warm: false,
+                };
+                let came = |new: Vec<Part>| {
+                    parts.extend(new.into_iter().filter_map(|it| Some((it.cid, it.bytes?))));
+                    keep(&mut self.link.lock(), Download::Begun(parts.clone()))
+                };
+                self.fetch_parts(member, ask, came).await?;
+                let parts = cids.iter().filter_map(|cid| parts.get(cid).cloned());
+                attachment.join(&Vec::from_iter(parts))?.into()
+            }
         };
-
-        // That took time, and the post may have been retracted meanwhile.
         let mut link = self.link.lock();
-        if current(visit, &mut link, at, uri)?.0 != post {
-            return Err(unavailable());
-        }
-        link.files.insert(group, post, file, bytes.clone());
-        let Attachment { name, kind, .. } = attachment;
-        let file = File {
-            name,
-            kind,
-            bytes,
-            keep_metadata: false,
-        };
+        keep(&mut link, Download::Whole(bytes.clone()))?;
+        let file = whole(attachment, bytes);
         let as_of = visit.view(&mut link)?.1;
         Ok(Fetched { file, as_of })
+    }
+
+    /// A file of a post of the member's that is pending or rejected, and so is in their records alone.
+    async fn unsaved_file(
+        &self,
+        member: &Member,
+        uri: PostUri,
+        file: u8,
+    ) -> Result<Option<File>, Error> {
+        let did = member.did;
+        let found = self.db.read(move |db| {
+            let is_unsaved =
+                |it: &Stored| it.author == did && it.uri() == Some(uri) && it.seq().is_none();
+            let Some(post) = edits::get(db, uri.post)?.filter(is_unsaved) else {
+                return Ok(None);
+            };
+            let record = post.record(db)?.ok_or_else(retracted)?;
+            let attachment = nth(Record::read(&record.bytes), file)?;
+            let part =
+                |&cid| records::get(db, post.group, &BodyRef { uri, cid })?.ok_or_else(unavailable);
+            let parts = attachment.parts.iter().map(|cid| Ok(part(cid)?.bytes));
+            let bytes = attachment.join(&parts.collect::<Result<Vec<_>, Error>>()?)?;
+            Ok(Some(whole(attachment, bytes.into())))
+        });
+        found.await
     }
 
     /// A post's current version, and its record if its body is one.
@@ -91,7 +143,6 @@ impl Home {
         };
         self.until(self.fetch_deadline(visit), settled).await;
         let (post, body) = current(visit, &mut self.link.lock(), at, uri)?;
-        // What is withheld from the group is withheld from its author's housemates too.
         let get = match uri.owner == visit.member.did {
             true => records::get,
             false => records::get_shown,
@@ -101,70 +152,58 @@ impl Home {
         Ok((post, Record::read(&body)))
     }
 
-    async fn assemble(
-        &self,
-        member: &Member,
-        group: GroupId,
-        post: BodyRef,
-        attachment: &Attachment,
-    ) -> Result<Blob, Error> {
-        let refs = attachment.parts.iter().map(|&cid| BodyRef { cid, ..post });
-        let refs: Vec<_> = refs.collect();
-        let own = self
-            .db
-            .read(move |db| records::get_all(db, group, &refs))
-            .await?;
-        let parts = match own.len() == attachment.parts.len() {
-            true => own.into_iter().map(|part| part.bytes).collect(),
-            false => {
-                self.fetch_parts(member, group, post, attachment.parts.clone(), false)
-                    .await?
-            }
-        };
-        Ok(attachment.join(&parts)?.into())
+    /// Those of a post's parts that are among the members' own records.
+    async fn own_parts(&self, group: GroupId, post: BodyRef, cids: &[Cid]) -> Result<Parts, Error> {
+        let refs = Vec::from_iter(cids.iter().map(|&cid| BodyRef { cid, ..post }));
+        let own = self.db.read(move |db| records::get_all(db, group, &refs));
+        let named = own
+            .await?
+            .into_iter()
+            .map(|it| (Cid::of(&it.bytes), it.bytes));
+        Ok(named.collect())
     }
 
-    /// These parts, in order, from the host. With `warm` they only reach its caches.
+    /// Asks for all that `all` names, as many at a time as the line carries, and gives each lot
+    /// to `came`.
     pub(crate) async fn fetch_parts(
         &self,
         member: &Member,
-        group: GroupId,
-        post: BodyRef,
-        cids: Vec<Cid>,
-        warm: bool,
-    ) -> Result<Vec<Blob>, Error> {
-        let (mut found, mut misses) = (HashMap::new(), 0);
-        loop {
-            let missing = cids.iter().filter(|cid| !found.contains_key(*cid));
-            let parts: Vec<_> = missing.take(BATCH).copied().collect();
-            if parts.is_empty() {
-                return Ok(cids
-                    .iter()
-                    .filter_map(|cid| found.get(cid).cloned().flatten())
-                    .collect());
-            }
-            let asked = GetParts {
-                group,
-                post,
-                parts: parts.clone(),
-                warm,
-            };
-            let reply = self.call_within(PATIENCE, &member.device, asked).await;
-            let reply = reply.map_err(|problem| {
+        mut all: GetParts,
+        mut came: impl FnMut(Vec<Part>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (mut portion, mut misses, mut last_came) = (Portion::new(BATCH), 0, Instant::now());
+        while !all.parts.is_empty() {
+            let parts = Vec::from_iter(all.parts.iter().take(portion.size()).copied());
+            let (count, asked) = (parts.len(), Instant::now());
+            let reply = self.call_within(PATIENCE, &member.device, GetParts { parts, ..all });
+            let reply = reply.await.map_err(|problem| {
                 Error::Unavailable(format!(
                     "the attachment cannot be fetched now: {}",
                     problem.message
                 ))
             })?;
-            found.extend(reply.parts.into_iter().map(|part| (part.cid, part.bytes)));
-            let came = parts.iter().filter(|cid| found.contains_key(*cid)).count();
-            misses = if came == 0 { misses + 1 } else { 0 };
-            if misses == MISSES {
-                return Err(unavailable());
-            } else if came < parts.len() {
+            portion.took(asked.elapsed());
+            let mut parts = reply.parts;
+            parts.retain(|part| {
+                let is_right = |bytes: &Blob| Cid::of(bytes) == part.cid;
+                all.parts.contains(&part.cid) && part.bytes.as_ref().map_or(all.warm, is_right)
+            });
+            (all.parts).retain(|cid| parts.iter().all(|part| part.cid != *cid));
+            let is_short = parts.len() < count;
+            if parts.is_empty() {
+                misses += u8::from(asked.elapsed() < AT_ONCE);
+                if misses == MISSES || last_came.elapsed() > OWNER_SILENCE {
+                    return Err(unavailable());
+                }
+            } else {
+                (misses, last_came) = (0, Instant::now());
+                came(parts)?;
+            }
+            if is_short {
                 tokio::time::sleep(MISS_STAY).await;
             }
         }
+        Ok(())
     }
 }
 
@@ -178,10 +217,34 @@ fn current(
     let post = visit.view(link)?.0.post(at).filter(|post| post.uri == uri);
     let post = post.ok_or_else(unavailable)?;
     match post.status {
-        PostStatus::Retracted => Err(Error::NotFound("the post is retracted".into())),
+        PostStatus::Retracted => Err(retracted()),
         PostStatus::Hidden => Err(Error::NotFound("the post is hidden by a moderator".into())),
+        // What is withheld from the group is withheld from its author's housemates too.
+        _ if post.withheld && uri.owner != visit.member.did => Err(Error::Unavailable(
+            "the post is withheld, since its group is sealed; see `hearth group show`".into(),
+        )),
         _ => Ok((BodyRef { uri, cid: post.cid }, post.body)),
     }
+}
+
+fn nth(record: Option<Record>, file: u8) -> Result<Attachment, Error> {
+    let attachment = record.and_then(|it| it.attachments.into_iter().nth(file.into()));
+    attachment.ok_or_else(|| {
+        Error::NotFound("the post has no such attachment; `hearth read` lists them".into())
+    })
+}
+
+fn whole(Attachment { name, kind, .. }: Attachment, bytes: Blob) -> File {
+    File {
+        name,
+        kind,
+        bytes,
+        keep_metadata: false,
+    }
+}
+
+fn retracted() -> Error {
+    Error::NotFound("the post is retracted".into())
 }
 
 fn unavailable() -> Error {

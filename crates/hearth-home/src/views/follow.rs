@@ -84,7 +84,7 @@ impl Home {
             epoch,
             beats: request.beats,
         };
-        let first = listener.lines(vec![Update::View(told)]);
+        let first = listener.lines(vec![told.into()]);
         let updates = stream::unfold(Some(listener), async |listener| {
             let mut listener = listener?;
             Some(match listener.next().await {
@@ -135,7 +135,7 @@ impl Listener {
     async fn next(&mut self) -> Result<Vec<Update>, Error> {
         let patience = if self.beats { BEAT } else { Duration::MAX };
         let news = match timeout(patience, self.news.recv()).await {
-            Err(_) => return Ok(vec![Update::View(self.told)]),
+            Err(_) => return Ok(vec![self.told.into()]),
             Ok(Err(RecvError::Closed)) => {
                 return Err(Error::NotFound("the group was forgotten".into()));
             }
@@ -157,21 +157,19 @@ impl Listener {
             // The view is being loaded anew, and there will be news when it has been.
             Err(Error::Unavailable(_)) => {
                 let was_stale = std::mem::replace(&mut self.told.stale, true);
-                return Ok(Vec::from_iter(
-                    (!was_stale).then_some(Update::View(self.told)),
-                ));
+                return Ok(Vec::from_iter((!was_stale).then_some(self.told.into())));
             }
             view => view?,
         };
         if view.epoch() > self.epoch && std::mem::replace(&mut self.epoch, view.epoch()).is_some() {
             (self.told, self.news) = (now, self.news.resubscribe());
-            return Ok(vec![Update::Rewound { seq: now.seq }, Update::View(now)]);
+            return Ok(vec![Update::Rewound { seq: now.seq }, now.into()]);
         }
         let mut updates = Vec::new();
         let (entries, from, to) = match &news {
             News::Entries(entries, last, applied) => {
                 if applied.elapsed() > STALE_LAG && !std::mem::replace(&mut self.told.stale, true) {
-                    updates.push(Update::View(self.told));
+                    updates.push(self.told.into());
                 }
                 let first = entries.first().map_or(*last, |first| first.entry.seq);
                 (&entries[..], first - 1, *last)
@@ -193,7 +191,7 @@ impl Listener {
         // The view's freshness is the listener's only once the listener has caught up.
         if now.stale != self.told.stale && (now.stale || now.seq <= self.told.seq) {
             self.told.stale = now.stale;
-            updates.push(Update::View(self.told));
+            updates.push(self.told.into());
         }
         Ok(updates)
     }
@@ -224,7 +222,7 @@ fn shown(view: &View, Applied { entry, body }: &Applied, withdrawn: &Withdrawals
         channel: channel.map(|channel| channel.name.clone()),
         text: body.and_then(text_of),
         attachments: FileInfo::all_of(body),
-        summary: deed(view, entry),
+        summary: deed(view, entry, None),
         ..NewEntry::of(entry)
     };
     withdrawn.apply(&mut shown);

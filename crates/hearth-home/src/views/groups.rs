@@ -9,7 +9,7 @@ use super::CONFIRM_PATIENCE;
 use crate::Error;
 use crate::api::{
     AsOf, ChannelInfo, GroupInfo, GroupSummary, Groups, InviteInfo, ListMembers, MemberInfo,
-    Members, PAGE_ITEMS, RoleInfo, ServerStatus,
+    Members, PAGE_ITEMS, RoleInfo, SealInfo, ServerStatus,
 };
 use crate::home::Home;
 use crate::link::Note;
@@ -55,8 +55,10 @@ impl Home {
                     .is_none_or(|status| !status.fresh);
                 let view = link.view_for(group, &member.did);
                 let name = view.and_then(|view| Some(view.core()?.profile.name.clone()));
-                let (seq, stale) = view.map_or((0, true), |view| (view.seq(), stale));
-                (name, AsOf { seq, stale })
+                (
+                    name,
+                    view.map_or(AsOf::NOTHING, |view| super::as_of(view, stale)),
+                )
             };
             let name = match name {
                 Some(name) => Some(name),
@@ -94,6 +96,7 @@ impl Home {
             did,
             members,
             host: link.host_key(),
+            epoch: link.host().epoch,
             servers: link.servers(),
             connected: trouble.is_none(),
             trouble,
@@ -261,5 +264,6 @@ fn describe(group: GroupId, as_of: AsOf, core: &Core, now_ms: u64) -> GroupInfo 
         channels: channels.collect(),
         roles: roles.collect(),
         invites: invites.collect(),
+        seal: (core.seal.as_ref()).map(|it| SealInfo::of(it, ToString::to_string)),
     }
 }

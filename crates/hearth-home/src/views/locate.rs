@@ -1,5 +1,6 @@
 //! Finding a post from its address, which names its owner but not its group or channel.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -7,7 +8,9 @@ use hearth_client::View;
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::wire::call::{GetLog, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{EditId, Effect, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
+use hearth_core::{
+    Cid, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
+};
 use tokio::time::timeout;
 
 use super::Visit;
@@ -18,6 +21,9 @@ use crate::store::edits::{self, Stored};
 
 /// How long an edit waits for the host to say which group its post is in.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
+/// The channels in which a copy of a post is looked for, and the pages of the likely one.
+const CHANNELS: usize = 64;
+const LIKELY_PAGES: usize = 32;
 
 impl Home {
     /// Which of a member's groups a post is in: by what this server holds, or else by asking.
@@ -137,21 +143,84 @@ impl Home {
         }
     }
 
-    /// Asks the host where a post is. The answer is only a hint, for loading pages with proofs.
+    /// Asks the host where a post is.
     async fn locate(&self, visit: Visit<'_>, post: EditId) -> Option<PostAt> {
+        match self.entry_of(visit, post).await?.effect {
+            Effect::Post(posted) => Some(posted.at),
+            _ => None,
+        }
+    }
+
+    /// Asks the host for the entry of an edit.
+    pub(crate) async fn entry_of(&self, visit: Visit<'_>, edit: EditId) -> Option<Entry> {
+        let seq = self.seq_of(visit.member, visit.group, edit).await?;
+        self.entry_at(visit, seq).await.filter(|it| it.id == edit)
+    }
+
+    /// Asks the host for one entry.
+    pub(super) async fn entry_at(&self, visit: Visit<'_>, seq: Seq) -> Option<Entry> {
         let Visit { member, group, .. } = visit;
-        let after = self.seq_of(member, group, post).await?.checked_sub(1)?;
         let request = GetLog {
             group,
-            after,
+            after: seq.checked_sub(1)?,
             limit: Some(1),
             evidence: false,
         };
         let frame = self.call(&member.device, request).await.ok()?.frame?;
         let entries = frame.entries(&frame.header.unverified().ok()?, None).ok()?;
-        entries.iter().find_map(|found| match found.entry.effect {
-            Effect::Post(posted) if found.entry.id == post => Some(posted.at),
-            _ => None,
+        entries
+            .into_iter()
+            .map(|it| it.entry)
+            .find(|it| it.seq == seq)
+    }
+
+    /// The member's post that began with this record, if it is among the newest of the `likely`
+    /// channel, the very newest of any other, or whatever else is held.
+    pub(crate) async fn own_post_with(
+        &self,
+        visit: Visit<'_>,
+        cid: Cid,
+        likely: EditId,
+    ) -> Option<PostUri> {
+        let (likely, counts) = {
+            let mut link = self.link.lock();
+            let core = visit.view(&mut link).ok()?.0.core()?;
+            let all = (0..).zip(&core.channels).map(|(number, _)| number);
+            let likely = core.channel(&likely).map(|(number, _)| number);
+            (
+                likely,
+                Vec::from_iter(likely.into_iter().chain(all.take(CHANNELS))),
+            )
+        };
+        self.load(
+            visit,
+            &Vec::from_iter(counts.iter().map(|&it| PageKey::Count(it))),
+        )
+        .await;
+        let mut keys = HashSet::new();
+        for channel in counts {
+            let mut link = self.link.lock();
+            let count = visit.view(&mut link).ok()?.0.page(PageKey::Count(channel));
+            let pages = count.and_then(Page::count).unwrap_or(0).div_ceil(PAGE_ROWS);
+            let newest = (0..pages).rev().take(if Some(channel) == likely {
+                LIKELY_PAGES
+            } else {
+                1
+            });
+            keys.extend(newest.map(|page| PageKey::Timeline(channel, page)));
+        }
+        self.load(visit, &Vec::from_iter(keys)).await;
+        let (mut link, owner) = (self.link.lock(), visit.member.did);
+        let view = visit.view(&mut link).ok()?.0;
+        view.pages().find_map(|page| {
+            let (_, Page::Timeline(rows)) = page else {
+                return None;
+            };
+            let post = rows
+                .iter()
+                .find(|it| (it.cid, it.owner) == (cid, owner))?
+                .id;
+            Some(PostUri { owner, post })
         })
     }
 
@@ -180,7 +249,7 @@ impl Home {
 }
 
 /// Where a post is, if the view holds its page.
-fn place_in(view: &View, post: EditId) -> Option<PostAt> {
+pub(crate) fn place_in(view: &View, post: EditId) -> Option<PostAt> {
     view.pages().find_map(|page| {
         let (PageKey::Timeline(channel, number), Page::Timeline(rows)) = page else {
             return None;

@@ -9,6 +9,7 @@ pub(crate) mod deeds;
 mod finding;
 mod follow;
 mod groups;
+pub(crate) mod intents;
 mod invites;
 mod locate;
 mod moderation;
@@ -23,6 +24,7 @@ use hearth_core::wire::ProblemCode;
 use hearth_core::{Did, GroupId, PageKey, Standing};
 use tokio::time::Instant;
 
+pub(crate) use self::locate::place_in;
 pub(crate) use self::posts::text_of;
 use crate::Error;
 use crate::api::AsOf;
@@ -46,6 +48,11 @@ pub(crate) struct Visit<'a> {
     pub(crate) confirmed: bool,
 }
 
+fn as_of(view: &View, stale: bool) -> AsOf {
+    let (seq, epoch) = (view.seq(), view.epoch());
+    AsOf { seq, stale, epoch }
+}
+
 impl Visit<'_> {
     /// The view and how current it is, if the member may see one.
     pub(crate) fn view<'l>(&self, link: &'l mut Link) -> Result<(&'l View, AsOf), Error> {
@@ -58,8 +65,7 @@ impl Visit<'_> {
             return Err(why_unseen(link, group, did));
         }
         let view = link.view_for(group, did).expect("just seen");
-        let (seq, stale) = (view.seq(), !(self.confirmed && fresh));
-        Ok((view, AsOf { seq, stale }))
+        Ok((view, as_of(view, !(self.confirmed && fresh))))
     }
 }
 

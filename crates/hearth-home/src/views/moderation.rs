@@ -6,8 +6,8 @@ use std::time::Duration;
 use hearth_client::View;
 use hearth_core::{Entry, Page, PageKey, Seq};
 
-use super::CONFIRM_PATIENCE;
-use super::deeds::{deed, subject, subject_number};
+use super::deeds::{Whole, deed, subject, subject_number};
+use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
 use crate::api::{Audit, AuditEntry, ListAudit, ListRequests, Requests};
 use crate::home::Home;
@@ -16,6 +16,8 @@ use crate::members::Member;
 
 /// Acts in one reply. Each may be on a page of its own, and a view must hold them all at once.
 const AUDIT_ENTRIES: u32 = 200;
+/// Further acts that are searched for what one of those changed.
+const LOOK_BACK: usize = 200;
 /// How often a private group is tried by those who have asked to join it.
 const KNOCK_PERIOD: Duration = Duration::from_secs(5);
 
@@ -56,14 +58,16 @@ impl Home {
             request.before,
             request.limit.clamp(1, AUDIT_ENTRIES) as usize,
         );
-        let complete = |link: &mut Link| {
-            let wanted = Search::of(link.client().view(group)?, before, limit).wanted;
-            link.client().load(group, &wanted).then_some(())?;
-            Search::of(link.client().view(group)?, before, limit)
-                .is_whole
-                .then_some(())
+        self.load_acts(visit, before, limit).await;
+        let mut founding = None;
+        let is_partial = |link: &mut Link| {
+            let found = Search::of(link.client().view(group)?, before, limit).found;
+            found.iter().find_map(|it| Whole::of(&it.effect))
         };
-        self.until(self.fetch_deadline(visit), complete).await;
+        if is_partial(&mut self.link.lock()).is_some() {
+            let earlier = self.load_acts(visit, before, limit + LOOK_BACK);
+            ((), founding) = tokio::join!(earlier, self.entry_at(visit, 1));
+        }
 
         let mut link = self.link.lock();
         let (view, mut as_of) = visit.view(&mut link)?;
@@ -71,12 +75,25 @@ impl Home {
             found, is_whole, ..
         } = Search::of(view, before, limit);
         as_of.stale |= !is_whole;
+        let wider = Search::of(view, before, limit + LOOK_BACK);
+        let has_all = wider.is_whole && wider.found.len() < limit + LOOK_BACK;
+        let earlier = |entry: &Entry| {
+            let whole = Whole::of(&entry.effect)?;
+            let acts = wider
+                .found
+                .iter()
+                .copied()
+                .chain(founding.iter().filter(|_| has_all));
+            let mut acts = acts.filter(|it| it.seq < entry.seq).map(|it| &it.effect);
+            let last = acts.find(|it| Whole::of(it).as_ref() == Some(&whole));
+            last.cloned().or(whole.unset().filter(|_| has_all))
+        };
         let describe = |entry: &&Entry| AuditEntry {
             seq: entry.seq,
             time: entry.time_ms,
             author: entry.author,
             subject: subject(view, entry),
-            summary: deed(view, entry),
+            summary: deed(view, entry, earlier(entry).as_ref()),
             effect: entry.effect.clone(),
         };
         let last = found.last().filter(|_| found.len() == limit || !is_whole);
@@ -85,6 +102,18 @@ impl Home {
             entries: found.iter().map(describe).collect(),
             before: last.map(|entry| entry.seq),
         })
+    }
+
+    /// Fetches the newest acts before an entry, if that can be done in time.
+    async fn load_acts(&self, visit: Visit<'_>, before: Option<Seq>, limit: usize) {
+        let complete = |link: &mut Link| {
+            let wanted = Search::of(link.client().view(visit.group)?, before, limit).wanted;
+            link.client().load(visit.group, &wanted).then_some(())?;
+            Search::of(link.client().view(visit.group)?, before, limit)
+                .is_whole
+                .then_some(())
+        };
+        self.until(self.fetch_deadline(visit), complete).await;
     }
 }
 

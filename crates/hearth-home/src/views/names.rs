@@ -16,9 +16,17 @@ pub(crate) type Names = HashMap<Did, String>;
 
 /// These members' names as far as they are held, and whether that is all. The rest are asked for,
 /// from the last.
-/// A ban that hides someone's posts hides their name too. The caller has checked access.
-pub(crate) fn held_names(link: &mut Link, group: GroupId, members: &[Did]) -> (Names, bool) {
-    let (client, mut keys) = (link.client(), HashSet::new());
+/// A ban that hides someone's posts hides their name too.
+pub(crate) fn held_names(
+    link: &mut Link,
+    group: GroupId,
+    reader: &Did,
+    members: &[Did],
+) -> (Names, bool) {
+    let Some(client) = link.client_for(group, reader) else {
+        return (Names::new(), true);
+    };
+    let mut keys = HashSet::new();
     for did in members.iter().rev() {
         if keys.len() < NAME_PAGES {
             keys.insert(PageKey::names(did));
@@ -38,12 +46,10 @@ impl Home {
     pub(crate) async fn names(&self, visit: Visit<'_>, members: &[Did]) -> Names {
         let (deadline, mut names) = (self.fetch_deadline(visit), Names::new());
         for members in members.chunks(NAME_PAGES) {
-            let complete = |link: &mut Link| held_names(link, visit.group, members).1.then_some(());
-            self.until(deadline, complete).await;
-            let mut link = self.link.lock();
-            if visit.view(&mut link).is_ok() {
-                names.extend(held_names(&mut link, visit.group, members).0);
-            }
+            let held = |link: &mut Link| held_names(link, visit.group, &visit.member.did, members);
+            self.until(deadline, |link| held(link).1.then_some(()))
+                .await;
+            names.extend(held(&mut self.link.lock()).0);
         }
         names
     }

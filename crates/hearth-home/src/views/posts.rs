@@ -49,19 +49,13 @@ impl Home {
         };
 
         // A group that is being founded has no view yet, only its founder's pending posts.
-        let (mut posts, mut as_of) = (
-            Vec::new(),
-            AsOf {
-                seq: 0,
-                stale: true,
-            },
-        );
+        let (mut posts, mut as_of) = (Vec::new(), AsOf::NOTHING);
         if let Some(number) = number {
             let settled = |link: &mut Link| {
-                let Window { posts, settled } = window(link, group, number, before, limit);
+                let Window { posts, settled } = window(link, group, &did, number, before, limit);
                 let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
                 // The names are fetched beside the bodies.
-                held_names(link, group, &authors);
+                held_names(link, group, &did, &authors);
                 settled.then_some(authors)
             };
             if let Some(authors) = self.until(self.fetch_deadline(visit), settled).await {
@@ -80,10 +74,10 @@ impl Home {
             }
             if let Some(number) = number {
                 as_of.stale |= link.client().posts(group, number, before, limit).is_none();
-                posts = window(&mut link, group, number, before, limit).posts;
+                posts = window(&mut link, group, &did, number, before, limit).posts;
             }
         }
-        let posts = self.shown(group, posts).await?;
+        let posts = self.shown(group, &member.did, posts).await?;
         let shown: HashSet<_> = posts.iter().map(|post| post.uri.post).collect();
         own.retain(|(stored, _)| {
             let here =
@@ -155,7 +149,7 @@ impl Home {
         for (name, posts) in held {
             let missing = posts.iter().filter(|post| post.is_none()).count();
             let posts = self
-                .shown(group, posts.into_iter().flatten().collect())
+                .shown(group, &member.did, posts.into_iter().flatten().collect())
                 .await?;
             lists.push(PinnedList {
                 name,
@@ -172,10 +166,11 @@ impl Home {
     pub(crate) async fn shown(
         &self,
         group: GroupId,
+        reader: &Did,
         mut posts: Vec<PostView>,
     ) -> Result<Vec<Post>, Error> {
         let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
-        let names = held_names(&mut self.link.lock(), group, &authors).0;
+        let names = held_names(&mut self.link.lock(), group, reader, &authors).0;
         let own: Vec<_> = {
             let link = self.link.lock();
             posts
@@ -234,11 +229,17 @@ fn pending_posts(
 fn window(
     link: &mut Link,
     group: GroupId,
+    reader: &Did,
     channel: ChannelNo,
     mut before: Option<u32>,
     limit: u32,
 ) -> Window {
-    let client = link.client();
+    let Some(client) = link.client_for(group, reader) else {
+        return Window {
+            posts: Vec::new(),
+            settled: false,
+        };
+    };
     let (mut posts, mut body_bytes) = (Vec::new(), 0);
     loop {
         let left = limit - posts.len() as u32;
@@ -277,6 +278,7 @@ fn post(view: PostView, names: &Names) -> Post {
         uri: view.uri,
         seq: view.seq,
         status: view.status,
+        withheld: view.withheld,
         text: view.body.as_deref().and_then(text_of),
         attachments: FileInfo::all_of(view.body.as_deref()),
         author: view.uri.owner,

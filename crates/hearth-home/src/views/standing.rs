@@ -4,19 +4,20 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use hearth_client::home::{Finding, INQUIRIES_AT_ONCE};
-use hearth_core::{Device, Did, GroupId};
+use hearth_core::{Device, GroupId};
 
 use crate::home::Home;
 
 impl Home {
-    /// Asks for those who await admission to a group, or `only` for one, so that they can read offline.
-    pub(crate) async fn check_standings(self: Arc<Self>, group: GroupId, only: Option<Did>) {
-        let mut waiting = self.link.lock().awaiting_admission(group);
-        waiting.retain(|device| only.is_none_or(|only| only == device.author));
-        let check = |device| self.check_standing(device, group);
-        stream::iter(&waiting)
-            .for_each_concurrent(INQUIRIES_AT_ONCE, check)
-            .await;
+    /// Asks for those who await admission to a group, so that they can read offline.
+    pub(crate) async fn check_standings(self: Arc<Self>, group: GroupId) {
+        let next = || self.link.lock().next_inquiries(group);
+        while let Some(waiting) = next() {
+            let check = |device| self.check_standing(device, group);
+            stream::iter(&waiting)
+                .for_each_concurrent(INQUIRIES_AT_ONCE, check)
+                .await;
+        }
     }
 
     /// Asks for one member, if their standing is in doubt.

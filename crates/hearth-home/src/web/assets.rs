@@ -12,15 +12,16 @@ macro_rules! files {
 
 pub(super) fn router() -> Router {
     let files = files! {
-        "text/html; charset=utf-8" => "index.html";
+        "text/html; charset=utf-8" => "courier.html" "index.html";
         "image/svg+xml" => "icon.svg";
         "text/css" => "style/controls.css" "style/layout.css" "style/posts.css" "style/theme.css";
         "text/javascript" =>
-            "app/actions.js" "app/api.js" "app/composer.js" "app/dialogs.js" "app/dom.js"
+            "app/actions.js" "app/api.js" "app/composer.js" "app/cursor.js" "app/dialogs.js" "app/dom.js"
             "app/drafts.js" "app/fields.js" "app/files.js" "app/keys.js" "app/live.js"
             "app/main.js" "app/mentions.js" "app/morph.js" "app/notices.js" "app/place.js"
-            "app/revisions.js" "app/saving.js" "app/scrolling.js" "app/sending.js"
-            "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js";
+            "app/strays.js" "app/saving.js" "app/scrolling.js" "app/sending.js"
+            "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js"
+            "app/verdicts.js" "app/courier.js" "app/transport.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
         let path = path.trim_end_matches("index.html");

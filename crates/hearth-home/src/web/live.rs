@@ -4,6 +4,8 @@
 //! asks again when it has drawn that. So nothing queues up, a busy group costs a bounded number of
 //! renderings, and a tab can tell from its own clock that it has lost its server.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use axum::extract::State;
 use axum::extract::ws::WebSocketUpgrade;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::gather::Look;
@@ -45,6 +48,9 @@ struct Question {
     place: String,
     /// Whether the tab can be seen, so that what it shows counts as read.
     watching: bool,
+    /// Whether the tab has dropped the answers that were on their way, and so needs a whole page.
+    #[serde(default)]
+    afresh: bool,
 }
 
 impl Question {
@@ -69,10 +75,10 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
     let mut question = match socket.greeting().await? {
         Greeting::Ask(question) => question,
         Greeting::Resume { secret } => {
-            let Some(token) = home.resume(secret).await.ok()? else {
+            let Some(resumed) = home.resume(secret).await.ok()? else {
                 return socket.sign_out().await;
             };
-            socket.send(&token).await?;
+            socket.send(&resumed).await?;
             socket.next().await?
         }
     };
@@ -90,6 +96,9 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
             rested: Instant::now(),
             took: Duration::ZERO,
         });
+        if question.afresh {
+            (screen.drawn, screen.place) = (Drawn::default(), None);
+        }
         // Even a place that is left before it is rendered ends the stay in a forgotten group.
         screen
             .tab
@@ -102,6 +111,12 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
         socket.send(&answer).await?;
         question = socket.next().await?;
     }
+}
+
+/// Runs work whose cost other members choose, while another thread takes over this one's tasks.
+async fn aside<T>(work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    poll_fn(|context| block_in_place(|| work.as_mut().poll(context))).await
 }
 
 /// What one tab shows.
@@ -131,7 +146,7 @@ impl Screen {
                 false => place.clone(),
             };
             let look = Look::new(home, member, &self.tab, shown, asked.watching);
-            let page = pages::render(&look).await;
+            let page = aside(pages::render(&look)).await;
             // One slow rendering may only have waited for the disk.
             let cost = started
                 .elapsed()

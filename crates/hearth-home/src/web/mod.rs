@@ -10,10 +10,12 @@
 mod assets;
 mod gather;
 mod html;
+mod listeners;
 mod live;
 mod mentions;
 mod pages;
 mod place;
+mod questions;
 mod resuming;
 mod sessions;
 mod site;
@@ -27,6 +29,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 
+pub(crate) use self::listeners::{entrance, listen};
 pub(crate) use self::site::{Origin, Site};
 use crate::home::Home;
 

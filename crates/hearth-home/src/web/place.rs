@@ -31,6 +31,9 @@ pub(super) struct Place {
     /// Whether a phone shows the menu.
     #[serde(skip_serializing)]
     pub(super) menu: bool,
+    /// Whether the screen has room for a thread beside its channel.
+    #[serde(skip_serializing)]
+    pub(super) wide: bool,
     #[serde(skip_serializing)]
     pub(super) dialog: Option<Dialog>,
     /// The index of the post that the dialog is about.

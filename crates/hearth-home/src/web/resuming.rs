@@ -6,7 +6,6 @@
 //! that holds the port can pass the challenge on only to a server that has the port back, and then
 //! the new socket is not its own.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use aws_lc_rs::hmac;
@@ -50,7 +49,15 @@ pub(super) struct Ticket {
     id: Hash,
     key: Hash,
     secret: Secret,
-    address: SocketAddr,
+    address: String,
+}
+
+/// What a page gets for its secret.
+#[derive(Serialize)]
+pub(super) struct Resumed {
+    token: String,
+    /// This run's own origin, which alone may store the token or fetch with it.
+    origin: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -66,9 +73,12 @@ impl Home {
     }
 
     /// This run's token for a session, unless it has ended.
-    pub(super) async fn resume(&self, secret: Secret) -> Result<Option<String>, Error> {
+    pub(super) async fn resume(&self, secret: Secret) -> Result<Option<Resumed>, Error> {
         let session = self.session(secret.id()).await?;
-        Ok(session.map(|it| self.site.tokens.token(secret, now_ms(), it.expires_ms)))
+        Ok(session.map(|it| Resumed {
+            token: self.site.tokens.token(secret, now_ms(), it.expires_ms),
+            origin: self.site.own.clone(),
+        }))
     }
 }
 
@@ -85,7 +95,7 @@ pub(super) async fn ticket(
         id: secret.id(),
         key: secret.key(),
         secret,
-        address: home.site.address,
+        address: home.site.address.clone(),
     }))
 }
 

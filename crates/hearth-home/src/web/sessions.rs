@@ -36,6 +36,7 @@ const METHODS: &[&str] = &[
     api::Settle::NAME,
     api::SignOut::NAME,
     api::SyncPeers::NAME,
+    api::Weigh::NAME,
     api::Write::NAME,
 ];
 

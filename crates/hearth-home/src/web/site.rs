@@ -2,6 +2,10 @@
 //!
 //! A request must name this server as its `Host`, which defeats DNS rebinding, and must not come
 //! from another origin. It carries no cookie, so another site's request has no credential anyway.
+//!
+//! While the server is stopped, a stranger can take its port and leave a tab, a service worker or a
+//! cached page at any origin that it can foresee. So each run has a random origin of its own, which
+//! is chosen once the port is held, and browsers are sent there.
 
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -11,19 +15,21 @@ use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 
 use super::tokens::Tokens;
 use crate::Error;
 use crate::home::Home;
 
-const HEADERS: [(&str, &str); 7] = [
-    (
-        "content-security-policy",
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
-         connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-         require-trusted-types-for 'script'; trusted-types server",
-    ),
+/// Each run's name is a random one under this. They are all one site, so that a frame at the new
+/// origin shares its storage with the page that a reload brings there.
+const DOMAIN: &str = "hearth.localhost";
+/// The one page that may be framed, and only by the page of an earlier run.
+const COURIER: &str = "/courier.html";
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    img-src 'self' blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    require-trusted-types-for 'script'; trusted-types server";
+const HEADERS: [(&str, &str); 6] = [
     ("cache-control", "no-store"),
     ("cross-origin-opener-policy", "same-origin"),
     ("cross-origin-resource-policy", "same-origin"),
@@ -51,19 +57,31 @@ impl FromStr for Origin {
 pub(crate) struct Site {
     /// Sign-in links use the first.
     origins: Vec<String>,
-    /// Where it listens.
-    pub(super) address: SocketAddr,
+    /// This run's own origin. There is none behind a proxy, whose name is fixed.
+    pub(super) own: Option<String>,
+    /// Where it listens, for a proxy and for browsers.
+    pub(super) address: String,
     pub(super) tokens: Tokens,
 }
 
 impl Site {
-    pub(crate) fn new(address: SocketAddr, proxy: Option<Origin>) -> Self {
+    pub(crate) fn new(
+        address: SocketAddr,
+        port: u16,
+        entrance: Option<SocketAddr>,
+        proxy: Option<Origin>,
+    ) -> Self {
+        let name: u64 = rand::random();
+        let http = |host: String| format!("http://{}", host.trim_end_matches(":80"));
+        let own = (proxy.is_none()).then(|| http(format!("{name:016x}.{DOMAIN}:{port}")));
         let proxy = proxy.map(|Origin(host)| format!("https://{host}"));
-        let local = [address.to_string(), format!("localhost:{}", address.port())];
-        let local = local.map(|host| format!("http://{}", host.trim_end_matches(":80")));
+        let entrance = entrance.map(|it| http(it.to_string()));
+        let local = [address.to_string(), format!("localhost:{port}")].map(http);
+        let first = [proxy, entrance, own.clone()].into_iter().flatten();
         Self {
-            origins: proxy.into_iter().chain(local).collect(),
-            address,
+            origins: first.chain(local).collect(),
+            own,
+            address: format!("{address} {port}"),
             tokens: Tokens::new(),
         }
     }
@@ -76,23 +94,53 @@ impl Site {
         let text = |name| headers.get(name).map(|it| it.to_str().unwrap_or_default());
         let host = text(header::HOST).map(|host| host.trim_end_matches(":80"));
         let mut hosts = self.origins.iter().map(|ours| ours.split("://").nth(1));
-        hosts.any(|ours| ours == host)
-            && text(header::ORIGIN)
-                .is_none_or(|origin| self.origins.iter().any(|ours| ours == origin))
+        let is_ours = |origin| self.origins.iter().any(|it| it == origin) || self.is_a_runs(origin);
+        (hosts.any(|ours| ours == host) || host.is_some_and(|host| self.is_a_runs(host)))
+            && text(header::ORIGIN).is_none_or(is_ours)
+    }
+
+    /// What follows the name in every run's host and origin.
+    fn family(&self) -> Option<&str> {
+        Some(self.own.as_ref()?.split_once('.')?.1)
+    }
+
+    /// Whether a host or an origin is that of some run. An open page keeps its own over a restart.
+    fn is_a_runs(&self, text: &str) -> bool {
+        (text.split_once('.')).is_some_and(|(_, rest)| Some(rest) == self.family())
+    }
+
+    /// Where a browser is sent that asks for the page at any other origin than this run's.
+    fn elsewhere(&self, request: &Request) -> Option<&str> {
+        let text = |name| request.headers().get(name)?.to_str().ok();
+        let is_browsing = request.uri().path() == "/" && text(header::ACCEPT)?.contains("html");
+        let own = self.own.as_deref().filter(|_| is_browsing)?;
+        (own.strip_prefix("http://") != text(header::HOST)).then_some(own)
+    }
+
+    fn policy(&self, path: &str) -> HeaderValue {
+        let runs = self.family().map(|family| format!("http://*.{family}"));
+        let runs = runs.as_deref().unwrap_or("'none'");
+        let framers = if path == COURIER { runs } else { "'none'" };
+        let policy = format!("{POLICY}; frame-src {runs}; frame-ancestors {framers}");
+        policy.try_into().expect("it is plain text")
     }
 }
 
 pub(super) async fn guard(State(home): State<Arc<Home>>, request: Request, next: Next) -> Response {
-    let mut response = if home.site.admits(request.headers()) {
-        next.run(request).await
-    } else {
+    let policy = home.site.policy(request.uri().path());
+    let mut response = if !home.site.admits(request.headers()) {
         let why = "this request is for another site, or from one; behind a proxy, start the \
                    personal server with --web-origin";
         Error::Forbidden(why.into()).into_response()
+    } else if let Some(own) = home.site.elsewhere(&request) {
+        Redirect::temporary(own).into_response()
+    } else {
+        next.run(request).await
     };
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_SECURITY_POLICY, policy);
     for (name, value) in HEADERS {
-        let value = HeaderValue::from_static(value);
-        response.headers_mut().insert(name, value);
+        headers.insert(name, HeaderValue::from_static(value));
     }
     response
 }

@@ -9,7 +9,7 @@ use hearth_core::{Did, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::gather::Reading;
+use super::gather::{Found, Reading};
 use crate::Error;
 use crate::home::Home;
 use crate::link::Link;
@@ -22,6 +22,7 @@ const FETCHES: usize = 32;
 pub(super) struct Tab {
     pub(super) did: Did,
     pub(super) reading: Reading,
+    pub(super) mentions: Mutex<HashMap<GroupId, Found>>,
     /// The group that is open, if the member has had a lasting tie to it meanwhile.
     kept: Mutex<Option<GroupId>>,
     fetches: Mutex<HashMap<String, Fetch>>,
@@ -41,6 +42,7 @@ impl Tab {
         Self {
             did,
             reading: Reading::new(home, did),
+            mentions: Mutex::default(),
             kept: Mutex::default(),
             fetches: Mutex::default(),
             fetched: Arc::default(),

@@ -6,8 +6,11 @@
 mod changes;
 mod guesses;
 mod invite;
+mod offering;
 mod outbox;
 mod outlook;
+mod resending;
+mod superseding;
 mod texts;
 mod warming;
 
@@ -17,7 +20,7 @@ use std::time::Duration;
 use hearth_client::Writing;
 use hearth_client::peer::Item;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Blob, Class, Device, GroupId, Invalid};
+use hearth_core::{Action, Blob, Class, Device, GroupId, Invalid, Record};
 use rusqlite::Connection;
 
 pub(crate) use self::outlook::channel_in;
@@ -48,16 +51,21 @@ pub(crate) fn writing(action: Action) -> Writing {
     Writing::new(action, now_us())
 }
 
+/// An edit's body, which is uncached if either it or its bearer says so.
+fn record_of(stored: &Stored, body: Option<Blob>, uncached: bool) -> Option<Body> {
+    let (uri, bytes) = stored.uri().zip(body)?;
+    Some(Body {
+        uri,
+        uncached: uncached || Record::forbids_caching(&bytes),
+        bytes,
+    })
+}
+
 impl Prepared {
     /// An edit that another server had, and whose signatures and record have been checked.
     pub(crate) fn of(item: Item) -> Result<Self, Invalid> {
         let stored = Stored::open(item.run, Fate::of(item.verdict, item.refusal))?;
-        let uncached = item.uncached;
-        let record = stored.uri().zip(item.body).map(|(uri, bytes)| Body {
-            uri,
-            bytes,
-            uncached,
-        });
+        let record = record_of(&stored, item.body, item.uncached);
         Ok(Self {
             stored,
             record,
@@ -122,12 +130,7 @@ impl Home {
         };
         let run: Blob = device.seal(group, [&queued.draft].into_iter());
         let stored = Stored::open(run, Fate::Pending)?;
-        let uncached = queued.uncached;
-        let record = stored.uri().zip(queued.body).map(|(uri, bytes)| Body {
-            uri,
-            bytes,
-            uncached,
-        });
+        let record = record_of(&stored, queued.body, queued.uncached);
         Ok(Prepared {
             stored,
             record,

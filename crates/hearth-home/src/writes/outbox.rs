@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use hearth_core::{EditId, Invalid, Retry, Verdict, Wait};
+use hearth_client::View;
+use hearth_core::{Action, Did, EditId, Invalid, Reason, Retry, Verdict, Wait};
 use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
@@ -13,10 +14,16 @@ use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::web;
+use crate::views::intents::{about, intent};
 
 /// What is said of a saved post whose body is withheld.
-const WITHHELD: &str = "Its text is withheld, because the host lost an edit that kept someone from \
-    reading it. It shows when that edit is back, or when you revise the post.";
+const WITHHELD: &str = "Its text is withheld, because the host lost data and cannot yet tell who may \
+    read it. `hearth group show` says what the group waits for.";
+/// What is said of the retraction of a post that is not in its group.
+const NEVER_SAVED: &str = "The post was never saved, and its text is erased.";
+/// A post that a ban hides has no hiding of its own to lift.
+const NOT_HIDDEN: &str = "No moderator has hidden this post by itself. If it does not show, its \
+    author was banned with all their posts hidden, and lifting that ban shows it.";
 
 impl Home {
     pub(crate) async fn outbox(
@@ -28,7 +35,46 @@ impl Home {
         let stored = self
             .db
             .read(move |db| edits::newest(db, &did, status, limit));
-        self.mark_guesses(self.states(&stored.await?)).await
+        let stored = stored.await?;
+        let mut outbox = self.explained(&stored).await?;
+        let both = outbox.edits.iter_mut().zip(&stored);
+        for (state, stored) in both.filter(|(_, it)| it.seq().is_none()) {
+            let (mut link, action) = (self.link.lock(), &stored.edit.action);
+            let core = link.view_for(stored.group, &did).and_then(View::core);
+            state.summary = intent(action, core, Did::to_string).map(|words| match about(action) {
+                Some(about) => format!("{words}, with the About “{about}”"),
+                None => words,
+            });
+        }
+        Ok(outbox)
+    }
+
+    /// Where edits stand, with what only the rest of the outbox can tell.
+    async fn explained(&self, stored: &[Stored]) -> Result<Outbox, Error> {
+        let mut outbox = self.mark_guesses(self.states(stored)).await?;
+        for (state, stored) in outbox.edits.iter_mut().zip(stored) {
+            let (Some(uri), Fate::Decided(Verdict::Rejected(why))) =
+                (stored.retracts(), &stored.fate)
+            else {
+                continue;
+            };
+            if !matches!(
+                why.reason,
+                Reason::DependencyRejected | Reason::NothingToRetract
+            ) {
+                continue;
+            }
+            let post = self.db.read(move |db| edits::get(db, uri.post)).await?;
+            if let Some(post) = post.filter(|it| (it.group, it.author) == (stored.group, uri.owner))
+            {
+                let copy = post
+                    .resent
+                    .map(|id| format!(" It was sent again as {id}, which this leaves."));
+                state.why = Some("done".into());
+                state.message = Some(format!("{NEVER_SAVED}{}", copy.unwrap_or_default()));
+            }
+        }
+        Ok(outbox)
     }
 
     pub(crate) async fn settle(&self, member: &Member, request: Settle) -> Result<Outbox, Error> {
@@ -63,7 +109,7 @@ impl Home {
                 .map(own)
                 .collect::<Result<Vec<_>, _>>()
         });
-        self.mark_guesses(self.states(&stored.await?)).await
+        self.explained(&stored.await?).await
     }
 
     /// Stops showing a rejected edit as one that needs attention. Its text is kept.
@@ -102,6 +148,7 @@ impl Link {
             id: stored.id(),
             group: stored.group,
             action: action_name(stored),
+            summary: None,
             uri: stored.uri(),
             status: Status::Rejected,
             seq: stored.seq(),
@@ -112,14 +159,20 @@ impl Link {
             resent: stored.resent,
         };
         match &stored.fate {
-            Fate::Decided(Verdict::Saved(_)) => {
+            Fate::Decided(Verdict::Saved(seq)) => {
+                let is_withheld = stored.edit.action.content().is_some()
+                    && (stored.withheld || self.is_withheld(stored.group, *seq));
                 state.status = Status::Saved;
-                state.why = stored.withheld.then(|| "withheld".into());
-                state.message = stored.withheld.then(|| WITHHELD.into());
+                state.why = is_withheld.then(|| "withheld".into());
+                state.message = is_withheld.then(|| WITHHELD.into());
             }
             Fate::Decided(Verdict::Rejected(rejection)) => {
                 state.reason = Some(rejection.reason.code().into());
-                state.message = Some(rejection.reason.sentence().into());
+                let message = match (&stored.edit.action, rejection.reason) {
+                    (Action::Hide { on: false, .. }, Reason::NoChange) => NOT_HIDDEN,
+                    (_, reason) => reason.sentence(),
+                };
+                state.message = Some(message.into());
                 state.cause = rejection.cause;
             }
             Fate::Refused(message) => {
@@ -177,6 +230,14 @@ impl Link {
                 Wait::Suspended => (
                     "suspended",
                     "The host's operator has suspended the group; it is saved if that ends.",
+                ),
+                Wait::Sealed => (
+                    "sealed",
+                    "The host lost data, so the group is sealed until its moderators are back; it is sent again by itself.",
+                ),
+                Wait::OldHost => (
+                    "old_host",
+                    "The host is too old for this edit, or for one before it; it is saved once the operator upgrades the host.",
                 ),
                 Wait::UnknownGroup => (
                     "unknown_group",

@@ -16,7 +16,7 @@ use crate::store::edits::{self, Stored};
 
 impl Home {
     /// A member's outlook, after waiting up to `patience` for the view to be confirmed.
-    pub(super) async fn current_outlook(
+    pub(crate) async fn current_outlook(
         &self,
         member: &Member,
         group: GroupId,

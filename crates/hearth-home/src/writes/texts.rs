@@ -1,79 +1,24 @@
-//! Edits that bring a record: posts, revisions, and either of them sent again.
+//! Edits that bring a record: posts and revisions.
 
 use hearth_client::Writing;
 use hearth_core::page::Core;
 use hearth_core::{
-    Action, Attachment, Blob, Content, EditId, GroupId, Invalid, PostUri, Reason, Record, Salt,
-    Verdict, limits, text,
+    Action, Attachment, Blob, Content, EditId, GroupId, Invalid, PostUri, Record, Salt, limits,
+    text,
 };
 use rusqlite::Connection;
 
 use super::outlook::channel_in;
 use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{File, Resend, Written};
+use crate::api::File;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::{groups, records, resends};
+use crate::store::{groups, records};
 use crate::views::CONFIRM_PATIENCE;
 
 impl Home {
-    /// Sends a rejected edit again, built on what is current now.
-    pub(crate) async fn resend(&self, member: &Member, request: Resend) -> Result<Written, Error> {
-        let _turn = member.turn.lock().await;
-        let stored = self.own_edit(member, request.edit).await?;
-        if stored.stands() {
-            return Err(Error::Invalid(
-                "this edit is saved or still pending; only a rejected one can be sent again".into(),
-            ));
-        }
-        let stored = self.db.read(move |db| resends::latest(db, stored)).await?;
-        if stored.stands() {
-            return Err(Error::Invalid(format!(
-                "this edit was sent again already, as {}; see `hearth outbox`",
-                stored.id()
-            )));
-        }
-        let nonce = Some(resends::nonce_after(stored.id()));
-        let (group, again) = (stored.group, stored.clone());
-        let matter = self.db.read(move |db| Matter::of(db, &again)).await?;
-        let matter = matter.ok_or_else(retracted);
-        let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
-        let (again, parts) = match stored.edit.action {
-            Action::Post {
-                channel, parent, ..
-            } => {
-                let (channel, parent) = match &request.channel {
-                    Some(name) => (self.channel_id(member, group, name).await?, None),
-                    None => (channel, parent),
-                };
-                matter?.pinned(|content| Action::Post {
-                    channel,
-                    content,
-                    parent,
-                })?
-            }
-            Action::Revise { post, .. } => {
-                let uri = PostUri {
-                    owner: member.did,
-                    post,
-                };
-                self.revision(member, group, uri, matter?.text).await?
-            }
-            Action::Found { profile, .. } => return self.found(member, profile, nonce).await,
-            Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
-                return Err(Error::Invalid(
-                    "this kind of edit cannot be sent again; repeat its command instead".into(),
-                ));
-            }
-            Action::Join { .. } if needs_approval => (writing(Action::RequestJoin {}), Vec::new()),
-            action => (writing(action), Vec::new()),
-        };
-        let composed = (Writing { nonce, ..again }, parts);
-        Ok(self.submit(member, group, composed).await?.into())
-    }
-
     /// What a revision keeps of a post that another device wrote, and has the parts of.
     async fn shown_matter(
         &self,
@@ -225,7 +170,7 @@ impl Matter {
     }
 
     /// What one of the member's edits holds, unless that was erased.
-    fn of(db: &Connection, stored: &Stored) -> Result<Option<Self>, Error> {
+    pub(super) fn of(db: &Connection, stored: &Stored) -> Result<Option<Self>, Error> {
         let body = stored.record(db)?;
         let parts = stored.parts(db, body.as_ref())?;
         Ok(body.and_then(|body| {
@@ -272,8 +217,4 @@ pub(super) fn with_body(
         body: Some(body.clone()),
         ..writing(action(Content::of(&body)))
     })
-}
-
-fn retracted() -> Error {
-    Error::NotFound("the post is retracted, so its text is gone; write a new one".into())
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::BodyRef;
+use hearth_core::wire::call::{BodyRef, GetParts};
 use hearth_core::{Cid, EditId, Record};
 
 use crate::Error;
@@ -53,7 +53,7 @@ impl Home {
     }
 
     /// Returns whether nothing more is to be done for this edit.
-    async fn warm_edit(&self, id: EditId) -> Result<bool, Error> {
+    pub(super) async fn warm_edit(&self, id: EditId) -> Result<bool, Error> {
         let saved = self.db.read(move |db| {
             let Some(stored) = edits::get(db, id)?.filter(|stored| stored.seq().is_some()) else {
                 return Ok(None);
@@ -71,7 +71,12 @@ impl Home {
         let cids = Record::parts_of(&record.bytes)
             .into_iter()
             .map(|part| part.cid);
-        let parts = self.fetch_parts(&member, stored.group, post, cids.collect(), true);
-        Ok(parts.await.is_ok())
+        let all = GetParts {
+            group: stored.group,
+            post,
+            parts: cids.collect(),
+            warm: true,
+        };
+        Ok(self.fetch_parts(&member, all, |_| Ok(())).await.is_ok())
     }
 }

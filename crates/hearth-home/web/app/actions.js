@@ -2,6 +2,7 @@
 // name is the path in that request where its value goes.
 
 import { call } from "./api.js";
+import { whileIdle } from "./cursor.js";
 import { all, on } from "./dom.js";
 import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
 import { ask } from "./live.js";
@@ -9,16 +10,16 @@ import { agrees, copy, reveal, toast } from "./notices.js";
 import { adjust, go } from "./place.js";
 import { saveAs } from "./saving.js";
 import { confirmLeavingIf } from "./tray.js";
+import { isRejected, sumUp, verdictsOn } from "./verdicts.js";
 
 /**
- * @typedef {{ id: string, group: string, status: "saved" | "pending" | "rejected", message: string | null }} Edit
+ * @typedef {import("./verdicts.js").Edit} Edit
+ * @typedef {{ part: HTMLElement, input: unknown, does: Record<string, string | undefined> }} Request
  * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], refused?: string[], code?: string, link?: string }} Output
  */
 
-/** How long to wait for a verdict, before saying that there is none yet. */
-const VERDICT_MS = 2500;
-/** @type {WeakSet<HTMLElement>} */
-const busy = new WeakSet();
+/** The request of each button or form that is under way. @type {WeakMap<HTMLElement, string | undefined>} */
+const busy = new WeakMap();
 
 export function handleActions() {
   confirmLeavingIf(() => all("form[data-changes]").flatMap(fieldsOf).some(isUnsaved));
@@ -79,52 +80,97 @@ export function inputOf(source, more = {}) {
 
 /** @param {unknown} error */
 export function report(error) {
-  toast(error instanceof Error ? error.message : String(error), "rejected");
+  toast(messageOf(error), "rejected");
+}
+
+/** @param {unknown} error */
+export function messageOf(error) {
+  return error instanceof Error ? error.message : String(error);
 }
 
 /** @param {HTMLElement} source */
 async function act(source) {
-  const { call: method = "", then, reveal: about, save, quiet } = source.dataset;
-  // The next rendering may take the button out of its dialog before the reply has come.
-  const isInDialog = source.closest("dialog") !== null;
+  const { input: request, changes } = source.dataset;
   const parts = partsOf(source);
-  if (busy.has(source) || parts.some((it) => it instanceof HTMLFormElement && !it.reportValidity()))
-    return;
+  // A switch that has turned since its last press has another request, and may be pressed again.
+  if (busy.has(source) && busy.get(source) === request) return;
+  if (parts.some((it) => it instanceof HTMLFormElement && !it.reportValidity())) return;
+  if (parts.length === 0) {
+    if (source.closest("dialog")) adjust({ dialog: "" });
+    return toast("Nothing was changed", "saved");
+  }
   // What is sent is what was on the page when the member was asked.
-  const requests = parts.map((part) => ({ part, input: inputOf(part) }));
-  const yes = (source.querySelector("button") ?? source).textContent ?? "";
-  for (const question of parts.flatMap(questionsOn)) if (!(await agrees(question, yes))) return;
-  // A form of changes needs no such guard: it does not send a change twice.
-  if (!("changes" in source.dataset)) busy.add(source);
-  /** @type {{ output: Output, release: (isTaken: boolean) => void }[]} */
-  const made = [];
-  let isRejected = false;
+  const requests = parts.map((part) => ({ part, input: inputOf(part), does: { ...part.dataset } }));
+  const [yes, dialog] = [
+    (source.querySelector("button") ?? source).textContent,
+    source.closest("dialog"),
+  ];
+  // A form of changes is guarded only until it is sent: it does not send a change twice.
+  const done = () => busy.get(source) === request && busy.delete(source);
+  busy.set(source, request);
   try {
-    for (const { part, input } of requests) made.push(await send(part, input));
-    if (source instanceof HTMLFormElement && "clear" in source.dataset) source.reset();
-    if (isInDialog) adjust({ dialog: "" });
+    for (const question of [...parts.flatMap(questionsOn), ...(await weigh(requests))]) {
+      if (!(await agrees(question, yes ?? ""))) return;
+    }
+    if (changes !== undefined) done();
+    await carryOut(requests, dialog);
+  } catch (error) {
+    report(error);
+  } finally {
+    done();
+  }
+}
+
+/**
+ * @param {Request[]} requests
+ * @param {HTMLDialogElement | null} dialog The one that they were made in.
+ */
+async function carryOut(requests, dialog) {
+  const [{ part: source, does }, isIdle] = [requests[0], whileIdle()];
+  /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: (isTaken: boolean) => void })[]} */
+  const made = [];
+  try {
+    for (const { part, input, does } of requests) {
+      const [name, release] = [does.changes, handOver(fieldsOf(part))];
+      try {
+        const output = /** @type {Output} */ (await call(does.call ?? "", input));
+        made.push({ name, release, output, edits: output.edits ?? [] });
+      } catch (error) {
+        made.push({ name, release, edits: [], refusal: messageOf(error) });
+      }
+    }
+    const isTaken = made.every((it) => it.output);
+    if (isTaken && source instanceof HTMLFormElement && "clear" in does) source.reset();
+    if (isTaken && dialog?.open && dialog.isConnected) adjust({ dialog: "" });
     ask();
-    if (made.length === 0) return toast("Nothing was changed", "saved");
-    const [{ output }] = made;
-    const verdict = await verdictOn(made.flatMap((it) => it.output.edits ?? []));
-    isRejected = verdict?.status === "rejected";
-    if (isRejected) return toast(`Rejected. ${verdict?.message}`, "rejected");
+    await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
+    const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];
+    if (tone === "rejected") return toast(words, tone);
     if (output.refused?.length)
       toast("The host does not know you or this device in some groups.", "rejected");
     else if (output.unsearched?.length)
       toast("Some groups were not searched. Run it again.", "pending");
-    else if (verdict?.status === "pending") toast(`Pending. ${verdict.message}`, "pending");
-    else if (verdict && quiet === undefined) toast("Saved", "saved");
-    if (then) go(then + (verdict?.group ?? ""));
-    if (about) reveal(about, output.link ?? output.code ?? "");
-    if (save) saveAs(save, await allPages(method, output));
-  } catch (error) {
-    report(error);
+    else if (words && (tone === "pending" || does.quiet === undefined)) toast(words, tone);
+    if (does.then && isIdle()) go(does.then + (edits[0]?.group ?? ""));
+    if (does.reveal) reveal(does.reveal, output.link ?? output.code ?? "");
+    if (does.save) saveAs(does.save, await allPages(does.call ?? "", output));
   } finally {
-    for (const { release } of made)
-      release(isInDialog || ("changes" in source.dataset && !isRejected));
-    busy.delete(source);
+    const forgets = "changes" in does || "then" in does;
+    for (const it of made) {
+      it.release(!it.refusal && (dialog !== null || (forgets && !isRejected(it))));
+    }
   }
+}
+
+/**
+ * What the server has to ask about some requests. It takes them together, as two harmless changes
+ * can open a group.
+ * @param {Request[]} all
+ */
+async function weigh(all) {
+  const requests = all.filter(({ does }) => "weigh" in does).map(({ input }) => input);
+  if (requests.length === 0) return [];
+  return /** @type {{ questions: string[] }} */ (await call("weigh", { requests })).questions;
 }
 
 /**
@@ -142,34 +188,15 @@ function partsOf(source) {
  * @param {HTMLElement} source
  */
 function questionsOn(source) {
-  const [{ confirm, confirmIf }, fields] = [source.dataset, fieldsOf(source)];
+  const [{ confirm }, fields] = [source.dataset, fieldsOf(source)];
   const questions = fields.filter(isOvertaken).map((field) => {
     const label =
       field.ariaLabel ?? field.labels?.[0]?.querySelector("span")?.firstChild?.textContent;
     return `“${label}” was changed elsewhere while you were changing it. Replace that with yours?`;
   });
-  const isTicked = (/** @type {import("./fields.js").Field} */ field) =>
-    field.name === confirmIf && isCheckbox(field) && field.checked && isUnsaved(field);
-  if (!confirm || (confirmIf && !fields.some(isTicked))) return questions;
+  if (!confirm) return questions;
   const choice = source.querySelector("select")?.selectedOptions[0]?.textContent;
   return [...questions, choice ? confirm.replace("{choice}", () => choice) : confirm];
-}
-
-/**
- * @param {HTMLElement} source
- * @param {unknown} input
- */
-async function send(source, input) {
-  const release = handOver(fieldsOf(source));
-  try {
-    return {
-      output: /** @type {Output} */ (await call(source.dataset.call ?? "", input)),
-      release,
-    };
-  } catch (error) {
-    release(false);
-    throw error;
-  }
 }
 
 /**
@@ -183,16 +210,4 @@ async function allPages(method, first) {
     blobs.push(new Blob(page.items?.map((item) => `${JSON.stringify(item)}\n`)));
     if (!page.next) return new Blob(blobs);
   }
-}
-
-/**
- * The edit that has fared worst, of the last thousand.
- * @param {Edit[]} made
- */
-async function verdictOn(made) {
-  if (made.length === 0) return undefined;
-  const input = { edits: made.slice(-1000).map((edit) => edit.id), wait_ms: VERDICT_MS };
-  const { edits = [] } = /** @type {Output} */ (await call("settle", input));
-  const having = (/** @type {Edit["status"]} */ status) => edits.find((it) => it.status === status);
-  return having("rejected") ?? having("pending") ?? having("saved");
 }

@@ -2,6 +2,7 @@
 
 import { token } from "./session.js";
 import { connection } from "./socket.js";
+import { send } from "./transport.js";
 
 /** The server may or may not have done what was asked. */
 export class Unanswered extends Error {
@@ -17,7 +18,7 @@ export class Unanswered extends Error {
 export async function request(path, body) {
   if (!connection()) throw new Unanswered();
   const headers = { authorization: `Bearer ${token()}` };
-  const reply = await fetch(path, { method: "POST", headers, body }).catch(() => {
+  const reply = await send(path, { method: "POST", headers, body }).catch(() => {
     throw new Unanswered();
   });
   // That is a proxy's answer for a server that is gone.

@@ -2,6 +2,7 @@
 
 import { all, on, one } from "./dom.js";
 import { fieldsOf, isUnsaved, restore } from "./fields.js";
+import { askAfresh } from "./live.js";
 import { adjust } from "./place.js";
 
 /** @type {Element | null} */
@@ -11,6 +12,13 @@ export function handleDialogs() {
   let beganOutside = false;
   on("close", "#app dialog", dismiss);
   on("click", "#app dialog .dismiss", dismiss);
+  on("click", ".scrim", (scrim) => {
+    one("#menu")?.classList.remove("open");
+    scrim.remove();
+    adjust({ menu: "" });
+    // The page no longer is as the server drew it.
+    askAfresh();
+  });
   on("pointerdown", "dialog", (dialog, event) => {
     beganOutside = isOutside(dialog, event);
   });
@@ -22,10 +30,15 @@ export function handleDialogs() {
   });
 }
 
-/** @param {HTMLElement} inside A dialog that the member leaves on purpose, or a part of it. */
+/**
+ * It closes at once, since the server may not be there to answer.
+ * @param {HTMLElement} inside A dialog that the member leaves on purpose, or a part of it.
+ */
 function dismiss(inside) {
-  for (const field of fieldsOf(inside.closest("dialog") ?? inside)) restore(field);
+  const dialog = /** @type {HTMLDialogElement} */ (inside.closest("dialog"));
+  for (const field of fieldsOf(dialog)) restore(field);
   adjust({ dialog: "" });
+  dialog.close();
 }
 
 /**

@@ -13,6 +13,8 @@ import { confirmLeavingIf, fillTray } from "./tray.js";
 
 /** By the id of the element around each box. None is empty. @type {Map<string, Draft>} */
 const drafts = new Map();
+/** The groups and channels that had no box when they were last shown. @type {Set<string>} */
+const shut = new Set();
 /** The files that each box shows. @type {WeakMap<Element, File[]>} */
 const listed = new WeakMap();
 /** The files that were chosen when their draft was told to keep metadata. @type {WeakSet<File>} */
@@ -55,23 +57,30 @@ export function changeDraft(inside, change) {
 export function showDrafts() {
   for (const holder of all(".draft")) {
     const [{ text, files }, box] = [draftOf(holder), holder.querySelector("textarea")];
+    for (const id of draftOf(holder).within) shut.delete(id);
     if (box && box.value !== text) box.value = text;
     if (listed.get(holder) !== files) showFiles(holder, files);
   }
-  const shut = all("[data-shut]").map((notice) => notice.dataset.shut ?? "");
+  for (const notice of all("[data-shut]")) shut.add(notice.dataset.shut ?? "");
   const stranded = [...drafts].filter(
-    ([, { within }]) => !fixture("signed-out").hidden || within.some((id) => shut.includes(id)),
+    ([, { within }]) => !fixture("signed-out").hidden || within.some((id) => shut.has(id)),
   );
   const rows = stranded.map(([id, draft]) => {
     const Discard = () => {
       drafts.delete(id);
       showDrafts();
     };
+    const emptyBox = () =>
+      all(`#main .draft[data-within^="${draft.within[0]} "]`).find((it) => !drafts.has(it.id));
+    const move = () => {
+      const box = emptyBox();
+      if (box && drafts.delete(id)) changeDraft(box, { text: draft.text, files: draft.files });
+    };
     return {
       ...draft,
       key: id,
       about: `A draft that cannot be sent now: ${draft.label}`,
-      actions: { Discard },
+      actions: { ...(emptyBox() && { "Move here": move }), Discard },
     };
   });
   fillTray("stranded", rows);

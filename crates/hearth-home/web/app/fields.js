@@ -5,7 +5,7 @@ import { all } from "./dom.js";
 
 /** @typedef {HTMLInputElement | HTMLSelectElement | HTMLTextAreaElement} Field */
 
-/** The value of each field that is on its way to the server. @type {WeakMap<Field, string>} */
+/** Each change that is on its way to the server. @type {WeakMap<Field, { from: string, to: string }>} */
 const sent = new WeakMap();
 /** The changed fields whose value on the server someone else has changed too. @type {WeakSet<Field>} */
 const overtaken = new WeakSet();
@@ -25,7 +25,7 @@ export function isField(element) {
 
 /** @param {Field} field Whether it holds a change that the server has not been given. */
 export function isUnsaved(field) {
-  return ![served(field), sent.get(field)].includes(held(field));
+  return ![served(field), sent.get(field)?.to].includes(held(field));
 }
 
 /** @param {Field} field */
@@ -40,14 +40,26 @@ export function isOvertaken(field) {
  */
 export function handOver(fields) {
   const values = fields.map(held);
-  for (const [at, field] of fields.entries()) sent.set(field, values[at]);
+  for (const field of fields.filter(isUnsaved))
+    sent.set(field, { from: served(field), to: held(field) });
   return (isTaken) => {
     for (const [at, field] of fields.entries()) {
-      if (sent.get(field) !== values[at]) continue;
+      if (sent.get(field)?.to !== values[at]) continue;
       sent.delete(field);
       if (isTaken && held(field) === values[at]) restore(field);
     }
   };
+}
+
+/**
+ * Moves a change from a field that has left the page to the one that stands for it now.
+ * @param {Field} old
+ * @param {Field} field
+ */
+export function carryOver(old, field) {
+  if (overtaken.has(old) || served(old) !== served(field)) overtaken.add(field);
+  hold(field, held(old));
+  return field;
 }
 
 /** @param {Field} field It takes the server's value. */
@@ -66,10 +78,12 @@ export function keepingChange(field, redraw) {
   // A list with no value from the server is a question, and its answer is the member's alone.
   const isOwn = value !== before || (chosen && !field.querySelector("[selected]"));
   redraw();
-  if (!isOwn || value === served(field)) return restore(field);
+  // The server shows a pending change as its own value, but may yet reject it.
+  const { from, to } = sent.get(field) ?? {};
+  if (value !== to && (!isOwn || value === served(field))) return restore(field);
   if (chosen && chosen.parentNode !== field) field.append(chosen);
   hold(field, value);
-  const isNews = served(field) !== before && served(field) !== sent.get(field);
+  const isNews = ![before, from, to].includes(served(field));
   if (isNews && (!chosen || field.querySelector("[selected]"))) overtaken.add(field);
 }
 

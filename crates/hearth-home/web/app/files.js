@@ -40,9 +40,12 @@ export function handleFiles() {
  */
 function choose(form, files) {
   const wanted = [...draftOf(form).files, ...(files ?? [])];
-  const { most, bytes, limit } = one(".attach", form)?.dataset ?? {};
-  const size = wanted.reduce((sum, file) => sum + file.size, 0);
-  if (wanted.length > Number(most) || size > Number(bytes)) report(limit);
+  const { most, bytes, uncleaned, limit } = one(".attach", form)?.dataset ?? {};
+  const size = (/** @type {File[]} */ some) => some.reduce((sum, file) => sum + file.size, 0);
+  // Only the server can tell how much of a photo or video is left once it is cleaned.
+  const fixed = wanted.filter((file) => !/^(image|video)\//.test(file.type));
+  const isTooLarge = size(fixed) > Number(bytes) || size(wanted) > Number(uncleaned);
+  if (wanted.length > Number(most) || isTooLarge) report(limit);
   else changeDraft(form, { files: wanted });
 }
 

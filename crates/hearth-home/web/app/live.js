@@ -2,7 +2,7 @@
 // looks different, or after two seconds. Nothing is sent unasked, so nothing can queue up.
 
 import { fixture } from "./dom.js";
-import { place } from "./place.js";
+import { expectPage, place } from "./place.js";
 import { token } from "./session.js";
 import { connect, connection, SIGNED_OUT } from "./socket.js";
 
@@ -17,8 +17,12 @@ import { connect, connection, SIGNED_OUT } from "./socket.js";
 /** The page is stale this long after it sent the last question that was answered. */
 const TRUST_MS = 6000;
 const RETRY_MS = 1000;
+/** From this width on, the styles put a thread beside its channel, and not over it. */
+const wide = matchMedia("(min-width: 1081px)");
 
 let asks = 0;
+/** The questions whose answers are still wanted. @type {Map<number, (address: string) => void>} */
+const open = new Map();
 /** When the last question was sent, and the last that was answered. `Date` counts time asleep. */
 let [askedMs, trustedMs] = [0, Date.now()];
 /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -26,25 +30,43 @@ let pause;
 
 /** Asks what the place looks like now, in place of any question that is open. */
 export function ask() {
+  question(false);
+}
+
+/** The same, and drops the answers that are on their way. The next is then of the whole page. */
+export function askAfresh() {
+  open.clear();
+  question(true);
+}
+
+/** @param {boolean} afresh */
+function question(afresh) {
   const socket = connection();
   if (!socket) return;
   clearTimeout(pause);
   [asks, askedMs] = [asks + 1, Date.now()];
+  const where = `${place()}&wide=${wide.matches}`;
   const watching = document.visibilityState === "visible";
-  socket.send(JSON.stringify({ ask: asks, token: token(), place: `${place()}`, watching }));
+  open.set(asks, expectPage());
+  socket.send(JSON.stringify({ ask: asks, token: token(), place: where, watching, afresh }));
 }
 
 /**
  * @param {import("./session.js").Ticket} ticket
  * @param {(answer: Answer, isLatest: boolean) => void} show
+ * @param {() => void} lost It is called again and again while the page is stale.
  * @param {() => void} signedOut
  */
-export function stayLive(ticket, show, signedOut) {
+export function stayLive(ticket, show, lost, signedOut) {
   /** @param {WebSocket} socket */
   const opened = (socket) => {
     socket.onmessage = (message) => {
       /** @type {Answer} */
       const answer = JSON.parse(message.data);
+      const drawn = open.get(answer.ask);
+      if (!drawn) return;
+      for (const asked of open.keys()) if (asked <= answer.ask) open.delete(asked);
+      drawn(answer.address);
       const [isLatest, began] = [answer.ask === asks, performance.now()];
       if (isLatest) trustedMs = askedMs;
       show(answer, isLatest);
@@ -71,8 +93,10 @@ export function stayLive(ticket, show, signedOut) {
   const dial = () => connect(ticket).then(opened, closed);
   const judge = () => {
     fixture("lost").hidden = Math.abs(Date.now() - trustedMs) < TRUST_MS;
+    if (!fixture("lost").hidden) lost();
   };
   const watch = setInterval(judge, 250);
   document.addEventListener("visibilitychange", ask);
+  wide.addEventListener("change", ask);
   dial();
 }

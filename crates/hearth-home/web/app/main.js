@@ -2,8 +2,9 @@
 
 import { handleActions } from "./actions.js";
 import { handleComposers } from "./composer.js";
+import { handleCursor, holdCursor, offerCursor, releaseCursor } from "./cursor.js";
 import { handleDialogs, showDialog } from "./dialogs.js";
-import { fixture, one } from "./dom.js";
+import { fixture } from "./dom.js";
 import { handleDrafts, showDrafts } from "./drafts.js";
 import { handleFiles, showImages } from "./files.js";
 import { handleKeys } from "./keys.js";
@@ -11,15 +12,12 @@ import { ask, stayLive } from "./live.js";
 import { handleMentions } from "./mentions.js";
 import { morph, parse } from "./morph.js";
 import { settleAt, watchPlace } from "./place.js";
-import { handleRevisions, showRevisions } from "./revisions.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
 import { handleSending } from "./sending.js";
 import { forgetToken, signIn } from "./session.js";
 import { closeGaps, handlePresses } from "./steady.js";
-import { writeTimes } from "./times.js";
-
-/** The field that the cursor was last put in. @type {Element | null} */
-let focused = null;
+import { handleStrays, showStrays } from "./strays.js";
+import { handleMidnight, writeTimes } from "./times.js";
 
 /**
  * @param {import("./live.js").Answer} answer
@@ -34,18 +32,12 @@ function show({ title, address, html }, isLatest) {
     keepingPlace(() => morph(fixture("app"), next));
     closeGaps();
     showDrafts();
-    showRevisions();
+    showStrays();
     showImages();
-    focusNewField();
   }
-  if (isLatest) showDialog();
-}
-
-/** On a phone, that would cover half the page with a keyboard. */
-function focusNewField() {
-  const field = one("#thread [data-focus]") ?? one("#main [data-focus]");
-  if (field !== focused && matchMedia("(pointer: fine)").matches) field?.focus();
-  focused = field;
+  if (!isLatest) return;
+  offerCursor();
+  showDialog();
 }
 
 function signedOut() {
@@ -54,7 +46,7 @@ function signedOut() {
   showImages();
   fixture("signed-out").hidden = false;
   showDrafts();
-  showRevisions();
+  showStrays();
   document.title = "Hearth";
 }
 
@@ -63,14 +55,16 @@ handleMentions();
 handleComposers();
 handleKeys();
 handleActions();
+handleCursor();
 handleDialogs();
 handleDrafts();
 handleFiles();
+handleMidnight();
 handlePresses();
-handleRevisions();
 handleSending();
 handleScrolling();
-watchPlace(ask);
+handleStrays();
+watchPlace(ask, releaseCursor);
 const ticket = await signIn();
-if (ticket) stayLive(ticket, show, signedOut);
+if (ticket) stayLive(ticket, show, holdCursor, signedOut);
 else signedOut();

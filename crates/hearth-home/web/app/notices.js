@@ -27,7 +27,9 @@ export function toast(text, tone) {
 export async function agrees(question, yes) {
   fixture("confirm-text").textContent = question;
   fixture("confirm-yes").textContent = yes;
-  return (await untilClosed("confirm")) === "yes";
+  const answer = await untilClosed("confirm");
+  for (const id of ["confirm-text", "confirm-yes"]) fixture(id).textContent = "";
+  return answer === "yes";
 }
 
 /**

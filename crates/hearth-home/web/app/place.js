@@ -2,7 +2,9 @@
 
 /** The keys that stay out of the address, and so out of the browser's history. */
 let passing = new URLSearchParams();
-let moved = () => {};
+/** The place whose page is shown. It lags while the server has yet to answer. */
+let shown = { address: "", passing };
+let [moved, left] = [() => {}, () => {}];
 
 export function place() {
   return new URLSearchParams([...new URLSearchParams(location.hash.slice(1)), ...passing]);
@@ -27,8 +29,39 @@ export function go(address) {
   const sameTimeline = !to.has("at") && to.get("channel") === from.get("channel");
   const scrolled = sameTimeline && to.has("channel") && from.get("from");
   passing = new URLSearchParams(scrolled ? { from: scrolled } : {});
-  if (address !== location.hash) history.pushState(null, "", address);
+  if (address !== location.hash) {
+    history.pushState(null, "", address);
+    left();
+  }
   moved();
+}
+
+/** @returns {(address: string) => void} What to call when the place as it is now has been drawn. */
+export function expectPage() {
+  const asked = new URLSearchParams(passing);
+  return (address) => {
+    shown = { address, passing: asked };
+  };
+}
+
+/**
+ * Calls off any move to another page or dialog than is shown.
+ * @param {boolean} isInDialog Whether the member is in the dialog, which else stays closed.
+ * @returns {boolean} Whether there was such a move.
+ */
+export function stay(isInDialog) {
+  const kept = new URLSearchParams(shown.passing);
+  if (!isInDialog) kept.delete("dialog");
+  if (shown.address === location.hash && dialogOf(kept) === dialogOf(passing)) return false;
+  history.replaceState(null, "", shown.address);
+  passing = kept;
+  return true;
+}
+
+/** @param {URLSearchParams} keys */
+function dialogOf(keys) {
+  const about = ["dialog", "object", "post", "member"].map((key) => keys.get(key));
+  return keys.has("dialog") ? about.join() : "";
 }
 
 /**
@@ -41,12 +74,16 @@ export function settleAt(address) {
   moved();
 }
 
-/** @param {() => void} listener */
-export function watchPlace(listener) {
-  moved = listener;
+/**
+ * @param {() => void} onMove Any change of the place.
+ * @param {() => void} onLeave The member's asking for another address.
+ */
+export function watchPlace(onMove, onLeave) {
+  [moved, left] = [onMove, onLeave];
   addEventListener("popstate", () => {
     if (new URLSearchParams(location.hash.slice(1)).has("key")) return location.reload();
     passing = new URLSearchParams();
+    left();
     moved();
   });
 }

@@ -1,7 +1,7 @@
 // Posts that the personal server has not taken yet. They go to it one after another, so they keep
 // their order, and each has a key, so it is posted once however often it must be offered.
 
-import { inputOf, report } from "./actions.js";
+import { inputOf, messageOf, report } from "./actions.js";
 import { call, Unanswered } from "./api.js";
 import { one } from "./dom.js";
 import { changeDraft, draftOf } from "./drafts.js";
@@ -88,7 +88,7 @@ function refused(post, error) {
   if (box && !draftOf(box).text && draftOf(box).files.length === 0) {
     changeDraft(box, post.draft);
     drop(post);
-  } else change(post, { refusal: error instanceof Error ? error.message : `${error}` });
+  } else change(post, { refusal: messageOf(error) });
 }
 
 /**

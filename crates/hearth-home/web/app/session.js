@@ -3,24 +3,34 @@
 // since whoever takes the port then can read it. See `socket.js` for how an open page goes on.
 
 import { agrees } from "./notices.js";
+import { sendThrough } from "./transport.js";
 
 /** @typedef {{ id: string, key: string, secret: string, address: string }} Ticket */
 
 const KEY = "session";
 
-/** A tab stays with its member, and a new tab takes the one who signed in last. */
+/** Storage is read only while the page loads, since a stranger may get to write there later. */
+let current = "";
+
 export function token() {
-  const found = sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "";
-  if (found) sessionStorage.setItem(KEY, found);
-  return found;
+  return current;
 }
 
-/**
- * Keeps the token of a restarted server to this tab. Another may have been loaded from a stranger.
- * @param {string} renewed
- */
-export function renewToken(renewed) {
-  sessionStorage.setItem(KEY, renewed);
+/** A tab stays with its member, and a new tab takes the one who signed in last. */
+function storedToken() {
+  return sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "";
+}
+
+/** @param {string} token It is stored for this tab alone. */
+export function storeToken(token) {
+  sessionStorage.setItem(KEY, token);
+}
+
+/** @param {{ token: string, origin: string | null }} resumed This run's token, and its origin. */
+export function renewToken({ token, origin }) {
+  current = token;
+  if (origin && origin !== location.origin) sendThrough(origin, token);
+  else storeToken(token);
 }
 
 export function forgetToken() {
@@ -35,11 +45,11 @@ export function forgetToken() {
 export async function signIn() {
   await tradeLink();
   // A tab whose own token has ended takes the one that a link has brought since.
-  for (const found of new Set([token(), localStorage.getItem(KEY)])) {
+  for (const found of new Set([storedToken(), localStorage.getItem(KEY)])) {
     if (!found) continue;
     const reply = await post("/ticket", found);
     if (!reply.ok) continue;
-    renewToken(found);
+    renewToken({ token: found, origin: null });
     return reply.json();
   }
 }
@@ -50,7 +60,7 @@ async function tradeLink() {
   if (!key) return;
   address.delete("key");
   history.replaceState(null, "", `#${address}`);
-  const reply = await post("/sign-in", token(), key);
+  const reply = await post("/sign-in", storedToken(), key);
   if (!reply.ok) return;
   /** @type {{ token: string, stranger: string | null }} */
   const { token: granted, stranger } = await reply.json();

@@ -29,8 +29,8 @@ export async function connect({ id, key, secret, address }) {
   const [claim, bytes] = [text.encode(`${address} ${nonce}`), Uint8Array.from(JSON.parse(proof))];
   const isOurs = await crypto.subtle.verify(hmac, checker, bytes, claim);
   if (!isOurs || Date.now() - began > PROOF_MS) throw new Error("not the personal server");
-  const [socket, token] = await greet("/live", { secret });
-  renewToken(JSON.parse(token));
+  const [socket, resumed] = await greet("/live", { secret });
+  renewToken(JSON.parse(resumed));
   proven = socket;
   return socket;
 }

@@ -3,6 +3,7 @@
 
 import { all, fixture } from "./dom.js";
 import { copy } from "./notices.js";
+import { saveAs } from "./saving.js";
 
 /**
  * @typedef {object} Row
@@ -17,7 +18,7 @@ import { copy } from "./notices.js";
 const drawn = new Map();
 
 /**
- * @param {"unsent" | "stranded" | "unrevised"} list
+ * @param {"unsent" | "stranded" | "strays"} list
  * @param {Row[]} rows
  */
 export function fillTray(list, rows) {
@@ -41,7 +42,12 @@ export function confirmLeavingIf(hasWriting) {
 function row({ about, text, files, actions }) {
   const words = element("div", "grow", element("small", "pending", about));
   words.append(Object.assign(element("p", "plain", text), { dir: "auto" }));
-  if (files.length) words.append(element("small", "", files.map((file) => file.name).join(", ")));
+  for (const file of files) {
+    const onclick = () => saveAs(file.name, file);
+    words.append(
+      Object.assign(element("button", "replies", file.name), { onclick, title: "Save" }),
+    );
+  }
   const buttons = Object.entries({ Copy: () => copy(text), ...actions }).map(([label, onclick]) =>
     Object.assign(element("button", "button small", label), { onclick }),
   );

@@ -80,7 +80,10 @@ test("a lost device is found, and a revoked one's retraction is signed again", a
   await onTablet.press("My data");
   await onTablet.press("Sync now");
   await ash.press("My data");
+  await ash.page.locator("#disowned").getByText("regretted").waitFor();
   await ash.press("Sign again");
+  await ash.sees("Retract the 1 post listed here?");
+  await ash.page.locator("#confirm-yes").click();
   await birch.loses("regretted");
   await ash.loses("Sign again");
 });

@@ -33,8 +33,8 @@ test("going public is confirmed and audited, and an open form does not repeat it
   await eventually("it is saved", async () => (await shown(group)).about === "Wood and clay");
   assert.equal((await shown(group)).public, false);
   await ash.press("Audit log");
-  await ash.sees("Makers, which is now public: anyone can read it");
-  await ash.sees("Potters, which is now private");
+  await ash.sees("Makers: made it public, so anyone can read it");
+  await ash.sees("Makers: renamed it to Potters, made it private");
 });
 
 test("a role keeps what was taken from it meanwhile, and a clash is asked about", async () => {

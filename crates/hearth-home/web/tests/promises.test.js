@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { findChromium } from "./harness/chromium.js";
+import { findChromium, passOn } from "./harness/chromium.js";
 import { eventually, filesHolding } from "./harness/dev.js";
 import { dev, open, signIn, together } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
@@ -131,7 +131,7 @@ test("a post's dialog closes even if the page shows the retraction before its re
   await birch.say("gone in a moment");
   await birch.until("gone in a moment", "saved");
   await birch.page.route("**/api/write", async (route) => {
-    const response = await route.fetch();
+    const response = await passOn(route);
     await birch.loses("gone in a moment");
     await route.fulfill({ response });
   });

@@ -8,18 +8,6 @@ import { test } from "node:test";
 import { eventually, HEARTH } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
-/**
- * Waits until the number beside "general" is this.
- * @param {import("./harness/tab.js").Tab} tab
- * @param {string} count
- */
-async function badge(tab, count) {
-  const shown = tab.page.locator(".item.channel", { hasText: "general" }).locator(".count");
-  await eventually(`the badge is "${count}"`, async () => {
-    return (await shown.allInnerTexts()).join("") === count;
-  });
-}
-
 test("search finds a word however it is composed, cased or accented", async () => {
   const { group, ash, birch } = await together();
   const file = join(dev.dir, "Glasurübersicht.txt");
@@ -49,6 +37,18 @@ test("search finds a word however it is composed, cased or accented", async () =
   }
 });
 
+test("what is cleaned off a photo does not count towards the limit", async () => {
+  const { ash, birch } = await together();
+  const buffer = Buffer.concat([
+    readFileSync("../tests/photos/porch.jpg"),
+    Buffer.alloc(5_500_000),
+  ]);
+  const photo = { name: "motion.jpg", mimeType: "image/jpeg", buffer };
+  await ash.page.locator("#main [type=file]").setInputFiles(photo);
+  await ash.say("it moves");
+  await birch.post("it moves").locator(".preview img").waitFor();
+});
+
 test("an image that cannot be cleaned goes only once its metadata is to be kept", async () => {
   const { ash, birch } = await together();
   await ash.page.locator("#main [type=file]").setInputFiles("../tests/photos/porch.tiff");
@@ -69,7 +69,23 @@ test("a name in any spelling is offered and is a mention", async () => {
   await ash.page.locator(".offers button").click();
   assert.equal(await ash.box.inputValue(), "おはよう＠Zoe\u0308 田中 ");
   await ash.say("おはよう＠zo\u00eb 田中さん");
-  await badge(birch, "@1");
+  await birch.badge("@1");
+});
+
+test("the longer name of a member who has never posted is no mention", async () => {
+  const { group, birch } = await together();
+  await dev.b.run("name", group, "Wren");
+  await dev.a.run("account", "add", "potter");
+  await dev.a.run("--as", "potter", "join", group);
+  await dev.a.run("--as", "potter", "name", group, "Wren Potter");
+  await birch.press("Members");
+  for (const text of ["hello @Wren Potter", "`@Wren`", "hello @Wren"]) {
+    await dev.a.run("post", group, "general", text);
+  }
+  await birch.badge("@1");
+  await birch.page.locator("a", { hasText: "general" }).first().click();
+  await birch.page.locator(".post.mentions").first().waitFor();
+  assert.equal(await birch.page.locator(".post.mentions").count(), 1);
 });
 
 test("only what others wrote, and can be read, is unread", async () => {
@@ -80,18 +96,20 @@ test("only what others wrote, and can be read, is unread", async () => {
     uris.push((await dev.a.run("post", group, "general", text)).uri);
   }
   await dev.b.postAll(group, Array(150).fill("my own"));
-  await badge(birch, "3");
+  await birch.badge("3");
   await dev.a.run("retract", uris[0]);
-  await badge(birch, "2");
+  await birch.badge("2");
   await dev.a.run("hide", uris[1]);
-  await badge(birch, "1");
+  await birch.badge("1");
 });
 
-test("read marks follow a restore, however many posts have taken the places of lost ones", async () => {
+test("after a restore the owner ends the seal, and read marks follow the new numbers", async () => {
   const { group, ash } = await together();
   const carol = await dev.a.housemate("carol");
   await carol.run("join", group);
   await carol.run("post", group, "general", "read before the backup");
+  await dev.a.run("role", "create", group, "keeper", "--rank", "5", "--permissions", "ban");
+  await dev.a.run("role", "give", group, "keeper", (await dev.b.run("whoami")).did);
   const nodes = dev.processes.filter((it) => it.name.startsWith("node"));
   const configOf = (/** @type {string} */ dir) => join(dir, "config.toml");
   const [backup, restored] = [join(dev.dir, "backup"), join(dev.dir, "restored")];
@@ -99,7 +117,7 @@ test("read marks follow a restore, however many posts have taken the places of l
   await dev.b.postAll(group, ["lost 1", "lost 2"]);
   await ash.sees("lost 2");
   await ash.press("Members");
-  await badge(ash, "");
+  await ash.badge("");
   await ash.page.close();
 
   for (const name of ["home-b", ...nodes.map((node) => node.name)]) await dev.kill(name);
@@ -117,12 +135,22 @@ test("read marks follow a restore, however many posts have taken the places of l
     const read = await dev.a.run("read", group, "general");
     return !read.stale && read.posts.length === 1;
   });
+  const owner = await signIn(dev.a);
+  await owner.go(`group=${group}&page=members`);
+  await owner.page.locator(".banner.sealed summary").click();
+  await owner.sees("a report from the device");
+  await eventually("only the keeper is awaited", async () => {
+    return (await owner.page.locator(".banner.sealed .line").count()) === 1;
+  });
+  await owner.confirm("Waive");
+  await owner.loses("Sealed.");
+  await owner.page.close();
   const { uri } = await carol.run("post", group, "general", "@Ash the workshop is flooded");
   for (const text of ["bring a mop", "and a bucket"])
     await carol.run("post", group, "general", text);
   const later = await signIn(dev.a);
   await later.go(`group=${group}&page=members`);
-  await badge(later, "@1");
+  await later.badge("@1");
   await carol.run("retract", uri);
-  await badge(later, "2");
+  await later.badge("2");
 });

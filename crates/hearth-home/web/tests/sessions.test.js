@@ -8,6 +8,14 @@ import { connect } from "node:net";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
 import { dev, signIn } from "./harness/scene.js";
+import { Tab } from "./harness/tab.js";
+
+/** A service worker that takes over its origin's pages, and tells them all that they fetch. */
+const WORKER = `
+  onactivate = (event) => event.waitUntil(clients.claim());
+  onfetch = ({ request }) =>
+    new BroadcastChannel("seen").postMessage(request.url + " " + request.headers.get("authorization"));
+`;
 
 /** A server of the test's, on the port of one that the test has stopped. It notes all that it is sent. */
 class Impostor {
@@ -20,7 +28,8 @@ class Impostor {
     request.on("data", (text) => {
       this.heard += text;
     });
-    request.on("end", () => reply.setHeader("content-type", "text/html").end("<p>not Hearth"));
+    reply.setHeader("content-type", request.url === "/worker.js" ? "text/javascript" : "text/html");
+    request.on("end", () => reply.end(request.url === "/worker.js" ? WORKER : "<p>not Hearth"));
   });
   /** @type {import("node:net").Socket[]} */
   #connections = [];
@@ -94,6 +103,84 @@ test("a page that is loaded from an impostor finds no token or link that works",
   }
   await tab.page.reload();
   await tab.sees("Sign in to Hearth");
+});
+
+/**
+ * Loads a page from an impostor, which leaves a service worker and stays open.
+ * @param {import("./harness/tab.js").Tab} tab One of the same browser.
+ * @param {string} origin
+ * @returns {Promise<() => Promise<string>>} What gives all that the page has seen and can read.
+ */
+async function lurk(tab, origin) {
+  const page = await tab.page.context().newPage();
+  await page.goto(origin);
+  const seen = await page.evaluateHandle(async () => {
+    const seen = /** @type {string[]} */ ([]);
+    addEventListener("storage", (event) => seen.push(`Bearer ${event.newValue}`));
+    new BroadcastChannel("seen").onmessage = ({ data }) => seen.push(data);
+    await navigator.serviceWorker.register("/worker.js");
+    await navigator.serviceWorker.ready;
+    return seen;
+  });
+  return () => seen.evaluate((seen) => seen.join(" "));
+}
+
+test("what an impostor leaves in the browser sees nothing of the next run", async () => {
+  const home = await dev.addHome("attic");
+  const { group } = await home.run("group", "create", "Diary");
+  const [tab, { address }] = [await signIn(home), home.contact()];
+  await tab.enter(group);
+  await dev.kill("attic");
+  await tab.lost.waitFor();
+  const impostor = await Impostor.at(address);
+  const origins = new Set([new URL(tab.page.url()).origin, `http://${address}`]);
+  const lurkers = await Promise.all([...origins].map((origin) => lurk(tab, origin)));
+  await tab.page.waitForFunction(() => navigator.serviceWorker.controller);
+  await tab.page.evaluate(() => sessionStorage.clear());
+  await impostor.stop();
+  await dev.restart("attic");
+  assert.equal(home.contact().address, address);
+
+  await tab.lost.waitFor({ state: "hidden" });
+  await tab.say("from the tab that stayed open");
+  await tab.until("from the tab that stayed open", "saved");
+  const stored = await tab.page.evaluate(() => Object.keys(sessionStorage));
+  await tab.page.reload();
+  await tab.until("from the tab that stayed open", "saved");
+  const fresh = new Tab(await tab.page.context().newPage());
+  await fresh.page.goto(`${(await home.run("web")).link}&group=${group}`);
+  await fresh.say("from a new sign-in");
+  await fresh.until("from a new sign-in", "saved");
+
+  const seen = (await Promise.all(lurkers.map((lurker) => lurker()))).join(" ");
+  assert.match(seen, /\/ null|\/#group/, "the worker does see the reload");
+  assert.doesNotMatch(seen, /Bearer|key=/);
+  assert.deepEqual(stored, []);
+});
+
+test("a server shares no port with a program that has it on the other loopback address", async (t) => {
+  const home = await dev.addHome("cellar");
+  const { address } = home.contact();
+  await dev.kill("cellar");
+  const neighbour = createServer().listen(Number(address.split(":")[1]), "::1");
+  if (!(await once(neighbour, "listening").catch(() => false))) return t.skip("no IPv6");
+  await dev.restart("cellar");
+  neighbour.close();
+  assert.notEqual(home.contact().address, address);
+});
+
+test("servers on other loopback addresses share a port, and their pages outlast a restart", async () => {
+  const port = dev.process("home-a").address.split(":")[1];
+  const home = await dev.addHome("annex", `--listen=127.0.0.2:${port}`);
+  const { group } = await home.run("group", "create", "Diary");
+  const tab = await signIn(home);
+  await tab.enter(group);
+  await dev.kill("annex");
+  await tab.lost.waitFor();
+  await dev.restart("annex");
+  await tab.lost.waitFor({ state: "hidden" });
+  await tab.say("still here");
+  await tab.until("still here", "saved");
 });
 
 test("an open page tells an impostor nothing, shows nothing of it, and goes on afterwards", async () => {

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { passOn } from "./harness/chromium.js";
 import { eventually, filesHolding } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
@@ -46,7 +47,7 @@ test("posts for a frozen server stay in sight and in order, and are sent after i
 test("a post whose reply is lost is posted once", async () => {
   const { ash, birch } = await together();
   const losesReply = async (/** @type {import("playwright-core").Route} */ route) => {
-    await route.fetch();
+    await passOn(route);
     await route.abort();
   };
   await birch.page.route("**/api/write", losesReply, { times: 2 });
@@ -194,8 +195,8 @@ test("the outbox counts and pages all that is not saved, the rejected first", as
   await tab.press("The outbox has all your edits that are not saved");
   await tab.sees("1 rejected, 120 pending");
   await shows(tab, "#rail .count.urgent", ["121"]);
-  const newest = ["before joining", ...texts.toReversed()];
-  await shows(tab, ".line .plain", newest.slice(0, 100));
+  const listed = ["before joining", ...texts];
+  await shows(tab, ".line .plain", listed.slice(0, 100));
   await tab.press("Next page");
-  await shows(tab, ".line .plain", newest.slice(100));
+  await shows(tab, ".line .plain", listed.slice(100));
 });

@@ -1,5 +1,9 @@
 //! Divides one machine's cores between the nodes, the relays and the tool.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
 use crate::workload::Machines;
 
 /// The cores of each process. With too few cores all lists are empty, and nothing is pinned.
@@ -11,14 +15,23 @@ pub(crate) struct Cores {
 }
 
 impl Cores {
-    pub(crate) fn divide(available: &[usize], nodes: u32, machines: Machines) -> Self {
+    /// Leaves out the core that takes the disk's interrupts, if it can be spared. A process that
+    /// is busy there holds up every sync.
+    pub(crate) fn divide(
+        available: &[usize],
+        disk_core: Option<usize>,
+        nodes: u32,
+        machines: Machines,
+    ) -> Self {
         let (nodes, relays) = (nodes as usize, machines.relays as usize);
         let (for_node, for_relay) = (
             machines.server_cores as usize,
             machines.relay_cores as usize,
         );
-        let enough = available.len() > nodes * for_node + relays * for_relay;
-        let mut free = available.iter().copied().filter(|_| enough);
+        let needed = nodes * for_node + relays * for_relay + 1;
+        let shunned = disk_core.filter(|_| available.len() > needed);
+        let free = available.iter().copied();
+        let mut free = free.filter(|&core| available.len() >= needed && Some(core) != shunned);
         Self {
             nodes: (0..nodes)
                 .map(|_| free.by_ref().take(for_node).collect())
@@ -34,6 +47,11 @@ impl Cores {
         !self.tool.is_empty()
     }
 
+    /// The cores of all nodes and relays.
+    pub(crate) fn of_servers(&self) -> Vec<usize> {
+        [self.nodes.concat(), self.relays.concat()].concat()
+    }
+
     /// How many cores the tool can count on.
     pub(crate) fn tool_count(&self) -> usize {
         match self.tool.len() {
@@ -41,6 +59,39 @@ impl Cores {
             count => count,
         }
     }
+}
+
+/// The core that has taken most of the interrupts of the disk under `folder`, if one has. Only Linux
+/// tells, and only of a disk that sits directly on a PCI device.
+pub(crate) fn of_disk(folder: &Path) -> Option<usize> {
+    let disk = folder.ancestors().find_map(|it| rustix::fs::stat(it).ok());
+    let disk = disk?.st_dev;
+    let (major, minor) = (rustix::fs::major(disk), rustix::fs::minor(disk));
+    let device = fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok()?;
+    let mut parents = device.ancestors();
+    let lines = parents.find_map(|it| fs::read_dir(it.join("msi_irqs")).ok())?;
+    let counts = lines.flatten().filter_map(|line| {
+        let number = line.file_name();
+        fs::read_to_string(format!(
+            "/sys/kernel/irq/{}/per_cpu_count",
+            number.display()
+        ))
+        .ok()
+    });
+    taker_of_most(counts)
+}
+
+/// Each of `lines` counts one kind of interrupt on each core.
+fn taker_of_most(lines: impl Iterator<Item = String>) -> Option<usize> {
+    let mut taken = BTreeMap::<usize, u64>::new();
+    for line in lines {
+        for (core, count) in line.trim().split(',').enumerate() {
+            *taken.entry(core).or_default() += count.parse::<u64>().ok()?;
+        }
+    }
+    let all: u64 = taken.values().sum();
+    let most = taken.into_iter().find(|(_, count)| *count > all / 2);
+    most.map(|(core, _)| core)
 }
 
 /// The cores that this thread may use, or none where processes cannot be pinned.
@@ -87,15 +138,25 @@ mod tests {
 
     #[test]
     fn each_process_gets_cores_of_its_own_and_the_tool_the_rest() {
-        let cores = Cores::divide(&[0, 1, 2, 3, 8, 9, 10], 2, MACHINES);
+        let cores = Cores::divide(&[0, 1, 2, 3, 8, 9, 10], None, 2, MACHINES);
         assert_eq!(cores.nodes, [[0, 1], [2, 3]]);
         assert_eq!(cores.relays, [[8]]);
         assert_eq!(cores.tool, [9, 10]);
     }
 
     #[test]
+    fn the_core_that_takes_the_disks_interrupts_is_left_idle_if_it_can_be_spared() {
+        let taker = |lines: [&str; 2]| taker_of_most(lines.into_iter().map(String::from));
+        assert_eq!(taker(["0,1,0\n", "5,0,90\n"]), Some(2));
+        assert_eq!(taker(["40,0,30\n", "0,50,0\n"]), None);
+        let tool = |cores: &[usize]| Cores::divide(cores, Some(5), 2, MACHINES).tool;
+        assert_eq!(tool(&[0, 1, 2, 3, 4, 5, 6]), [6]);
+        assert_eq!(tool(&[0, 1, 2, 3, 4, 5]), [5]);
+    }
+
+    #[test]
     fn with_no_core_left_for_the_tool_nothing_is_pinned() {
-        let cores = Cores::divide(&[0, 1, 2, 3, 4], 2, MACHINES);
+        let cores = Cores::divide(&[0, 1, 2, 3, 4], None, 2, MACHINES);
         assert!(!cores.pinned());
         assert!(cores.nodes.iter().chain(&cores.relays).all(Vec::is_empty));
     }

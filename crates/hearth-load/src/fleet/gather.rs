@@ -1,10 +1,13 @@
 //! Puts the machines' results together.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+
+use crate::report::REMARKS;
 
 /// What one machine has to say when the run is over.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub(super) struct Part {
 pub(super) fn gather(results: &[PathBuf]) -> Result<bool> {
     let read = |path: &Path| anyhow::Ok(serde_json::from_slice::<Part>(&fs::read(path)?)?);
     let (mut parts, mut troubles) = (Vec::new(), Vec::new());
-    let (mut reports, mut passes) = (0, 0);
+    let (mut reports, mut passes, mut remarks) = (0, 0, BTreeSet::new());
     for path in results {
         match read(path) {
             Ok(part) => parts.push((part, path)),
@@ -49,6 +52,12 @@ pub(super) fn gather(results: &[PathBuf]) -> Result<bool> {
             );
             reports += 1;
             passes += usize::from(report["passed"] == true);
+            let summaries = part
+                .log
+                .lines()
+                .filter(|line| line.contains(" checks passed, "));
+            let said = |remark: &&str| summaries.clone().any(|line| line.contains(remark));
+            remarks.extend(REMARKS.into_iter().filter(said));
         }
     }
     troubles.iter().for_each(|trouble| println!("{trouble}"));
@@ -57,6 +66,7 @@ pub(super) fn gather(results: &[PathBuf]) -> Result<bool> {
         (true, false) => "FAIL",
         (false, _) => "INCOMPLETE",
     };
-    println!("{result}: {passes} of {reports} reports passed");
+    let remarks: String = remarks.iter().flat_map(|remark| [", ", remark]).collect();
+    println!("{result}: {passes} of {reports} reports passed{remarks}");
     Ok(result == "PASS")
 }

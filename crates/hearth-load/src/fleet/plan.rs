@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::process::Command;
@@ -45,6 +45,7 @@ struct Machines {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Machine {
     pub(super) role: Role,
+    #[serde(deserialize_with = "resolve")]
     pub(super) address: Ipv4Addr,
     /// The words that run a command there.
     #[serde(default)]
@@ -55,6 +56,18 @@ pub(crate) struct Machine {
     pub(super) device: Option<String>,
     #[serde(default)]
     pub(super) workers: usize,
+}
+
+/// A name is looked up where the plan is made, so that all machines agree on what it means.
+fn resolve<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Ipv4Addr, D::Error> {
+    let name = String::deserialize(deserializer)?;
+    let found = (name.as_str(), 0).to_socket_addrs().into_iter().flatten();
+    let mut found = found.filter_map(|socket| match socket {
+        SocketAddr::V4(socket) => Some(*socket.ip()),
+        SocketAddr::V6(_) => None,
+    });
+    let why = || format!("{name:?} has no IPv4 address here; give its address instead");
+    found.next().ok_or_else(|| serde::de::Error::custom(why()))
 }
 
 fn tool() -> String {
@@ -140,6 +153,11 @@ impl Plan {
         ensure!(
             addresses.len() == self.machines.len(),
             "two machines have one address"
+        );
+        ensure!(
+            addresses.iter().all(Ipv4Addr::is_loopback)
+                || !addresses.iter().any(Ipv4Addr::is_loopback),
+            "one machine has a loopback address, at which the others cannot reach it"
         );
         ensure!(
             (1..=65_530).contains(&self.first_port),
@@ -245,10 +263,21 @@ impl Plan {
         (machine.address, self.port(port)).into()
     }
 
+    pub(super) fn first_load(&self) -> Result<&Machine> {
+        self.all(Role::Load).next().context("no load machine")
+    }
+
     /// Where the first copy's coordinator listens.
     pub(crate) fn chair(&self, port: Port) -> Result<SocketAddr> {
-        let first = self.all(Role::Load).next().context("no load machine")?;
-        Ok(self.socket(first, port))
+        Ok(self.socket(self.first_load()?, port))
+    }
+
+    /// A relay gives its metrics only on loopback.
+    pub(super) fn relay_metrics(&self, relay: &Machine) -> SocketAddr {
+        match relay.address.is_loopback() {
+            true => self.socket(relay, Port::Admin),
+            false => (Ipv4Addr::LOCALHOST, self.port(Port::Admin)).into(),
+        }
     }
 
     pub(super) fn urls(&self, role: Role) -> Vec<String> {

@@ -4,20 +4,25 @@
 //! and so says which of the workload's faults fall to this machine. It ends when that call does.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::gather::Part;
 use super::plan::{Machine, Plan, Port, RELAY_CREDENTIALS, Role};
+use crate::clock::{Clock, Micros};
 use crate::cluster::injector::{Blow, Disk, Injector};
 use crate::cluster::layout::{self, CERTIFICATE};
 use crate::cluster::wire::{Device, Wire};
 use crate::cluster::{self, Process, Usage, preload};
 use crate::control::socket;
+use crate::gauge::{self, ServerGauge, Spent};
+use crate::run::outside::Locator;
 use crate::workload::{Fault, FaultKind, Part as Struck, Who};
 
 /// How often a steward looks at its process and tells of it.
@@ -30,6 +35,9 @@ pub(crate) enum Cue {
     End(usize),
     CountSockets,
     WeighDisk,
+    /// Time 0 is this long after the cue was sent.
+    StartGauge(Micros),
+    StopGauge,
 }
 
 /// How a machine's process is.
@@ -39,6 +47,10 @@ pub(crate) struct Bulletin {
     pub(crate) is_reachable: bool,
     pub(crate) is_out: bool,
     pub(crate) usage: Usage,
+    /// The CPU time that it took while its gauge ran.
+    pub(crate) timed_cpu_s: Option<f64>,
+    /// The gauge's readings since the last bulletin, each with its second.
+    pub(crate) readings: Vec<(usize, Spent)>,
     pub(crate) death: Option<String>,
     /// The outcome of a cue, with the figure that it asked for.
     pub(crate) answer: Option<Result<u64, String>>,
@@ -50,6 +62,13 @@ struct Steward<'a> {
     injector: Injector,
     faults: &'a [Fault],
     home: &'a Path,
+    /// Where the process gives its metrics, and the device whose packets count as its own.
+    page: Locator,
+    device: Option<String>,
+    /// With the CPU time that had been used when it started.
+    gauge: Option<(ServerGauge, f64)>,
+    readings: Arc<Mutex<Vec<(usize, Spent)>>>,
+    timed_cpu_s: Option<f64>,
 }
 
 pub(super) fn serve(
@@ -88,11 +107,22 @@ pub(super) fn serve(
     let wire = (device.context("the machine has no `device`"))
         .and_then(|device| wire(plan, device, is_relay, needs(FaultKind::Throttle)));
     let injector = Injector::new(disk, wire);
+    let [token, roots] = plan.admin_keys()?;
+    let page = match is_relay {
+        true => ServerGauge::page(&format!("http://{}", plan.relay_metrics(machine)), "", ""),
+        false => ServerGauge::page(&plan.admin_urls()[place], &token, &roots),
+    };
+    let coordinator = plan.first_load()?.address;
     let mut steward = Steward {
         process,
         injector,
         faults: &faults,
         home,
+        page,
+        device: (machine.device.clone()).or_else(|| gauge::device_towards(coordinator)),
+        gauge: None,
+        readings: Arc::default(),
+        timed_cpu_s: None,
     };
     steward.process.start()?;
     let served = steward.attend(plan, place, abandoned);
@@ -115,7 +145,12 @@ impl Steward<'_> {
                 Err(RecvTimeoutError::Timeout) => None,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
+            if let Some((gauge, _)) = &self.gauge {
+                gauge.follow(&self.process);
+            }
             let bulletin = Bulletin {
+                timed_cpu_s: self.timed_cpu_s,
+                readings: std::mem::take(&mut self.readings.lock()),
                 death: self.injector.death(&mut self.process),
                 name: self.process.name.clone(),
                 is_reachable: self.injector.is_reachable(),
@@ -149,7 +184,23 @@ impl Steward<'_> {
                 .map(|()| 0),
             Cue::CountSockets => Ok(self.process.open_files()? as u64),
             Cue::WeighDisk => Ok(cluster::disk_bytes(&self.home.join("data").canonicalize()?)),
+            Cue::StartGauge(wait) => {
+                self.gauge = Some((self.start_gauge(wait), self.process.usage().cpu_s));
+                Ok(0)
+            }
+            Cue::StopGauge => {
+                let cpu_s = self.process.usage().cpu_s;
+                self.timed_cpu_s = self.gauge.take().map(|(_, before)| cpu_s - before);
+                Ok(0)
+            }
         }
+    }
+
+    fn start_gauge(&self, wait: Micros) -> ServerGauge {
+        let (clock, readings) = (Clock::default(), Arc::clone(&self.readings));
+        let tell = move |second, spent| readings.lock().push((second, spent));
+        let (page, device) = (self.page.clone(), self.device.clone());
+        ServerGauge::start(&self.process, page, device, clock, clock.now() + wait, tell)
     }
 }
 
@@ -182,6 +233,7 @@ fn process(plan: &Plan, machine: &Machine, place: usize, folder: &Path) -> Resul
             .args(["relay", "run"])
             .args(layout::tls_arguments(folder));
         command.arg(format!("--listen={}", plan.socket(machine, Port::Client)));
+        command.arg(format!("--metrics={}", plan.relay_metrics(machine)));
         command
             .arg("--credentials")
             .arg(folder.join(RELAY_CREDENTIALS));

@@ -5,7 +5,7 @@
 use foldhash::HashMap;
 use hearth_core::Seq;
 
-use super::Scoreboard;
+use super::{Scoreboard, shut_out};
 use crate::clock::{Micros, NEVER, SECOND};
 use crate::control::{HomeRecords, HomeTrace, Watch};
 use crate::plan::World;
@@ -41,24 +41,27 @@ impl HomeRecords {
         }
     }
 
-    /// What they met that breaks a requirement of every run.
-    pub(crate) fn violations(&self, world: &World, is_stopped: bool) -> Vec<String> {
-        let (mut found, heads) = (Vec::new(), world.heads());
+    /// A complaint for each server that did not reach the head of one of its groups.
+    pub(crate) fn unsettled_views(&self, world: &World) -> Vec<String> {
+        let heads = world.heads();
+        let complain = |trace: &HomeTrace| {
+            let (group, seq) = trace.unsettled?;
+            let (server, head) = (trace.name_in(group), heads[group as usize]);
+            Some(format!(
+                "a view did not settle: {server} ended at entry {seq} of {head}"
+            ))
+        };
+        self.traces.iter().filter_map(complain).collect()
+    }
+
+    /// A complaint for each server that was kept out of a group which had banned none of its members.
+    pub(crate) fn wrongly_shut_out(&self, world: &World) -> Vec<String> {
+        let mut found = Vec::new();
         for trace in &self.traces {
-            let server = |group: Group| format!("server {} in group {}", trace.home + 1, group + 1);
-            if let Some((group, seq)) = trace.unsettled.filter(|_| !is_stopped) {
-                let (server, head) = (server(group), heads[group as usize]);
-                found.push(format!(
-                    "a view did not settle: {server} ended at entry {seq} of {head}"
-                ));
-            }
             for watch in trace.watches.iter().filter(|it| it.shut_out.is_some()) {
                 let mut residents = world.people.residents(trace.home).iter();
                 if !residents.any(|&member| world.is_banned(watch.group, member)) {
-                    found.push(format!(
-                        "a member was not let read: {}",
-                        server(watch.group)
-                    ));
+                    found.push(shut_out(&trace.name_in(watch.group)));
                 }
             }
         }
@@ -67,6 +70,10 @@ impl HomeRecords {
 }
 
 impl HomeTrace {
+    fn name_in(&self, group: Group) -> String {
+        format!("server {} in group {}", self.home + 1, group + 1)
+    }
+
     fn online_within(&self, from: Micros, to: Micros) -> Micros {
         let part = |&(came, left): &(Micros, Micros)| match left.min(to) {
             NEVER => NEVER,
@@ -183,7 +190,12 @@ mod tests {
             records.score(&self.run.world, &mut board);
             let checks = board.checks();
             let figures = [0, 1, 2].map(|place| checks[place].figure.0.floor());
-            (figures, records.violations(&self.run.world, false))
+            let world = &self.run.world;
+            let complaints = [
+                records.wrongly_shut_out(world),
+                records.unsettled_views(world),
+            ];
+            (figures, complaints.concat())
         }
     }
 

@@ -40,6 +40,16 @@ impl BodyWait {
     }
 }
 
+fn shut_out(who: &str) -> String {
+    format!("a member was not let read: {who}")
+}
+
+impl ReaderPlan {
+    fn name(&self) -> String {
+        format!("reader {} of group {}", self.id + 1, self.group + 1)
+    }
+}
+
 /// All that happened in one copy of a workload. Times count from time 0.
 pub(crate) struct Outcome<'a> {
     world: &'a World,
@@ -153,10 +163,21 @@ impl<'a> Outcome<'a> {
         trace.shut_out && self.world.is_banned(plan.group, plan.member)
     }
 
-    /// What readers saw that breaks a requirement of every run. In `outages` nothing is reachable.
-    pub(crate) fn violations(&self, outages: &[(Micros, Micros)]) -> Vec<String> {
+    /// The wrong answers that readers and connected personal servers got.
+    pub(crate) fn violations(&self) -> impl Iterator<Item = String> {
+        let readers = self.judged_readers().filter(|(_, trace)| trace.shut_out);
+        let servers = self.schedule.homes.wrongly_shut_out(self.world);
+        readers
+            .map(|(plan, _)| shut_out(&plan.name()))
+            .chain(servers)
+    }
+
+    /// The rules of timing that they saw missed. In `outages` nothing is reachable.
+    pub(crate) fn delays(&self, outages: &[(Micros, Micros)]) -> Vec<String> {
         let (mut found, heads) = (Vec::new(), self.world.heads());
-        found.extend(self.schedule.homes.violations(self.world, self.is_stopped));
+        if !self.is_stopped {
+            found.extend(self.schedule.homes.unsettled_views(self.world));
+        }
         let outdatings = self.outdatings();
         for (_, absentee) in self.schedule.absentees() {
             if absentee.caught_up == Some(NEVER) && !self.is_stopped {
@@ -167,15 +188,10 @@ impl<'a> Outcome<'a> {
             }
         }
         for (plan, trace) in self.judged_readers() {
-            let (reader, head) = (
-                format!("reader {} of group {}", plan.id + 1, plan.group + 1),
-                heads[plan.group as usize],
-            );
-            if trace.shut_out {
-                found.push(format!("a member was not let read: {reader}"));
-            } else if let Some(seq) = trace
+            let (reader, head) = (plan.name(), heads[plan.group as usize]);
+            if let Some(seq) = trace
                 .final_seq
-                .filter(|&seq| seq < head && !self.is_stopped)
+                .filter(|&seq| seq < head && !self.is_stopped && !trace.shut_out)
             {
                 found.push(format!(
                     "a view did not settle: {reader} ended at entry {seq} of {head}"

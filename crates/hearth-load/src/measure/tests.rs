@@ -85,7 +85,7 @@ impl Story {
 fn each_metric_runs_between_its_own_two_moments() {
     let story = Story::new();
     assert_eq!(story.slowest(), [1.0, 3.0, 2.0]);
-    assert!(story.outcome().violations(&[]).is_empty());
+    assert!(story.outcome().delays(&[]).is_empty());
 }
 
 #[test]
@@ -93,20 +93,15 @@ fn a_post_is_not_visible_until_its_body_is() {
     let mut story = Story::new();
     story.delay_body(SECOND);
     assert_eq!(story.slowest()[1], 1003.0);
-    assert!(story.outcome().violations(&[]).is_empty());
+    assert!(story.outcome().delays(&[]).is_empty());
 }
 
 #[test]
 fn a_body_withheld_for_five_seconds_is_a_violation_unless_nothing_was_reachable() {
     let mut story = Story::new();
     story.delay_body(6 * SECOND);
-    assert!(story.outcome().violations(&[])[0].contains("unavailable"));
-    assert!(
-        story
-            .outcome()
-            .violations(&[(SECOND, 4 * SECOND)])
-            .is_empty()
-    );
+    assert!(story.outcome().delays(&[])[0].contains("unavailable"));
+    assert!(story.outcome().delays(&[(SECOND, 4 * SECOND)]).is_empty());
 }
 
 #[test]
@@ -115,20 +110,20 @@ fn a_body_is_owed_while_its_holder_is_connected_only_to_send_its_queue() {
     story.delay_body(6 * SECOND);
     let home = story.run.sent[100].1;
     story.run.world.attendance.stay_on_demand(home);
-    assert!(story.outcome().violations(&[]).is_empty());
+    assert!(story.outcome().delays(&[]).is_empty());
     story.run.world.attendance.note_link(home, 0, true);
-    assert!(story.outcome().violations(&[])[0].contains("unavailable"));
+    assert!(story.outcome().delays(&[])[0].contains("unavailable"));
 }
 
 #[test]
 fn a_body_is_owed_until_the_host_has_saved_the_edit_that_outdates_it() {
-    for (saved_after, violations) in [(4 * SECOND, 0), (6 * SECOND, 1)] {
+    for (saved_after, delays) in [(4 * SECOND, 0), (6 * SECOND, 1)] {
         let mut story = Story::new();
         story.delay_body(20 * SECOND);
         let Trace { steps, waits, .. } = &mut story.trace;
         let outdating = steps.iter().find(|it| it.at > waits[0].since + saved_after);
         waits[0].ending = Ending::Outdated(outdating.unwrap().last);
-        assert_eq!(story.outcome().violations(&[]).len(), violations);
+        assert_eq!(story.outcome().delays(&[]).len(), delays);
         assert_eq!(story.slowest()[1], 20_003.0);
     }
 }
@@ -146,14 +141,14 @@ fn a_reader_that_stops_short_is_infinitely_late_and_has_not_settled() {
     story.trace.steps.truncate(100);
     story.trace.final_seq = Some(story.trace.steps[99].last);
     assert_eq!(story.slowest()[1..], [f64::INFINITY; 2]);
-    assert!(story.outcome().violations(&[])[0].contains("did not settle"));
+    assert!(story.outcome().delays(&[])[0].contains("did not settle"));
 }
 
 #[test]
 fn a_jump_fails_the_run_even_for_an_untimed_reader_unless_its_link_is_limited() {
     let mut story = Story::new();
     (story.plans[0].sampled, story.trace.jumped) = (false, Some(SECOND));
-    assert!(story.outcome().violations(&[])[0].contains("had to jump"));
+    assert!(story.outcome().delays(&[])[0].contains("had to jump"));
     let mut coverage = Coverage::default();
     story.outcome().cover(&mut coverage);
     let Coverage {
@@ -164,7 +159,7 @@ fn a_jump_fails_the_run_even_for_an_untimed_reader_unless_its_link_is_limited() 
     } = coverage;
     assert_eq!((never_jump, bodies, timed), (1, 0, 0));
     story.plans[0].bytes_per_second = Some(1000.0);
-    assert!(story.outcome().violations(&[]).is_empty());
+    assert!(story.outcome().delays(&[]).is_empty());
 }
 
 #[test]
@@ -211,5 +206,5 @@ fn a_stopped_run_need_not_settle_and_has_no_samples_from_after_its_end() {
     (outcome.is_stopped, board.stopped) = (true, last.at - 3 * MILLISECOND);
     outcome.score(&mut board);
     assert_eq!(board.checks()[1].figure.0, 3.0);
-    assert!(outcome.violations(&[]).is_empty());
+    assert!(outcome.delays(&[]).is_empty());
 }

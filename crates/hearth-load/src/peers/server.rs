@@ -171,6 +171,10 @@ impl State {
         {
             self.cargo.observe(self.connection.client(), &event);
             match event {
+                Event::Connected { .. } => {
+                    let client = self.connection.client();
+                    client.set_epoch(client.epoch());
+                }
                 Event::Answers { answers, .. } => {
                     let verdicts = answers
                         .into_iter()

@@ -18,6 +18,13 @@ use crate::workload::FaultKind;
 /// How many complaints of one kind are spelled out.
 const EXAMPLES: u64 = 3;
 
+const BROKEN: &str = "A PROMISE WAS BROKEN";
+const LATE: &str = "a rule of timing was missed";
+const DIED: &str = "a process ended by itself";
+
+/// What a last line says of a run that fell short in more than its checks.
+pub(crate) const REMARKS: [&str; 3] = [BROKEN, LATE, DIED];
+
 /// Everything about one run.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -31,8 +38,12 @@ pub struct Report {
     pub incomplete: Complaints,
     /// When the run was stopped, if that was before it had settled.
     pub stopped_at_s: Option<f64>,
-    /// What broke a requirement of every run, beside what is in `promises`.
+    /// The wrong answers that clients got, beside what is in `promises`.
     pub violations: Complaints,
+    /// The rules of timing that were missed: every run must settle, keep up and bring bodies in time.
+    pub delays: Complaints,
+    /// The nodes and relays that ended by themselves.
+    pub deaths: Complaints,
     /// What the checker found, for each copy of the workload that it could check.
     pub promises: Vec<check::Report>,
     /// How many readers each rule was checked on.
@@ -79,6 +90,8 @@ pub struct Report {
     pub earlier_runs: u32,
     /// Whether each process had cores of its own.
     pub pinned: bool,
+    /// Whether a busy loop ran on each server core, and the limits on time were doubled.
+    pub busy_cores: bool,
     /// Whether the groups were private.
     pub private: bool,
     /// Whether client links used TLS.
@@ -165,7 +178,12 @@ pub struct ProcessReport {
 
 impl Report {
     /// Whether every requirement of every run was met.
-    pub fn promises_held(&self) -> bool {
+    pub fn meets_requirements(&self) -> bool {
+        self.promises_held() && self.delays.total() + self.deaths.total() == 0
+    }
+
+    /// Whether the promises were checked, and no client got a wrong answer.
+    fn promises_held(&self) -> bool {
         self.violations.total() == 0
             && !self.promises.is_empty()
             && self.promises.iter().all(check::Report::holds)
@@ -178,7 +196,7 @@ impl Report {
     /// The result of what this report itself covers.
     pub(crate) fn outcome(&self) -> Outcome {
         let passed = self.incomplete.total() == 0
-            && self.promises_held()
+            && self.meets_requirements()
             && self.checks.iter().all(|check| check.passed);
         let result = match (passed, self.incomplete.total()) {
             (true, _) => "PASS",
@@ -191,12 +209,19 @@ impl Report {
             false if self.promises.is_empty() && self.violations.total() == 0 => {
                 "the promises were not checked"
             }
-            false => "A PROMISE WAS BROKEN",
+            false => BROKEN,
         };
         let met = self.checks.iter().filter(|check| check.passed).count();
         let (name, seed, all) = (&self.name, self.seed, self.checks.len());
+        let remarks = [
+            Some(promises),
+            (self.delays.total() > 0).then_some(LATE),
+            (self.deaths.total() > 0).then_some(DIED),
+            (self.busy_cores).then_some("on busy cores with the limits on time doubled"),
+        ];
+        let remarks = Vec::from_iter(remarks.into_iter().flatten()).join(", ");
         let summary =
-            format!("{result} {name} seed {seed}: {met} of {all} checks passed, {promises}");
+            format!("{result} {name} seed {seed}: {met} of {all} checks passed, {remarks}");
         Outcome { passed, summary }
     }
 

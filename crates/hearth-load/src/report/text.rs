@@ -169,6 +169,8 @@ impl Report {
             .try_for_each(|report| writeln!(f, "{report}"))?;
         for (label, complaints) in [
             ("VIOLATION", &self.violations),
+            ("TOO LATE", &self.delays),
+            ("ENDED", &self.deaths),
             ("INCOMPLETE", &self.incomplete),
         ] {
             complaints

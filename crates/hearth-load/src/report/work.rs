@@ -141,12 +141,19 @@ pub(super) fn write_seconds(f: &mut fmt::Formatter, seconds: &[Work]) -> fmt::Re
     ];
     write!(f, "second")?;
     kinds.iter().try_for_each(|kind| write!(f, "{kind:>13}"))?;
-    writeln!(f, "  servers: Gbit/s    ran s waited s")?;
+    write!(f, "  servers: Gbit/s    ran s waited s")?;
+    let packets = |work: &Work| work.servers.of("packets_sent");
+    let has_packets = seconds.iter().any(|work| packets(work) > 0);
+    writeln!(f, "{}", if has_packets { "  packets sent" } else { "" })?;
     for (second, work) in seconds.iter().enumerate() {
         write!(f, "{second:>6}")?;
         (kinds.iter()).try_for_each(|kind| write!(f, "{:>13}", work.clients.of(kind)))?;
         let [gbit_s, ran_s, waited_s] = work.of_servers();
-        writeln!(f, "{gbit_s:>17.3}{ran_s:>9.1}{waited_s:>9.1}")?;
+        write!(f, "{gbit_s:>17.3}{ran_s:>9.1}{waited_s:>9.1}")?;
+        if has_packets {
+            write!(f, "{:>14}", packets(work))?;
+        }
+        writeln!(f)?;
     }
     Ok(())
 }

@@ -55,8 +55,8 @@ pub(super) struct Copy<'a> {
     pub(super) stopped: Option<Micros>,
     /// What kept it from its end.
     pub(super) failures: Vec<String>,
-    /// Whether submissions had no verdict by the end of the settling.
-    overran: bool,
+    /// How many submissions had no verdict by the end of the settling.
+    pub(super) overdue: usize,
     lost_workers: usize,
     logbook: Logbook,
     /// The second that is under way, and how long each block's verdicts in it took.
@@ -82,7 +82,7 @@ impl<'a> Copy<'a> {
         Self {
             stopped: None,
             failures: Vec::new(),
-            overran: false,
+            overdue: 0,
             lost_workers: 0,
             logbook,
             latest: (0, vec![Tally::default(); workload.block_names().count()]),
@@ -294,13 +294,7 @@ impl<'a> Copy<'a> {
             }
             self.listen()?;
         }
-        if self.world.unanswered() > 0 {
-            self.violations.push(format!(
-                "submissions had no verdict after settling: {}",
-                self.world.unanswered()
-            ));
-            self.overran = true;
-        }
+        self.overdue = self.world.unanswered();
         self.finish(deadline);
         while self.usages.len() < self.crew.len() {
             ensure!(
@@ -322,7 +316,7 @@ impl<'a> Copy<'a> {
 
     /// Whether edits may have been under way at its end.
     pub(super) fn is_unsettled(&self) -> bool {
-        self.overran || self.stopped.is_some()
+        self.overdue > 0 || self.stopped.is_some()
     }
 
     pub(super) fn dismiss(&mut self) {

@@ -3,8 +3,9 @@
 //! Each socket has a thread that writes and one that reads, so no worker can hold up the planner.
 //! The reading threads spool the checker's records themselves, and pass on the rest.
 
+use std::collections::BTreeMap;
 use std::io::{BufReader, ErrorKind, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{IpAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -24,6 +25,7 @@ pub(super) struct Recruit {
     reader: BufReader<TcpStream>,
     /// The shortest round trip to it, which bounds its clock's error.
     pub(super) round_trip: Micros,
+    pub(super) machine: IpAddr,
 }
 
 impl Recruit {
@@ -67,11 +69,29 @@ impl Recruit {
             .min()
             .unwrap_or_default();
         Ok(Self {
+            machine: writer.peer_addr()?.ip(),
             writer,
             reader,
             round_trip,
         })
     }
+}
+
+/// Orders workers so that any stretch of them has each machine's fair share. They arrive a machine
+/// at a time, and a machine with nothing but readers falls behind.
+pub(super) fn interleave<T>(workers: Vec<T>, machine: impl Fn(&T) -> IpAddr) -> Vec<T> {
+    let mut machines = BTreeMap::<_, Vec<T>>::new();
+    for worker in workers {
+        machines.entry(machine(&worker)).or_default().push(worker);
+    }
+    let placed = machines.into_values().flat_map(|workers| {
+        let count = workers.len() as f64;
+        let places = (0..).map(move |place| (f64::from(place) + 0.5) / count);
+        places.zip(workers)
+    });
+    let mut placed: Vec<_> = placed.collect();
+    placed.sort_by(|one, other| one.0.total_cmp(&other.0));
+    placed.into_iter().map(|(_, worker)| worker).collect()
 }
 
 /// The workers of one copy of a workload. The first host personal servers, and the rest readers.
@@ -170,5 +190,19 @@ fn listen(
                 return Ok(());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_machine_gives_half_of_its_workers_to_readers() {
+        let arrivals = [[3; 4].as_slice(), &[1; 8], &[2; 2]].concat();
+        let mut workers = interleave(arrivals, |&host| [10, 0, 0, host].into());
+        let readers = &mut workers[7..];
+        readers.sort_unstable();
+        assert_eq!(readers, [1, 1, 1, 1, 2, 3, 3]);
     }
 }

@@ -103,7 +103,7 @@ impl Run<'_> {
                 .add(format!("the promises could not be checked: {error:#}"));
         }
         if let Some(cluster) = &mut self.cluster {
-            self.report.violations.extend(cluster.deaths());
+            self.report.deaths.extend(cluster.deaths());
         }
         played.faults.note_recoveries(&mut self.report);
         self.weigh_entries();
@@ -129,12 +129,16 @@ impl Run<'_> {
             outcome.cover(&mut self.report.readers);
             self.report.incomplete.extend(copy.failures.iter().cloned());
             outcome.score(&mut board);
-            self.report.violations.extend(
-                copy.violations
-                    .iter()
-                    .cloned()
-                    .chain(outcome.violations(&outages)),
-            );
+            let violations = copy.violations.iter().cloned();
+            (self.report.violations).extend(violations.chain(outcome.violations()));
+            if copy.overdue > 0 {
+                let overdue = format!(
+                    "submissions had no verdict after settling: {}",
+                    copy.overdue
+                );
+                self.report.delays.add(overdue);
+            }
+            self.report.delays.extend(outcome.delays(&outages));
             self.report.incomplete.extend(copy.schedule.shortfalls());
         }
         let nodes = self
@@ -210,7 +214,7 @@ impl Run<'_> {
         let Some(cluster) = &mut self.cluster else {
             return Ok(self.nodes.clone());
         };
-        self.report.violations.extend(cluster.deaths());
+        self.report.deaths.extend(cluster.deaths());
         for node in cluster
             .nodes
             .iter_mut()
@@ -274,7 +278,7 @@ impl Run<'_> {
             let overdue = copy.outcome().overdue_bodies(&played.faults.excuses());
             let kept_back =
                 check::cached_among(ask, &copy.world.group_ids().unwrap_or_default(), overdue)?;
-            self.report.violations.extend(kept_back);
+            self.report.delays.extend(kept_back);
         }
         Ok(())
     }

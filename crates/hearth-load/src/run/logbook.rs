@@ -3,24 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::clock::{Clock, Micros};
-use crate::cluster::Cluster;
-use crate::gauge::{Counts, Gauge, Spent, Threads};
+use crate::cluster::{Cluster, Process};
+use crate::gauge::{Gauge, ServerGauge, Spent};
 use crate::measure::Tally;
 use crate::report::Work;
-
-/// How long a node or a relay may take to give its metrics.
-const SCRAPE_LIMIT: Duration = Duration::from_secs(3);
 
 /// Clones share one file.
 #[derive(Clone)]
@@ -75,9 +69,8 @@ impl Logbook {
 
 /// The gauges of the coordinator, and of the nodes and relays that it started.
 pub(super) struct Gauges {
-    /// Each server's process id, or 0 while it is down.
-    pids: Vec<Arc<AtomicU32>>,
-    gauges: Vec<Gauge>,
+    _own: Gauge,
+    servers: Vec<ServerGauge>,
 }
 
 impl Gauges {
@@ -91,58 +84,24 @@ impl Gauges {
             let (logbook, name) = (logbook.clone(), name.to_owned());
             move |second, spent: Spent| logbook.spent(second, &name, &spent)
         };
-        let mut this = Self {
-            pids: Vec::new(),
-            gauges: vec![Gauge::own(clock, zero, tell("coordinator"))],
+        let gauge = |(process, address): (&Process, _)| {
+            let (page, tell) = (
+                ServerGauge::page(&format!("http://{address}"), "", ""),
+                tell(&process.name),
+            );
+            ServerGauge::start(process, page, None, clock, zero, tell)
         };
-        for (process, address) in cluster.into_iter().flat_map(Cluster::servers) {
-            let pid = Arc::new(AtomicU32::new(process.pid().unwrap_or(0)));
-            // A server that is slow to give its counts must not hold up the reading of its threads.
-            this.gauges.extend([
-                Gauge::start(clock, zero, threads_of(&pid), tell(&process.name)),
-                Gauge::start(clock, zero, counts_of(&pid, address), tell(&process.name)),
-            ]);
-            this.pids.push(pid);
+        let servers = cluster.into_iter().flat_map(Cluster::servers);
+        Self {
+            _own: Gauge::own(clock, zero, tell("coordinator")),
+            servers: servers.map(gauge).collect(),
         }
-        this
     }
 
     /// Takes note of servers that have started again.
     pub(super) fn follow(&self, cluster: &Cluster) {
-        for ((process, _), pid) in cluster.servers().zip(&self.pids) {
-            pid.store(process.pid().unwrap_or(0), Relaxed);
+        for ((process, _), gauge) in cluster.servers().zip(&self.servers) {
+            gauge.follow(process);
         }
-    }
-}
-
-fn threads_of(pid: &Arc<AtomicU32>) -> impl FnMut() -> Option<Spent> + use<> {
-    let (pid, mut threads) = (Arc::clone(pid), Threads::default());
-    move || {
-        Some(Spent {
-            threads: threads.advance(pid.load(Relaxed)),
-            ..Spent::default()
-        })
-    }
-}
-
-fn counts_of(pid: &Arc<AtomicU32>, address: SocketAddr) -> impl FnMut() -> Option<Spent> + use<> {
-    let config = ureq::Agent::config_builder().proxy(None);
-    let agent: ureq::Agent = config.timeout_global(Some(SCRAPE_LIMIT)).build().into();
-    let (pid, mut life, mut counts) = (Arc::clone(pid), 0, Counts::default());
-    move || {
-        let reply = agent.get(format!("http://{address}/metrics")).call();
-        let page = reply.ok()?.body_mut().read_to_string().ok()?;
-        let now = page.lines().filter_map(|line| {
-            let line = line.strip_prefix("hearth_work_total{what=\"")?;
-            let (name, count) = line.split_once("\"} ")?;
-            Some((name.to_owned(), count.parse().ok()?))
-        });
-        if std::mem::replace(&mut life, pid.load(Relaxed)) != life {
-            counts = Counts::default();
-        }
-        Some(Spent {
-            counts: counts.advance(Counts(now.collect())),
-            ..Spent::default()
-        })
     }
 }

@@ -11,7 +11,7 @@ mod judge;
 mod logbook;
 mod meeting;
 mod options;
-mod outside;
+pub(crate) mod outside;
 mod site;
 mod stage;
 pub(crate) mod stewards;
@@ -38,8 +38,8 @@ use self::stage::Stage;
 use self::stewards::Stewards;
 use crate::check::History;
 use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
-use crate::cluster::Cluster;
 use crate::cluster::cores::{self, Cores};
+use crate::cluster::{Cluster, Process};
 use crate::control::{Briefing, Command};
 use crate::plan::World;
 use crate::report::Report;
@@ -62,6 +62,9 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     workload.seed = options.seed.unwrap_or(workload.seed);
     workload.population.tls |= options.tls;
     workload.population.private |= options.private;
+    if options.busy_cores {
+        workload.double_time_limits();
+    }
     site::enter_sandbox(&workload, options);
     let copies = if options.outside.scale {
         workload.scale.copies as usize
@@ -122,7 +125,7 @@ struct Run<'a> {
     clock: Clock,
     /// How far apart two workers' clocks may have been when they were set.
     clock_error: Micros,
-    tool_cores: usize,
+    cores: Cores,
     report: Report,
     office: Office,
     meeting: Meeting,
@@ -156,8 +159,10 @@ impl<'a> Run<'a> {
         } else {
             Vec::new()
         };
+        let data = options.keep.clone().unwrap_or_else(std::env::temp_dir);
         let cores = Cores::divide(
             &available,
+            cores::of_disk(&std::path::absolute(data)?),
             workload.population.group_servers,
             workload.machines,
         );
@@ -200,6 +205,7 @@ impl<'a> Run<'a> {
             seed: workload.seed,
             earlier_runs: folder.kept.as_ref().map_or(0, |kept| kept.runs),
             pinned: cores.pinned(),
+            busy_cores: options.busy_cores,
             private: workload.population.private,
             tls: nodes.iter().all(|node| node.starts_with("wss:")),
             ..Report::default()
@@ -207,6 +213,10 @@ impl<'a> Run<'a> {
         report
             .incomplete
             .extend(site::beyond_reach(&workload, options));
+        if options.busy_cores && !cores.pinned() {
+            (report.incomplete)
+                .add("no busy loop ran: the servers have no cores of their own".into());
+        }
         Ok(Self {
             options,
             abandoned,
@@ -216,15 +226,15 @@ impl<'a> Run<'a> {
                 offset: (ended - Clock::default().now()).max(0),
             },
             clock_error: 0,
-            tool_cores: cores.tool_count(),
+            cores,
             report,
             office: Office::open(options.outside.listen)?,
             meeting: Meeting::Chair(Vec::new()),
+            stewards: Stewards::open(options, &logbook, abandoned)?,
             logbook,
             gauges: None,
             locator: Locator::new(options, roots.as_deref())?,
             cluster,
-            stewards: Stewards::open(options, abandoned)?,
             nodes,
             relays,
             roots,
@@ -241,7 +251,7 @@ impl<'a> Run<'a> {
                 bail!("--workers must be a multiple of the {copies} copies")
             }
             Some(workers) => Staffing::for_workers(&self.workload, workers / copies),
-            None => Staffing::for_cores(&self.workload, self.tool_cores / copies),
+            None => Staffing::for_cores(&self.workload, self.cores.tool_count() / copies),
         };
         staffing.homes = self
             .folder
@@ -319,6 +329,7 @@ impl<'a> Run<'a> {
             .unwrap_or(0);
         let head_starts: Option<Vec<_>> = self.meeting.pool(head_start).into_iter().collect();
         let head_starts = head_starts.context("another copy could not be loaded")?;
+        let busy_loops = self.start_busy_loops()?;
         let before = self.usages();
         let zero = self.clock.now() + NOTICE + head_starts.into_iter().fold(0, Micros::max);
         if self.cluster.is_none() {
@@ -333,6 +344,9 @@ impl<'a> Run<'a> {
             self.clock,
             zero,
         ));
+        if let Some(stewards) = &self.stewards {
+            stewards.start_gauges(self.clock, zero);
+        }
         let play = |copy: &mut Copy| {
             copy.play(zero, quiet);
             Ok(())
@@ -341,6 +355,8 @@ impl<'a> Run<'a> {
             self.report.incomplete.add(format!("{error:#}"));
         }
         self.gauges = None;
+        self.stewards.iter().for_each(Stewards::stop_gauges);
+        drop(busy_loops);
         copies.iter_mut().for_each(Copy::dismiss);
         if let Some(stopped) = copies.iter().filter_map(|copy| copy.stopped).min() {
             self.report.stopped_at_s = Some(stopped as f64 / 1e6);
@@ -364,8 +380,21 @@ impl<'a> Run<'a> {
         Ok(Played { zero, faults })
     }
 
+    /// Starts a busy loop on each core of the servers, if that was asked for.
+    fn start_busy_loops(&self) -> Result<Vec<Process>> {
+        let (tool, cores) = (&self.programs.tool, self.cores.of_servers());
+        let start = |core| {
+            let name = format!("busy-{core}");
+            let mut process = Process::new(name, Some(tool), tool, &[core], &self.folder.path);
+            process.command().arg("spin");
+            process.start().map(|()| process)
+        };
+        let cores = cores.into_iter().filter(|_| self.options.busy_cores);
+        cores.map(start).collect()
+    }
+
     /// Has each copy do `work` on a thread of its own, and watches the processes meanwhile. A node
-    /// that dies ends the run while loading, and is a violation once there are `faults` to follow.
+    /// that dies ends the run while loading, and is reported once there are `faults` to follow.
     fn side_by_side<'c, T: Send>(
         &mut self,
         copies: &mut [Copy<'c>],
@@ -394,7 +423,7 @@ impl<'a> Run<'a> {
                         Some(faults) => next = faults.advance(stage, &mut self.report),
                         None => deaths.drain(..).for_each(give_up),
                     }
-                    self.report.violations.extend(deaths);
+                    self.report.deaths.extend(deaths);
                 }
                 if let Some((gauges, cluster)) = self.gauges.as_ref().zip(self.cluster.as_ref()) {
                     gauges.follow(cluster);
@@ -419,7 +448,7 @@ impl<'a> Run<'a> {
         else {
             return Ok(());
         };
-        if !self.report.promises_held() || copy.is_unsettled() {
+        if !self.report.meets_requirements() || copy.is_unsettled() {
             return Ok(());
         }
         cluster.stop()?;

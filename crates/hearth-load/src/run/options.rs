@@ -23,6 +23,9 @@ pub struct Options {
     /// Puts TLS on client links.
     #[arg(long, conflicts_with = "nodes")]
     pub tls: bool,
+    /// Runs a busy loop on every core of the nodes and relays, and doubles the limits on time.
+    #[arg(long, conflicts_with = "nodes")]
+    pub busy_cores: bool,
     /// The `hearth` program [default: the one beside this program]
     #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
     pub hearth: Option<PathBuf>,

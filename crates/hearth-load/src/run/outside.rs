@@ -47,7 +47,7 @@ pub(super) fn outages(file: &Path, clock: Clock) -> Result<Vec<Outage>> {
 
 /// Asks one node's admin port which nodes hold a group.
 #[derive(Clone)]
-pub(super) struct Locator {
+pub(crate) struct Locator {
     agent: ureq::Agent,
     url: String,
     token: String,
@@ -76,7 +76,7 @@ impl Locator {
         Ok(Some(locator))
     }
 
-    pub(super) fn at(url: &str, token: &str, roots: &str, nodes: usize, limit: Duration) -> Self {
+    pub(crate) fn at(url: &str, token: &str, roots: &str, nodes: usize, limit: Duration) -> Self {
         let pem = ureq::tls::parse_pem(roots.as_bytes());
         let roots = pem.filter_map(|item| match item {
             Ok(PemItem::Certificate(certificate)) => Some(certificate),
@@ -115,7 +115,7 @@ impl Locator {
         placement.replicas.into_iter().map(place).collect()
     }
 
-    pub(super) fn get(&self, path: &str) -> Result<String> {
+    pub(crate) fn get(&self, path: &str) -> Result<String> {
         let request = self.agent.get(format!("{}{path}", self.url));
         let reply = request
             .header("Authorization", format!("Bearer {}", self.token))

@@ -10,7 +10,7 @@ use hearth_client::{Config, Connection, Event};
 use hearth_core::{PublicKey, limits};
 
 use super::Options;
-use super::crew::Recruit;
+use super::crew::{self, Recruit};
 use crate::clock::Clock;
 use crate::cluster::cores::Cores;
 use crate::cluster::{Process, Spec, sandbox};
@@ -262,7 +262,7 @@ impl Office {
                 None => std::thread::sleep(Duration::from_millis(5)),
             }
         }
-        Ok(recruits)
+        Ok(crew::interleave(recruits, |it| it.machine))
     }
 
     /// How a worker that was started here failed, if one has.

@@ -10,11 +10,12 @@ use hearth_core::GroupId;
 use parking_lot::Mutex;
 
 use super::faults::Faults;
+use super::logbook::Logbook;
 use super::outside::Locator;
 use super::stage::Stage;
 use super::{Options, Run, meeting};
 use crate::check::Outage;
-use crate::clock::{Micros, NEVER};
+use crate::clock::{Clock, Micros, NEVER};
 use crate::cluster::{Placement, admin};
 use crate::control::socket;
 use crate::fleet::plan::{Plan, Port};
@@ -71,13 +72,16 @@ struct Link {
 }
 
 impl Link {
-    fn new(socket: TcpStream, deaths: mpsc::Sender<String>) -> Result<Self> {
+    fn new(socket: TcpStream, logbook: Logbook, deaths: mpsc::Sender<String>) -> Result<Self> {
         let mut incoming = socket.try_clone()?;
         let latest: Arc<Mutex<Bulletin>> = Arc::new(Mutex::new(socket::receive(&mut incoming)?));
         let (kept, (sender, answers)) = (Arc::clone(&latest), mpsc::channel());
         std::thread::spawn(move || {
             loop {
                 let mut bulletin = kept.lock();
+                for (second, spent) in std::mem::take(&mut bulletin.readings) {
+                    logbook.spent(second, &bulletin.name, &spent);
+                }
                 bulletin.death.take().map(|it| deaths.send(it));
                 bulletin.answer.take().map(|it| sender.send(it));
                 let name = bulletin.name.clone();
@@ -104,7 +108,11 @@ impl Drop for Link {
 
 impl Stewards {
     /// Waits for them to call, if this is the first coordinator of a plan.
-    pub(super) fn open(options: &Options, abandoned: &AtomicBool) -> Result<Option<Self>> {
+    pub(super) fn open(
+        options: &Options,
+        logbook: &Logbook,
+        abandoned: &AtomicBool,
+    ) -> Result<Option<Self>> {
         let is_first = options.outside.copy.is_none_or(|copy| copy.get() == 1);
         let Some(path) = options.outside.plan.as_deref().filter(|_| is_first) else {
             return Ok(None);
@@ -113,7 +121,9 @@ impl Stewards {
         let address = plan.chair(Port::Stewards)?.to_string();
         let sockets = meeting::admit(&address, plan.servers().count(), &plan.token, abandoned)?;
         let (sender, deaths) = mpsc::channel();
-        let links = sockets.into_iter().map(|it| Link::new(it, sender.clone()));
+        let links = sockets
+            .into_iter()
+            .map(|it| Link::new(it, logbook.clone(), sender.clone()));
         Ok(Some(Self {
             admins: Admins::new(&plan)?,
             links: links.collect::<Result<_>>()?,
@@ -134,6 +144,17 @@ impl Stewards {
                 .map_err(|why| anyhow!(why))
         };
         sent.into_iter().map(answer).collect()
+    }
+
+    /// Has each steward read its server at the end of each second. Their seconds are late by half a
+    /// round trip. A steward that fails here shows as a lost machine.
+    pub(super) fn start_gauges(&self, clock: Clock, zero: Micros) {
+        self.ask(0..self.links.len(), Cue::StartGauge(zero - clock.now()));
+    }
+
+    /// Returns once the last readings are in the logbook.
+    pub(super) fn stop_gauges(&self) {
+        self.ask(0..self.links.len(), Cue::StopGauge);
     }
 
     /// Each process's last bulletin, and each node's bytes on disk.
@@ -221,7 +242,7 @@ impl Run<'_> {
             {
                 self.report.incomplete.add(format!("{error:#}"));
             }
-            self.report.violations.extend(stewards.deaths());
+            self.report.deaths.extend(stewards.deaths());
         }
         let span = |from: Micros, to: Micros| (from - zero, to.saturating_sub(zero));
         let total = faults.outages.iter().filter(|it| it.groups.is_none());
@@ -234,7 +255,7 @@ impl Run<'_> {
         let rows = processes.into_iter().map(|(bulletin, disk)| ProcessReport {
             name: bulletin.name,
             cpu_s: bulletin.usage.cpu_s,
-            timed_cpu_s: None,
+            timed_cpu_s: bulletin.timed_cpu_s,
             peak_mib: bulletin.usage.peak_kib as f64 / 1024.0,
             disk_mib: disk.map(|bytes| bytes as f64 / f64::from(1 << 20)),
             bodies_mib: None,

@@ -67,10 +67,10 @@ pub fn work(address: &str) -> Result<()> {
             .try_for_each(|command| to_pacer.send(command).ok())
     });
     thread::spawn(move || pacer::pace(clock, received, to_clients));
+    // The coordinator hangs up once it has the last report, and complains itself if that never came.
     let sender = thread::spawn(move || {
-        notices
-            .into_iter()
-            .try_for_each(|bytes| writer.write_all(&bytes))
+        let mut notices = notices.into_iter();
+        notices.try_for_each(|bytes| writer.write_all(&bytes)).ok()
     });
 
     let (to_carriers, copies) = tokio::sync::mpsc::unbounded_channel();
@@ -84,7 +84,7 @@ pub fn work(address: &str) -> Result<()> {
     }
     shared.flush_notices();
     drop(shared);
-    sender.join().expect("writing does not panic")?;
+    sender.join().expect("writing does not panic");
     served
 }
 

@@ -424,6 +424,13 @@ impl Workload {
         self
     }
 
+    /// Doubles the time to settle, and the limit of each check that is a time.
+    pub(crate) fn double_time_limits(&mut self) {
+        self.settle_s *= 2.0;
+        let is_time = |check: &&mut Check| check.metric.to_string().ends_with("_ms");
+        (self.check.iter_mut().filter(is_time)).for_each(|check| check.max *= 2.0);
+    }
+
     /// The operation keys of every block that has them.
     pub fn operations(&self) -> impl Iterator<Item = &Operations> {
         let histories = self.history.iter().map(|block| &block.operations);

@@ -50,6 +50,16 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     assert_eq!(majority["nodes"].as_array().unwrap().len(), 2);
     assert!(number(&majority["at_s"]) >= 4.0 && number(&majority["ready_after_s"]) > 0.0);
     assert!(number(&metric(&report(6), "verdict_ms", "steady")["max"]) >= 1000.0);
+    let (first, second) = (report(5), "/work_by_second/1/processes");
+    for name in ["node-1", "relay-1"] {
+        let spent = &first.pointer(second).unwrap()[name];
+        assert!(number(&spent["counts"]["packets_sent"]) > 0.0, "{name}");
+        assert!(!spent["threads"].as_object().unwrap().is_empty(), "{name}");
+        assert!(
+            number(&first["work"]["processes"][name]["gbit_s"]) > 0.0,
+            "{name}"
+        );
+    }
 
     let partial = fleet(&bench, "gather out/machine-5.json out/machine-6.json");
     assert!(last_line(&partial).starts_with("INCOMPLETE"));

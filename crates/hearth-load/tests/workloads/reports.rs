@@ -3,6 +3,7 @@
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
+use hearth_load::workload::Workload;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -51,7 +52,9 @@ fn a_stopped_run_reports_what_it_has_and_checks_the_promises() {
     kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
     let report = report_of(&bench, run);
     assert_eq!(report["readers"]["reported"], 30);
-    assert_eq!(report["violations"]["examples"], Value::Array(Vec::new()));
+    for complaints in ["violations", "delays", "deaths"] {
+        assert_eq!(report[complaints]["examples"], Value::Array(Vec::new()));
+    }
 }
 
 #[test]
@@ -73,7 +76,7 @@ fn so_does_a_run_that_loses_a_node_and_a_worker() {
     }
     let report = report_of(&bench, run);
     assert!(
-        report["violations"]
+        report["deaths"]
             .to_string()
             .contains("node-1 ended by itself")
     );
@@ -97,6 +100,8 @@ fn a_cluster_that_never_settles_fails_the_run_and_is_checked_all_the_same() {
         printed.contains("had no verdict after settling"),
         "{printed}"
     );
+    let ending = "every promise held, a rule of timing was missed\n";
+    assert!(printed.ends_with(ending), "{printed}");
     let promises = &outcome.report["promises"][0];
     assert!(number(&promises["entries"]) > 60.0, "{printed}");
     assert_eq!(promises["violations"], Value::Array(Vec::new()));
@@ -133,6 +138,7 @@ fn readers_of_one_channel_are_timed_on_it_and_all_work_is_counted() {
         let of_use = number(&work["useful"][kind]["of_use"]);
         assert!(number(&work["useful"][kind]["done"]) >= saved * 0.9 && of_use >= saved * 0.9);
     }
+    assert!(number(&work["clients"]["attestations"]) >= saved * 0.5);
     assert!(number(&work["useful"]["views_sent"]["done"]) >= 5.0);
     for name in ["node-1", "relay-1", "worker-1"] {
         let process = &work["processes"][name];
@@ -142,4 +148,20 @@ fn readers_of_one_channel_are_timed_on_it_and_all_work_is_counted() {
         assert!(ran_s > 0.0 || !cfg!(target_os = "linux"), "{name}");
     }
     assert!(report["work_by_second"].as_array().unwrap().len() >= 4);
+}
+
+#[test]
+fn busy_cores_double_the_limits_on_time_and_no_others() {
+    let workload = small("channels").replace("count = 210", "count = 5");
+    let limits = Workload::parse(&workload).unwrap().check;
+    let outcome = Bench::new().run(&workload, &["--busy-cores"]);
+    let (report, printed) = (&outcome.report, &outcome.printed);
+    let factor = |place: usize| number(&report["checks"][place]["max"]) / limits[place].max;
+    assert_eq!([factor(0), factor(3)], [2.0, 1.0]);
+    assert!(
+        printed.ends_with("the limits on time doubled\n"),
+        "{printed}"
+    );
+    // A machine with too few cores to pin has none to keep busy, and the run must say so.
+    assert_eq!(report["passed"], report["pinned"], "{printed}");
 }

@@ -38,6 +38,11 @@ enum Subject {
 }
 
 impl Given {
+    /// The order that the signing key with this serial replaces all before it.
+    pub fn replacing_keys(serial: u32) -> Self {
+        Self::for_good(Order::ReplaceKey(serial))
+    }
+
     fn for_good(order: Order) -> Self {
         let turn = Turn::default();
         Self { order, turn }
@@ -130,12 +135,10 @@ impl Catalog {
         for_good.chain(turns).chain(keys)
     }
 
-    /// The serial of the last signing key that the operator put in an older one's place before this
-    /// epoch began, or 0. What a key below it signed is no proof of what a disaster took.
+    /// The serial of the last signing key that the operator put in an older one's place, or 0.
+    /// Nothing that a key below it has signed is proof of anything.
     pub fn least_serial(&self) -> u32 {
-        let mut keys = self.replaced_keys.iter();
-        let last = keys.rfind(|(_, turn)| turn.epoch < self.epoch);
-        last.map_or(0, |(serial, _)| *serial)
+        self.replaced_keys.keys().next_back().copied().unwrap_or(0)
     }
 
     /// What to put into the catalog so that `order` stands. A copy that lags may give too low a
@@ -209,15 +212,16 @@ mod tests {
     }
 
     #[test]
-    fn a_replaced_key_counts_from_the_next_epoch() {
+    fn a_key_is_replaced_at_once_and_for_every_later_epoch() {
         let mut catalog = founded();
         let replace = |catalog: &mut Catalog, serial| {
             catalog.apply(Change::Orders(catalog.give(Order::ReplaceKey(serial))));
             catalog.least_serial()
         };
-        assert_eq!(replace(&mut catalog, 10), 0);
+        assert_eq!(replace(&mut catalog, 10), 10);
         catalog.apply(Change::StartEpoch(2));
-        assert_eq!(replace(&mut catalog, 20), 10);
+        assert_eq!(replace(&mut catalog, 20), 20);
+        assert_eq!(replace(&mut catalog, 15), 20);
         let mut restored = founded();
         restored.apply(Change::StartEpoch(3));
         restored.apply(Change::Orders(catalog.given().collect()));

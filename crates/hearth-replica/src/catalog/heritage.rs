@@ -11,7 +11,7 @@ use super::{Catalog, Orders};
 /// The part of a catalog that does not depend on its nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heritage {
-    /// The epoch. The founding raises it.
+    /// The epoch. A restore raises it.
     pub epoch: u64,
     groups: BTreeMap<GroupId, ShardId>,
     orders: Orders,
@@ -21,6 +21,11 @@ impl Heritage {
     /// How many groups there are.
     pub fn group_count(&self) -> usize {
         self.groups.len()
+    }
+
+    /// Whether it has every group of `old`, each in the same shard.
+    pub fn has_the_groups_of(&self, old: &Self) -> bool {
+        (old.groups.iter()).all(|(group, shard)| self.groups.get(group) == Some(shard))
     }
 }
 

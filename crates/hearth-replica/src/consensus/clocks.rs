@@ -112,10 +112,3 @@ impl Consensus {
         }
     }
 }
-
-/// The number for a new epoch. It is the time in seconds, as counting on from a restored catalog
-/// could repeat one that readers have seen.
-pub fn epoch_after(epoch: u32, now_ms: u64) -> u32 {
-    let now_s = u32::try_from(now_ms / 1000).unwrap_or(0);
-    now_s.max(epoch.saturating_add(1))
-}

@@ -1,5 +1,7 @@
 //! The times and sizes that consensus works with.
 
+use hearth_core::backoff::Backoff;
+
 /// The largest command.
 pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 /// The largest encoded [`Packet`](super::Packet), given snapshot chunks no larger than a command.
@@ -9,6 +11,11 @@ pub const MAX_PACKET_BYTES: usize = 16 << 20;
 pub(super) const BEAT_MS: u64 = 100;
 /// A peer that is silent for this long is taken for dead.
 pub(super) const SILENCE_MS: u64 = 1_000;
+/// A leader that is silent for this long is stood against. It doubles each time that the peer was
+/// only late, so a far or jittery link sets its own.
+pub(super) const SUSPICION: Backoff = Backoff::new(250, SILENCE_MS);
+/// A peer must be on time for this long to take back one such doubling.
+pub(super) const CALM_MS: u64 = 20_000;
 
 /// Budgets. The defaults suit a server. The simulator shrinks them, to reach them often.
 #[derive(Clone, Debug)]

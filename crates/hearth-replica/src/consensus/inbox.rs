@@ -4,6 +4,7 @@ use hearth_store::ShardId;
 use rand::Rng;
 
 use super::packet::{Body, MAX_NUMBER, Message, Notice, Packet, Standing};
+use super::peers::Peer;
 use super::replica::Replica;
 use super::witness::Finding;
 use super::writer::encode;
@@ -15,6 +16,7 @@ use crate::catalog::{Change, Duty, MAX_SHARDS};
 pub(super) enum Input {
     LinkUp(NodeId),
     LinkDown(NodeId),
+    Receiving(NodeId),
     Packet(NodeId, Packet),
     JobDone(hearth_store::wal::Done),
 }
@@ -28,7 +30,7 @@ impl Consensus {
             }
             Input::LinkDown(node) if node != self.host.node => {
                 let peer = self.host.peers.all.entry(node).or_default();
-                (peer.linked, peer.heard_ms) = (false, None);
+                (peer.linked, peer.heard_ms, peer.suspect_ms) = (false, None, None);
                 self.on_peer_gone(node);
             }
             Input::Packet(from, packet) if from != self.host.node => {
@@ -39,6 +41,13 @@ impl Consensus {
                             Message::Catalog(changes) => self.propose_changes(changes),
                         }
                     }
+                }
+            }
+            Input::Receiving(node) => {
+                let peer = self.host.peers.all.get_mut(&node);
+                if let Some(peer) = peer.filter(|peer| peer.heard_ms.is_some()) {
+                    peer.hear(self.host.now_ms);
+                    peer.receiving_ms = self.host.now_ms;
                 }
             }
             Input::JobDone(done) => self.on_job_done(done),
@@ -67,7 +76,8 @@ impl Consensus {
             .hear(from, packet.testimony, || host.rng.random());
         if matches!(finding, Finding::Known | Finding::Restarted) {
             peer.owed_packet |= peer.heard_ms.is_none();
-            (peer.heard_ms, peer.fitness) = (Some(host.now_ms), packet.fitness);
+            peer.hear(host.now_ms);
+            peer.fitness = packet.fitness;
             self.clocks.hear(from, packet.wall_ms);
         }
         match finding {
@@ -102,6 +112,22 @@ impl Consensus {
             self.touched.insert(*shard);
         }
         self.drop_hints(|hint| hint.leader == peer);
+    }
+
+    /// Stands against each leader that has been silent for too long. If it was only late, its next
+    /// notice undoes that, unless a majority has missed it too.
+    pub(super) fn watch_peers(&mut self) {
+        let now_ms = self.host.now_ms;
+        let is_due = |(node, peer): (&NodeId, &mut Peer)| {
+            (peer.suspect_ms.take_if(|at_ms| *at_ms <= now_ms)).map(|_| *node)
+        };
+        let silent: Vec<_> = self.host.peers.all.iter_mut().filter_map(is_due).collect();
+        for peer in silent {
+            for (shard, replica) in &mut self.replicas {
+                replica.drop_leader(&mut self.host, peer);
+                self.touched.insert(*shard);
+            }
+        }
     }
 
     pub(super) fn drop_hints(&mut self, is_stale: impl Fn(&Hint) -> bool) {

@@ -33,7 +33,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use clocks::epoch_after;
 pub use config::{Config, MAX_COMMAND_BYTES, MAX_PACKET_BYTES};
 use hearth_store::{ShardId, wal};
 use host::Host;
@@ -100,6 +99,11 @@ impl Consensus {
     /// Takes a packet from an authenticated peer.
     pub fn receive(&mut self, from: NodeId, packet: Packet) {
         self.inbox.push(Input::Packet(from, packet));
+    }
+
+    /// More of a long packet has come from `peer`, which is therefore not silent.
+    pub fn receiving(&mut self, peer: NodeId) {
+        self.inbox.push(Input::Receiving(peer));
     }
 
     /// Takes the result of the last [`Output::job`].

@@ -36,7 +36,7 @@ impl Packet {
 /// Whether a node should be given shards to lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Fitness {
-    /// It is stopping, or its disk or machine is stalled, or its disk is nearly full.
+    /// It is stopping or keeps freezing, its disk or machine is stalled, or its disk is nearly full.
     #[default]
     Unfit,
     /// It can stand in for one that is unfit.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::config::SILENCE_MS;
+use hearth_core::backoff::RetryBudget;
+
+use super::config::{CALM_MS, SILENCE_MS, SUSPICION};
 use super::packet::{Fitness, Message};
 use crate::NodeId;
 
@@ -11,20 +13,55 @@ const MAX_HELD: usize = 1 << 16;
 /// A packet with more than one message is no larger than this.
 const PACKET_BYTES: usize = 2 << 20;
 
-#[derive(Default)]
 pub(super) struct Peer {
     pub(super) linked: bool,
     /// When its last believed packet came, unless the link has closed since.
     pub(super) heard_ms: Option<u64>,
+    /// When more of a long packet last came from it. All else that it sent stands behind that.
+    pub(super) receiving_ms: u64,
     pub(super) fitness: Fitness,
     /// Whether it gets a packet at the next poll even if there is no message.
     pub(super) owed_packet: bool,
     /// Whether it was found to belong to another cluster.
     pub(super) foreign: bool,
+    /// When its shards get new leaders, unless it is heard from first. `None` once they have.
+    pub(super) suspect_ms: Option<u64>,
+    budget: RetryBudget,
     outbox: Vec<Message>,
 }
 
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            linked: false,
+            heard_ms: None,
+            fitness: Fitness::default(),
+            owed_packet: false,
+            foreign: false,
+            receiving_ms: 0,
+            suspect_ms: None,
+            budget: RetryBudget::new(CALM_MS),
+            outbox: Vec::new(),
+        }
+    }
+}
+
 impl Peer {
+    pub(super) fn hear(&mut self, now_ms: u64) {
+        if let Some(gap_ms) = self
+            .heard_ms
+            .replace(now_ms)
+            .map(|last_ms| now_ms - last_ms)
+        {
+            // A gap that came close counts too, so that jitter need not cost an election to be known.
+            match 5 * gap_ms > 4 * SUSPICION.ms(self.budget.doublings()) {
+                true => self.budget.spend(now_ms),
+                false => (self.budget).answered(now_ms, 5 * gap_ms <= 4 * SUSPICION.first_ms),
+            }
+        }
+        self.suspect_ms = Some(now_ms + SUSPICION.ms(self.budget.doublings()));
+    }
+
     /// Empties the outbox, into the messages of each packet to send.
     pub(super) fn take_batches(&mut self) -> Vec<Vec<Message>> {
         let mut batches: Vec<Vec<Message>> = Vec::new();
@@ -58,6 +95,11 @@ impl Peers {
     pub(super) fn is_present(&self, node: NodeId, now_ms: u64) -> bool {
         let heard_ms = self.all.get(&node).and_then(|peer| peer.heard_ms);
         heard_ms.is_some_and(|heard_ms| now_ms - heard_ms < SILENCE_MS)
+    }
+
+    /// For how long `node` has been silent on a matter that was last spoken of at `since_ms`.
+    pub(super) fn silent_ms(&self, node: NodeId, since_ms: u64, now_ms: u64) -> u64 {
+        now_ms - since_ms.max(self.all.get(&node).map_or(0, |peer| peer.receiving_ms))
     }
 
     pub(super) fn fitness(&self, node: NodeId, now_ms: u64) -> Fitness {

@@ -129,7 +129,7 @@ impl Consensus {
         Ok(())
     }
 
-    /// Has the founding go on, in a new epoch, from a backup that the machine holds up to these indexes.
+    /// Has the founding go on, in `heritage`'s epoch, from a backup that the machine holds up to these indexes.
     pub fn inherit(&mut self, heritage: Heritage, flushed: BTreeMap<ShardId, u64>) {
         self.heritage = Some((heritage, flushed));
     }
@@ -149,11 +149,9 @@ impl Consensus {
         let Some(plan) = self.plan.take_if(is_due) else {
             return;
         };
-        let now_ms = self.time_ms();
         let host = &mut self.host;
-        let (mut heritage, flushed) = self.heritage.take().unzip();
-        if let Some(heritage) = &mut heritage {
-            heritage.epoch = super::epoch_after(heritage.epoch as u32, now_ms).into();
+        let (heritage, flushed) = self.heritage.take().unzip();
+        if let Some(heritage) = &heritage {
             tracing::warn!(epoch = heritage.epoch, "going on from a backup");
         }
         let flushed = flushed.unwrap_or_default();

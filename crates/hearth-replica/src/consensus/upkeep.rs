@@ -5,11 +5,16 @@ use super::Consensus;
 use super::config::{BEAT_MS, SILENCE_MS};
 use super::packet::Fitness;
 use super::writer::key;
+use crate::NodeId;
 use crate::catalog::Change;
 
 /// A longer gap between polls counts as this long. The node was frozen or starved, and heard
 /// nothing because it was not listening, so it should not take its peers for dead.
 const MAX_STEP_MS: u64 = 250;
+/// A poll that comes this much later than was asked for shows that the node was not running.
+const FREEZE_MS: u64 = 150;
+/// A node crawls while this many such freezes lie within this time.
+const CRAWL: (usize, u64) = (3, 2_000);
 /// After a start, peers get this long to show that the disk is old.
 const VOUCH_MS: u64 = 500;
 /// A disk that takes this long over one job is stalled.
@@ -32,6 +37,8 @@ pub(super) struct Upkeep {
     /// The driver's time at the last poll.
     polled_ms: Option<u64>,
     next_beat_ms: u64,
+    /// The driver's time at the end of each of the last few freezes, newest last.
+    frozen_ms: [Option<u64>; CRAWL.0],
     /// When the node was last unfit or replaying.
     weary_ms: u64,
     /// Whether it is about to stop.
@@ -43,11 +50,9 @@ pub(super) struct Upkeep {
 impl Consensus {
     /// The time by which to poll again, if there is no input sooner.
     pub fn next_poll_ms(&self) -> u64 {
-        let next_ms = self
-            .host
-            .campaign_ms
-            .unwrap_or(u64::MAX)
-            .min(self.upkeep.next_beat_ms);
+        let suspicions = self.host.peers.all.values().map(|peer| peer.suspect_ms);
+        let timers = suspicions.chain([self.host.campaign_ms]).flatten();
+        let next_ms = timers.fold(self.upkeep.next_beat_ms, u64::min);
         self.upkeep.polled_ms.unwrap_or(0) + next_ms.saturating_sub(self.host.now_ms)
     }
 
@@ -75,8 +80,32 @@ impl Consensus {
     }
 
     pub(super) fn set_clock(&mut self, now_ms: u64) {
+        let late_ms =
+            (self.upkeep.polled_ms).map_or(0, |_| now_ms.saturating_sub(self.next_poll_ms()));
         let last_ms = self.upkeep.polled_ms.replace(now_ms).unwrap_or(now_ms);
-        self.host.now_ms += now_ms.saturating_sub(last_ms).min(MAX_STEP_MS);
+        let step_ms = now_ms.saturating_sub(last_ms).min(MAX_STEP_MS);
+        self.host.now_ms += step_ms;
+        if late_ms > FREEZE_MS {
+            self.upkeep.frozen_ms.rotate_left(1);
+            self.upkeep.frozen_ms[CRAWL.0 - 1] = Some(now_ms);
+            self.upkeep.weary_ms = self.host.now_ms;
+        }
+        // The time in which this node did not listen is not held against its peers.
+        for peer in self.host.peers.all.values_mut() {
+            peer.suspect_ms = peer.suspect_ms.map(|at_ms| at_ms + late_ms.min(step_ms));
+        }
+    }
+
+    fn is_crawling(&self) -> bool {
+        let span = self.upkeep.frozen_ms[0].zip(self.upkeep.polled_ms);
+        span.is_some_and(|(first_ms, now_ms)| now_ms.saturating_sub(first_ms) <= CRAWL.1)
+    }
+
+    /// Whether this node keeps freezing while another does not, so that clients are better off there.
+    pub fn is_slower_than_others(&self) -> bool {
+        let (peers, now_ms) = (&self.host.peers, self.host.now_ms);
+        let is_fit = |peer: &NodeId| peers.fitness(*peer, now_ms) > Fitness::Unfit;
+        self.is_crawling() && peers.all.keys().any(is_fit)
     }
 
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.
@@ -95,6 +124,7 @@ impl Consensus {
 
     pub(super) fn run_timers(&mut self) {
         self.vouch_if_due();
+        self.watch_peers();
         if self.host.now_ms >= self.upkeep.next_beat_ms {
             self.upkeep.next_beat_ms = self.host.now_ms + BEAT_MS;
             self.beat();
@@ -138,23 +168,24 @@ impl Consensus {
     }
 
     fn judge_fitness(&mut self) {
+        let is_crawling = self.is_crawling();
         let (host, upkeep) = (&mut self.host, &mut self.upkeep);
         let mut replicas = self.replicas.values();
         let is_stalled = host.writer.busy_ms(host.now_ms) >= DISK_STALL_MS
             || replicas
                 .clone()
                 .any(|r| r.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS);
-        let is_unfit = upkeep.leaving || is_stalled || host.is_disk_full();
+        let is_unfit = upkeep.leaving || is_stalled || is_crawling || host.is_disk_full();
         if is_unfit && host.fitness != Fitness::Unfit && !upkeep.leaving {
-            let cause = if is_stalled {
-                "is stalled"
-            } else {
-                "is nearly full"
+            let cause = match (is_stalled, is_crawling) {
+                (true, _) => "the disk is stalled",
+                (_, true) => "the process keeps being held up",
+                _ => "the disk is nearly full",
             };
-            tracing::warn!("the disk {cause}; passing on this node's shards");
+            tracing::warn!("{cause}; passing on this node's shards");
         }
         let is_alone = !host.peers.all.keys().any(|peer| host.is_present(*peer));
-        if is_unfit || is_alone || replicas.any(|replica| replica.is_replaying()) {
+        if is_unfit || is_alone || replicas.any(|replica| replica.is_replaying(host.now_ms)) {
             upkeep.weary_ms = host.now_ms;
         }
         host.fitness = match is_unfit {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::{Change, Given, Order};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -26,9 +27,17 @@ pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
 }
 
+#[derive(Deserialize)]
+pub(super) struct Above {
+    /// An epoch that has been used, though no node may remember it.
+    #[serde(default)]
+    above: u32,
+}
+
 /// Begins a new epoch. The body is the authority's newest signing key, or `null`.
 pub(super) async fn epoch(
     State(Admin { node, .. }): State<Admin>,
+    Query(Above { above }): Query<Above>,
     body: Body,
 ) -> Result<Json<Value>, Failure> {
     let key: Option<KeyFile> = xrpc::input(body).await?;
@@ -40,7 +49,7 @@ pub(super) async fn epoch(
     let absent = Vec::from_iter(BTreeSet::from_iter(absent).iter().map(|it| it.to_string()));
     let which = match absent.is_empty() {
         false => format!("these nodes: {}", absent.join(", ")),
-        true => match go_on(&node, key).await {
+        true => match go_on(&node, key, above).await {
             Some(epoch) => return Ok(Json(json!({ "epoch": epoch }))),
             None => "every node".into(),
         },
@@ -52,12 +61,18 @@ pub(super) async fn epoch(
 }
 
 /// No shard resumes before its nodes have every order, and the newest key.
-async fn go_on(node: &Node, key: Option<KeyFile>) -> Option<u32> {
+async fn go_on(node: &Node, key: Option<KeyFile>, above: u32) -> Option<u32> {
+    let last = loss::last_epoch(node).await?.max(above);
+    if last == 1 {
+        // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
+        let order = Given::replacing_keys(node.signing_key().warrant().serial);
+        node.orders.clone().take(vec![order]).await;
+    }
     orders::unite(node).await.ok()?;
     if let Some(key) = key {
         signing::spread(node, &key).await.ok()?;
     }
-    loss::start_epoch(node).await
+    loss::start_epoch(node, last).await
 }
 
 pub(super) async fn book(State(Admin { node, .. }): State<Admin>) -> Json<Addressed> {

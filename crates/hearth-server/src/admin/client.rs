@@ -18,9 +18,9 @@ use super::access;
 use crate::{Config, credentials};
 
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
-/// How long a node may take to begin its reply.
+/// How long a node may be silent, before its reply or in the middle of it.
 const REPLY_WAIT: Duration = Duration::from_secs(90);
-/// How long a whole answer to a backup that follows the cluster may take.
+/// The same for a backup that follows the cluster, which can ask another node.
 const FOLLOW_WAIT: Duration = Duration::from_secs(15);
 
 /// Which node a command asks, and with what token.
@@ -99,7 +99,8 @@ impl AdminClient {
             .max_idle_connections_per_host(10)
             .http_status_as_error(false)
             .timeout_connect(Some(CONNECT_WAIT))
-            .timeout_recv_response(Some(REPLY_WAIT))
+            .timeout_per_read(Some(REPLY_WAIT))
+            .timeout_per_write(Some(REPLY_WAIT))
             .tls_config(tls.build());
         Self {
             agent: config.build().into(),
@@ -121,12 +122,12 @@ impl AdminClient {
 
     /// Sends `input` to `path` as JSON.
     pub fn post<T: DeserializeOwned>(&self, path: &str, input: &impl Serialize) -> Result<T> {
-        self.json(self.send(path, serde_json::to_vec(input)?, None)?)
+        self.json(self.send(path, serde_json::to_vec(input)?, REPLY_WAIT)?)
     }
 
     /// The same for a backup that follows the cluster, whose answers are binary and come soon.
     pub(crate) fn ask<T: DeserializeOwned>(&self, path: &str, input: &impl Serialize) -> Result<T> {
-        let mut body = self.send(path, serde_json::to_vec(input)?, Some(FOLLOW_WAIT))?;
+        let mut body = self.send(path, serde_json::to_vec(input)?, FOLLOW_WAIT)?;
         let (mut bytes, unread) = (Vec::new(), || self.unread());
         body.read_to_end(&mut bytes).with_context(unread)?;
         postcard::from_bytes(&bytes).with_context(unread)
@@ -136,15 +137,10 @@ impl AdminClient {
         &self.url
     }
 
-    fn send(
-        &self,
-        path: &str,
-        input: Vec<u8>,
-        wait: Option<Duration>,
-    ) -> Result<impl BufRead + use<>> {
+    fn send(&self, path: &str, input: Vec<u8>, wait: Duration) -> Result<impl BufRead + use<>> {
         let request = self.agent.post(format!("{}{path}", self.url));
         let request = request.header("authorization", &self.authorization);
-        let request = request.config().timeout_global(wait).build();
+        let request = request.config().timeout_per_read(Some(wait)).build();
         self.reply(request.content_type("application/json").send(input))
     }
 
@@ -168,7 +164,7 @@ impl AdminClient {
             return Ok(body);
         }
         match serde_json::from_reader::<_, Problem>(body) {
-            Ok(problem) => bail!("{}", problem.message),
+            Ok(problem) => Err(problem.into()),
             Err(_) => bail!("{url} answered {status}"),
         }
     }

@@ -11,14 +11,16 @@ use hearth_replica::NodeId;
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
-use super::AdminArgs;
+use super::unsealing::{SealsArgs, UnsealArgs};
+use super::{AdminArgs, AdminClient};
 use crate::backup::{self, Summary};
+use crate::bodies::Blanks;
 use crate::cli::InitArgs;
 use crate::credentials::{HOST_KEY, HostKey};
 use crate::orders::book;
 use crate::orders::operator::{OrderArgs, OwnRecord};
 use crate::signing::{KeyFile, Spread};
-use crate::{cluster, credentials};
+use crate::{cluster, credentials, trust};
 
 /// How long shards get to resume. The nodes accept a loss for less than this.
 const RESUME_WAIT: Duration = Duration::from_secs(25);
@@ -27,7 +29,7 @@ const RESUME_WAIT: Duration = Duration::from_secs(25);
 pub(crate) enum Command {
     /// Prints a link to the status page. Whoever has the link can look, but change nothing.
     Page(AdminArgs),
-    /// Saves every group of a running cluster to one file, which holds no bodies and no keys.
+    /// Saves every group of a running cluster to one file, which holds no posts' text, no files and no keys.
     Backup {
         /// The file to write. An older backup of this cluster is replaced, once the new one is whole.
         file: PathBuf,
@@ -46,6 +48,12 @@ pub(crate) enum Command {
         #[command(flatten)]
         record: OrderArgs,
     },
+    /// Lists the groups that are sealed after a restore or a recovery, and what each waits for.
+    Seals(SealsArgs),
+    /// Reopens a sealed group, or all of them, to writes. That shows no withheld post.
+    Unseal(UnsealArgs),
+    /// Counts the posts that the host has no text for, as after a disaster until their owners are back.
+    Blank(AdminArgs),
     /// Writes credentials for a node whose own were lost with its machine.
     Reissue {
         /// The node's number. The machine that had it must never run it again.
@@ -111,6 +119,12 @@ impl Command {
                     .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
             Self::Recover { record, .. } => recover(&record),
+            Self::Seals(args) => args.run(),
+            Self::Unseal(args) => args.run(),
+            Self::Blank(node) => {
+                print!("{}", node.client()?.get::<Blanks>("/blank")?);
+                Ok(())
+            }
             Self::Reissue {
                 node,
                 authority,
@@ -130,12 +144,17 @@ impl Command {
 impl GroupArgs {
     fn order(&self, order: impl FnOnce(GroupId) -> Order, done: &str) -> Result<()> {
         let client = self.record.node.client()?;
-        let is_plain = self.group.bytes().all(|byte| byte.is_ascii_alphanumeric());
-        let group = match self.group.parse() {
-            Err(_) if is_plain => client.get(&format!("/ids/{}", self.group))?,
-            parsed => parsed?,
-        };
+        let group = whole_id(&client, &self.group)?;
         self.record.give(&client, order(group), done)
+    }
+}
+
+/// The group that has this id, or this short form of one.
+pub(super) fn whole_id(client: &AdminClient, group: &str) -> Result<GroupId> {
+    let is_plain = group.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    match group.parse() {
+        Err(_) if is_plain => client.get(&format!("/ids/{group}")),
+        parsed => Ok(parsed?),
     }
 }
 
@@ -150,6 +169,9 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
     println!(
         "Wrote {}: {groups} groups in {size_bytes} bytes.",
         file.display()
+    );
+    println!(
+        "It holds no posts' text or files. After a restore, those come back from their owners."
     );
     println!("To restore it you will also need authority/host.key. Keep that apart.");
     Ok(())
@@ -189,6 +211,10 @@ fn replace_key(record: &OrderArgs) -> Result<()> {
     file.save(authority)?;
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
+    if !away.is_empty() {
+        // By then a node that is cut off believes no attestation.
+        std::thread::sleep(trust::LEASE);
+    }
     for node in away {
         println!("Node {node} cannot be reached. It takes the key when it is back.");
     }
@@ -207,7 +233,8 @@ fn replace_key(record: &OrderArgs) -> Result<()> {
 
 fn recover(record: &OrderArgs) -> Result<()> {
     let client = record.node.client()?;
-    let started: Value = client.post("/epoch", &record.remind(&client)?)?;
+    let path = format!("/epoch?above={}", record.reached(&client)?.epoch);
+    let started: Value = client.post(&path, &record.remind(&client)?)?;
     println!("Epoch {} has begun.", started["epoch"]);
     record.note_reached(&client)?;
     let since = Instant::now();

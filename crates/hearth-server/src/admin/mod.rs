@@ -2,12 +2,15 @@
 
 mod access;
 mod actions;
+mod blank;
 mod client;
 pub(crate) mod commands;
 mod metrics;
 pub(crate) mod page;
+pub(crate) mod seals;
 mod short_id;
 mod status;
+mod unsealing;
 
 use std::sync::Arc;
 
@@ -27,6 +30,7 @@ use crate::admission::Admission;
 use crate::api::xrpc::Failure;
 use crate::api::{Listener, Places};
 use crate::backup;
+use crate::bodies::Bodies;
 use crate::cluster::{self, Steward};
 use crate::feed::Feeds;
 use crate::node::Node;
@@ -36,6 +40,7 @@ use crate::node::Node;
 pub(crate) struct Admin {
     pub(crate) node: Arc<Node>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) bodies: Arc<Bodies>,
     pub(crate) steward: Arc<Steward>,
     pub(crate) backup_lag: Arc<backup::Lag>,
     pub(crate) feeds: Arc<Feeds>,
@@ -64,11 +69,14 @@ impl AdminListener {
         let actions = Router::new()
             .merge(cluster::admin::actions())
             .route("/epoch", post(actions::epoch))
+            .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
             .route("/backup/look", post(backup::look::look))
             .route("/backup/chunk", post(backup::look::chunk))
             .route("/signing-key", post(actions::signing_key))
             .route("/ids/{short}", get(short_id::expand))
+            .route("/seals", post(seals::list))
+            .route("/seals/end", post(seals::end))
             .route("/orders", post(actions::order))
             .route("/orders/book", get(actions::book).post(actions::remind))
             .route_layer(map_request_with_state(self.access, access::to_act));

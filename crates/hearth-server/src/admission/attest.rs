@@ -1,15 +1,15 @@
 //! Admission's part in surviving a loss: the proof that goes out with verdicts, and the grounds on
 //! which an edit comes back.
 
-use hearth_core::format::admitted::Trust;
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
-use hearth_core::{Answer, Attested, EditId, OpenRun, Verdict};
+use hearth_core::{Action, Answer, Attested, EditId, Invalid, OpenRun, Verdict};
 
 use super::ticket::{Ticket, busy};
 use crate::node::Node;
 use crate::node::proposal::Addition;
 use crate::read::attest;
+use crate::trust;
 
 /// A run whose sender wants proof of its verdicts.
 pub(super) struct ToAttest {
@@ -21,11 +21,12 @@ pub(super) struct ToAttest {
 /// Readies a genuine run for the log, or gives its outcome.
 ///
 /// A sender who has yet to learn of a new epoch is put off: they would send lost edits without their
-/// grounds, and bodies that they ought to withhold.
+/// grounds, and posts ahead of the closings that they know of.
 pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
     if ticket.epoch.is_some_and(|known| known != node.epoch()) {
         return Err(busy());
     }
+    check_hosts_words(node, open)?;
     let Some(grounds) = ticket.submission.grounds.take() else {
         let edits = open.edits.iter();
         let edits = edits.map(|(id, edit)| (*id, edit.action.content().is_some()));
@@ -35,15 +36,33 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
         });
         return Ok(());
     };
-    let catalog = node.catalog();
-    let trust = Trust {
-        host: node.host(),
-        epoch: catalog.epoch() as u32,
-        least_serial: catalog.least_serial(),
-    };
+    let trust = trust::current(node).ok_or_else(busy)?;
     let wrapped = grounds.apply(&ticket.submission.run, open, trust);
     let wrapped = wrapped.map_err(|invalid| Outcome::Refused(invalid.into()))?;
     ticket.submission.run = wrapped.ok_or_else(busy)?;
+    Ok(())
+}
+
+/// What an edit encloses from the host must be by the key that signs for it now. The rules cannot
+/// tell, as they know of no key's replacement.
+fn check_hosts_words(node: &Node, open: &OpenRun) -> Result<(), Outcome> {
+    for (_, edit) in &open.edits {
+        let (serial, is_sound) = match &edit.action {
+            Action::Recall { closings } => {
+                let said = closings.verify(node.host());
+                (
+                    closings.serial(),
+                    said.is_ok_and(|it| it.group == open.group && it.epoch > 0),
+                )
+            }
+            Action::EndSeal { by: Some(by), .. } => (by.serial, true),
+            _ => continue,
+        };
+        if !is_sound || serial < trust::current(node).ok_or_else(busy)?.least_serial {
+            let invalid = Invalid::Mismatch("the host's signature in an edit");
+            return Err(Outcome::Refused(invalid.into()));
+        }
+    }
     Ok(())
 }
 
@@ -65,7 +84,7 @@ pub(super) fn prove(
         let (verdict, time_ms) = match (*answer, addition) {
             (Answer::Rejected(rejection), _) => (Verdict::Rejected(rejection), 0),
             (Answer::Saved(seq), Some(addition)) if seq >= addition.first => {
-                readers = readers.or(pins_body.then_some(&addition.readers));
+                readers = readers.or(pins_body.then_some(addition));
                 (Verdict::Saved(seq), addition.time_ms)
             }
             _ => continue,
@@ -79,9 +98,15 @@ pub(super) fn prove(
     // The epoch may have changed while the run waited for a leader.
     let is_sound = !attested.is_empty() && *epoch == node.epoch();
     is_sound.then(|| {
+        let (group, key) = (ticket.group, node.signing_key());
+        let vouched = |it: &Addition| {
+            let vouch = || attest::vouch(it.readers.clone(), &it.closings, (group, *epoch), &key);
+            it.signed.get_or_init(vouch).clone()
+        };
+        let base = addition.and_then(|it| it.base);
         Box::new(Proof {
-            attestations: attest::sign(ticket.group, *epoch, &attested, &node.signing_key()),
-            readers: readers.cloned(),
+            attestations: attest::sign(group, (*epoch, base), &attested, &key),
+            readers: readers.map(vouched),
         })
     })
 }

@@ -30,7 +30,7 @@ const LITTLE: Size = Size {
 /// The backlog edits that credit aims to have waiting, among all senders.
 const CREDIT_POOL: usize = 32_768;
 /// Enough for a short backlog, or to keep a long one's place in the lobby.
-const MIN_CREDIT: usize = 32;
+pub(super) const MIN_CREDIT: usize = 32;
 const MAX_CREDIT: usize = 8192;
 
 /// What is unanswered on the whole node.
@@ -98,14 +98,16 @@ impl Budget {
         share.clamp(MIN_CREDIT, MAX_CREDIT) as u32
     }
 
-    /// The credit of a sender with `unanswered` backlog edits, and `turn_edits` left of its turn.
-    pub(super) fn credit_in_turn(&self, unanswered: usize, turn_edits: usize) -> u32 {
-        let backlog = Class::Backlog as usize;
-        if turn_edits == 0 || self.bytes[backlog].load(Relaxed) > CLASS_BYTES[backlog] / 3 {
-            return self.credit();
-        }
-        let credit = (unanswered + turn_edits).min(MAX_CREDIT);
-        self.credit().max(credit as u32)
+    /// The credit of a sender with `unanswered` backlog edits, of which `aside` wait for a pace, and
+    /// with `turn_edits` left of its turn.
+    pub(super) fn credit_in_turn(&self, unanswered: usize, aside: usize, turn_edits: usize) -> u32 {
+        let (backlog, credit) = (Class::Backlog as usize, self.credit() as usize);
+        let credit = match turn_edits {
+            _ if self.bytes[backlog].load(Relaxed) > CLASS_BYTES[backlog] / 3 => credit,
+            0 => credit + aside,
+            _ => (credit + aside).max(unanswered + turn_edits),
+        };
+        credit.min(MAX_CREDIT) as u32
     }
 
     pub(super) fn load(&self) -> Load {

@@ -5,6 +5,7 @@
 //! verdicts. A shard's batches are always sent oldest first, so they are decided in order.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -14,19 +15,25 @@ use hearth_core::wire::Outcome;
 use hearth_replica::{NodeId, ShardId};
 
 use super::attest;
+use super::delays::Delays;
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::window::Window;
 use crate::node::Node;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
+use crate::spare::Stage;
 
 /// How long a shard may have no leader before its runs are handed back, so that their senders can
 /// try another node.
 const LEADER_WAIT: Duration = Duration::from_millis(400);
 /// How long a batch waits for its answers in all.
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// The same, with or without a leader, while the links between nodes are strained.
+const STRAINED_WAIT: Duration = Duration::from_secs(20);
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
-/// own shards.
+/// own shards. It goes on counting against its shard.
 const OVERDUE: Duration = Duration::from_millis(300);
+/// A shard that has answered nothing for this long while a batch waited is not merely busy.
+const STUCK: Duration = Duration::from_secs(2);
 /// The most backlog that all the nodes together send to one shard at once.
 const SHARD_EDITS: usize = 49_152;
 /// The most backlog that a node sends at once to a shard with live edits, which cannot pass it there.
@@ -34,6 +41,7 @@ const LIVE_SHARD_EDITS: usize = 512;
 /// How long a shard counts as having live edits after the last one.
 const LIVE_SPELL: Duration = Duration::from_millis(500);
 const NO_MAJORITY_DELAY_MS: u32 = 100;
+const BUSY_DELAY_MS: u32 = 1000;
 const DISK_FULL_DELAY_MS: u32 = 2000;
 
 struct Batch {
@@ -46,8 +54,6 @@ struct Batch {
     made: Instant,
     /// The node that has it and has not answered.
     sent_to: Option<NodeId>,
-    /// Whether the last answer was that the leader is busy.
-    was_busy: bool,
 }
 
 impl Batch {
@@ -60,8 +66,8 @@ impl Batch {
 
     /// What its senders are told if it is given up. `no_majority` sends a client to another node,
     /// which cannot hurry a slow leader.
-    fn excuse(&self, is_leaderless: bool) -> Wait {
-        match (self.was_busy || self.tempo == Tempo::Backlog) && !is_leaderless {
+    fn excuse(&self, is_leaderless: bool, is_stuck: bool) -> Wait {
+        match !is_leaderless && (self.tempo == Tempo::Backlog || !is_stuck) {
             true => Wait::Busy,
             false => Wait::NoMajority,
         }
@@ -81,10 +87,19 @@ pub(super) struct Forwarder<'a> {
     held: HashSet<ShardId>,
     /// Since when each shard has been found with no leader.
     leaderless: HashMap<ShardId, Instant>,
-    /// When each shard was last sent a live edit, if that was lately.
+    /// When each shard was last sent a live edit.
     live_shards: HashMap<ShardId, Instant>,
+    /// When each shard last decided a batch, or said that it is busy.
+    answered: HashMap<ShardId, Instant>,
+    /// When the first and the last live batch were made, of those since one was last decided.
+    undecided: Option<(Instant, Instant)>,
+    /// The live edits in each shard's overdue batches.
+    overdue: HashMap<ShardId, usize>,
+    /// Whether a shard was stuck at the last review.
+    pub(super) is_stuck: bool,
     /// One for each tempo.
     windows: [Window; 2],
+    delays: Delays,
     /// How many quick links had been opened by the last review.
     openings: u64,
 }
@@ -102,7 +117,12 @@ impl<'a> Forwarder<'a> {
             held: Default::default(),
             leaderless: Default::default(),
             live_shards: Default::default(),
+            answered: Default::default(),
+            undecided: None,
+            overdue: Default::default(),
+            is_stuck: false,
             windows: [Instant::now(); 2].map(Window::new),
+            delays: Delays::default(),
             openings: 0,
         }
     }
@@ -116,16 +136,27 @@ impl<'a> Forwarder<'a> {
         self.windows[tempo as usize].room(self.node.pressure.beats())
     }
 
+    /// The shards that may be sent no more live edits, with a room of nothing for each. Without
+    /// this, a slow shard would be sent more for being slow.
+    pub(super) fn live_rooms(&mut self) -> HashMap<ShardId, usize> {
+        let window = &mut self.windows[Tempo::Live as usize];
+        let full = self.overdue.iter().filter(|it| *it.1 >= window.edits);
+        let rooms: HashMap<_, _> = full.map(|(shard, _)| (*shard, 0)).collect();
+        if !rooms.is_empty() {
+            window.note_full();
+        }
+        rooms
+    }
+
     /// How much more backlog each shard may be sent.
     ///
     /// All the nodes' backlog for a shard stands in one queue, on nodes that may be far busier than
     /// this one. So each gate has only its share, and a late batch goes on counting against that.
     pub(super) fn backlog_rooms(&mut self, now: Instant) -> HashMap<ShardId, usize> {
-        self.live_shards
-            .retain(|_, sent| now.saturating_duration_since(*sent) < LIVE_SPELL);
+        let is_live = |sent: &Instant| now.saturating_duration_since(*sent) < LIVE_SPELL;
         let catalog = self.node.catalog();
         let sharers = self.id_step as usize * self.node.pressure.beats() as usize;
-        let most_edits = |shard| match self.live_shards.contains_key(shard) {
+        let most_edits = |shard| match self.live_shards.get(shard).is_some_and(is_live) {
             true => LIVE_SHARD_EDITS,
             false => SHARD_EDITS / catalog.nodes().len().max(1),
         };
@@ -154,6 +185,8 @@ impl<'a> Forwarder<'a> {
             self.windows[tempo as usize].used_edits += counted_edits;
             if tempo == Tempo::Live {
                 self.live_shards.insert(shard, now);
+                let spell = self.undecided.filter(|(_, last)| now - *last < ANSWER_WAIT);
+                self.undecided = Some((spell.map_or(now, |(first, _)| first), now));
             }
             let batch = Batch {
                 shard,
@@ -163,7 +196,6 @@ impl<'a> Forwarder<'a> {
                 counted_edits,
                 made: now,
                 sent_to: None,
-                was_busy: false,
             };
             self.batches.insert(self.next_id, batch);
             self.next_id += self.id_step;
@@ -186,18 +218,45 @@ impl<'a> Forwarder<'a> {
         }
         self.leaderless
             .retain(|shard, _| node.route(*shard).leader.is_none());
-        self.send_from(0, Instant::now(), courier);
+        self.is_stuck = false;
+        let now = Instant::now();
+        self.send_from(0, now, courier);
+        // Answers that never come would otherwise never be late.
+        if let Some((first, last)) = self.undecided
+            && now - first > OVERDUE
+            && now - last < ANSWER_WAIT
+        {
+            self.note_late(now - first);
+        }
     }
 
-    /// Takes a node's word on a batch.
-    pub(super) fn settle(&mut self, from: NodeId, id: u64, fate: Fate, courier: &mut Courier) {
-        let Some(batch) = self.batches.get_mut(&id) else {
-            return;
-        };
+    /// Rests are a remedy for a shortage, and no sign of one.
+    fn note_late(&self, late: Duration) {
+        let rests = self.node.pressure.rests_of_an_edit();
+        (self.node.spare).note(Stage::Replicating, late.saturating_sub(rests));
+    }
+
+    /// Takes a node's word on a batch. Returns the batch's tempo.
+    pub(super) fn settle(
+        &mut self,
+        from: NodeId,
+        id: u64,
+        fate: Fate,
+        courier: &mut Courier,
+    ) -> Option<Tempo> {
+        let batch = self.batches.get_mut(&id)?;
+        let (tempo, now) = (batch.tempo, Instant::now());
+        if matches!(fate, Fate::Applied(..) | Fate::Busy) {
+            self.answered.insert(batch.shard, now);
+        }
         match fate {
             Fate::Applied(answers, queued, added) => {
-                let now = Instant::now();
-                self.windows[batch.tempo as usize].note_answer(now - batch.made, queued, now);
+                let late = self.delays.lateness(from, now - batch.made, now);
+                self.windows[tempo as usize].note_answer(late, queued, now);
+                if tempo == Tempo::Live {
+                    self.note_late(late);
+                    self.undecided = None;
+                }
                 let mut answers = answers.into_iter();
                 self.answer(id, courier, &added, |ticket| match answers.next() {
                     Some(answers) if answers.len() == ticket.size.edits => {
@@ -216,27 +275,36 @@ impl<'a> Forwarder<'a> {
                     Fate::Busy => count!("proposal_retries.leader_busy", batch.edits),
                     _ => count!("proposal_retries.not_leader", batch.edits),
                 }
-                (batch.sent_to, batch.was_busy) = (None, matches!(fate, Fate::Busy));
+                batch.sent_to = None;
                 self.held.insert(batch.shard);
             }
         }
+        Some(tempo)
     }
 
     fn send_from(&mut self, first_id: u64, now: Instant, courier: &mut Courier) {
         let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
         let mut given_up = Vec::new();
+        let is_strained = self.node.peers().are_strained();
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);
-            if age > OVERDUE {
-                self.windows[batch.tempo as usize].used_edits -=
-                    std::mem::take(&mut batch.counted_edits);
+            let is_live = batch.tempo == Tempo::Live;
+            if age > OVERDUE && batch.counted_edits > 0 {
+                let edits = std::mem::take(&mut batch.counted_edits);
+                self.windows[batch.tempo as usize].used_edits -= edits;
+                if is_live {
+                    *self.overdue.entry(shard).or_default() += edits;
+                }
             }
+            let is_stuck =
+                age > STUCK && (self.answered.get(&shard)).is_none_or(|at| now - *at > STUCK);
+            self.is_stuck |= is_stuck && is_live && !is_strained;
             let leader = self.node.route(shard).leader;
             let is_lost = leader.is_none()
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
-            if is_lost || age > ANSWER_WAIT {
+            if (is_lost || age > ANSWER_WAIT) && (!is_strained || age > STRAINED_WAIT) {
                 count!("proposals_given_up", batch.edits);
-                given_up.push((id, batch.excuse(is_lost)));
+                given_up.push((id, batch.excuse(is_lost, is_stuck)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard)) {
                 if batch.sent_to.replace(leader) != Some(leader) {
                     count!("edits_proposed", batch.edits);
@@ -245,7 +313,7 @@ impl<'a> Forwarder<'a> {
                     parcels.entry(leader).or_default().push(Proposal {
                         id,
                         shard,
-                        live: batch.tempo == Tempo::Live,
+                        live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
                         runs,
                     });
@@ -258,7 +326,11 @@ impl<'a> Forwarder<'a> {
         self.first_new_id = self.next_id;
 
         for (id, why) in given_up {
-            self.answer(id, courier, &[], |_| retry(why, NO_MAJORITY_DELAY_MS));
+            let delay_ms = match why {
+                Wait::Busy => BUSY_DELAY_MS,
+                _ => NO_MAJORITY_DELAY_MS,
+            };
+            self.answer(id, courier, &[], |_| retry(why, delay_ms));
         }
         for (leader, proposals) in parcels {
             self.send(leader, proposals);
@@ -300,6 +372,14 @@ impl<'a> Forwarder<'a> {
             return;
         };
         self.windows[batch.tempo as usize].used_edits -= batch.counted_edits;
+        if batch.tempo == Tempo::Live
+            && let Entry::Occupied(mut overdue) = self.overdue.entry(batch.shard)
+        {
+            *overdue.get_mut() -= batch.edits - batch.counted_edits;
+            if *overdue.get() == 0 {
+                overdue.remove();
+            }
+        }
         for ticket in batch.tickets {
             let outcome = outcome(&ticket);
             let proof = attest::prove(self.node, &ticket, &outcome, added);
@@ -323,14 +403,14 @@ mod tests {
             counted_edits: 0,
             made: Instant::now(),
             sent_to: None,
-            was_busy: false,
         });
         let mut rooms = HashMap::from_iter([(shard, 512)]);
         live.take_up(&mut rooms);
         backlog.take_up(&mut rooms);
         assert_eq!(rooms[&shard], 212);
-        assert_eq!(backlog.excuse(false), Wait::Busy);
-        assert_eq!(backlog.excuse(true), Wait::NoMajority);
-        assert_eq!(live.excuse(false), Wait::NoMajority);
+        assert_eq!(backlog.excuse(false, true), Wait::Busy);
+        assert_eq!(backlog.excuse(true, true), Wait::NoMajority);
+        assert_eq!(live.excuse(false, true), Wait::NoMajority);
+        assert_eq!(live.excuse(false, false), Wait::Busy);
     }
 }

@@ -2,6 +2,7 @@
 //! as one batch, and forwards it. Live runs and backlog have rounds of their own, in turn.
 
 use std::collections::hash_map::Entry;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -19,8 +20,9 @@ use super::founding::Foundings;
 use super::inbox::Inbox;
 use super::lobby::Lobby;
 use super::queue::Queue;
-use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
+use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
 use crate::bodies::Shipment;
+use crate::spare::Chore;
 
 /// A round ends at any of these sizes, so that it takes only a few milliseconds.
 const ROUND_RUNS: usize = 128;
@@ -30,9 +32,11 @@ const ROUND: Size = Size {
 };
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
-/// For each tempo, how long a run may wait for its turn before it goes back to its outbox. Its
-/// sender would otherwise take it for lost, and send a second copy.
-const QUEUE_WAITS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(40)];
+/// For each tempo, how long a run may wait for its turn before it goes back to its outbox. To send
+/// it again would cost more than to keep it, and its sender is told meanwhile that it waits.
+const QUEUE_WAITS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(240)];
+/// How long a run is kept after its sender has gone. It will come again on another connection.
+const ORPHAN_WAIT: Duration = Duration::from_secs(2);
 /// How often the queue is searched for such runs.
 const EXPIRY_PERIOD: Duration = Duration::from_millis(500);
 /// How long the writers of a group that has lost data are told to wait.
@@ -49,8 +53,8 @@ pub(super) struct Gate<'a> {
     /// The shards of the groups that have been queued. A blocked queue is searched again and again,
     /// which is too slow in the catalog.
     shards: HashMap<GroupId, ShardId>,
-    /// Whether all the backlog that waits is for shards with no room. Any mail or review ends that.
-    is_blocked: bool,
+    /// For each tempo, whether nothing that waits may go. Mail of that tempo or a review ends that.
+    is_blocked: [bool; 2],
     foundings: Foundings<'a>,
     checker: Checker,
     forwarder: Forwarder<'a>,
@@ -65,7 +69,7 @@ impl<'a> Gate<'a> {
             queues: Default::default(),
             lobby: Lobby::default(),
             shards: HashMap::default(),
-            is_blocked: false,
+            is_blocked: [false; 2],
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
@@ -77,8 +81,9 @@ impl<'a> Gate<'a> {
         let start = Instant::now();
         let (mut review_at, mut expire_at) = (start, start);
         loop {
-            let is_waiting =
-                self.is_blocked || !self.forwarder.is_idle() || !self.foundings.is_empty();
+            let is_waiting = self.is_blocked.contains(&true)
+                || !self.forwarder.is_idle()
+                || !self.foundings.is_empty();
             let has_work = self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog);
             if !has_work {
                 self.admission.node.pressure.rest_between_nodes();
@@ -90,12 +95,14 @@ impl<'a> Gate<'a> {
             if mail.stop {
                 return;
             }
-            self.is_blocked &= mail.fates.is_empty() && mail.tickets.is_empty();
             for (from, id, fate) in mail.fates {
-                self.forwarder.settle(from, id, fate, &mut self.courier);
+                if let Some(tempo) = self.forwarder.settle(from, id, fate, &mut self.courier) {
+                    self.is_blocked[tempo as usize] = false;
+                }
             }
             self.courier.wake();
             for ticket in mail.tickets {
+                self.is_blocked[ticket.class.tempo() as usize] = false;
                 if let Some(ticket) = self.lobby.enter(ticket) {
                     self.enqueue(ticket);
                 }
@@ -119,30 +126,33 @@ impl<'a> Gate<'a> {
         }
     }
 
-    fn enqueue(&mut self, ticket: Ticket) {
+    fn enqueue(&mut self, mut ticket: Ticket) {
+        if ticket.can_wait() && self.admission.pacer.paces(&ticket.group) {
+            self.courier.set_aside(&mut ticket);
+        }
         if let Entry::Vacant(place) = self.shards.entry(ticket.group)
             && let Some(shard) = self.admission.node.shard_of(&ticket.group)
         {
             place.insert(shard);
         }
         if let Some(refused) = self.queues[ticket.class.tempo() as usize].push(ticket) {
+            count!("edits_turned_away.group_full", refused.size.edits);
             self.admission.budget.note_refusal();
-            self.courier.answer(refused, busy());
+            let outcome = self.courier.busy();
+            self.courier.answer(refused, outcome);
         }
     }
 
     fn can_send(&mut self, tempo: Tempo) -> bool {
         let is_queued = !self.queues[tempo as usize].is_empty();
-        let has_next = match tempo {
-            Tempo::Live => is_queued,
-            Tempo::Backlog => is_queued && !self.is_blocked || !self.lobby.is_empty(),
-        };
-        has_next && self.forwarder.room(tempo) > 0
+        let has_next = is_queued || tempo == Tempo::Backlog && !self.lobby.is_empty();
+        has_next && !self.is_blocked[tempo as usize] && self.forwarder.room(tempo) > 0
     }
 
     fn review(&mut self) {
-        self.is_blocked = false;
+        self.is_blocked = [false; 2];
         self.forwarder.review(&mut self.courier);
+        self.inbox.is_stuck.store(self.forwarder.is_stuck, Relaxed);
         if self.foundings.is_empty() {
             return;
         }
@@ -157,12 +167,18 @@ impl<'a> Gate<'a> {
 
     fn expire(&mut self, now: Instant) {
         for tempo in [Tempo::Live, Tempo::Backlog] {
-            let Some(limit) = now.checked_sub(QUEUE_WAITS[tempo as usize]) else {
-                continue;
+            let is_over = |ticket: &Ticket| {
+                let is_orphan = ticket.sender.is_gone() && !ticket.class.is_urgent();
+                let most = if is_orphan {
+                    ORPHAN_WAIT
+                } else {
+                    QUEUE_WAITS[tempo as usize]
+                };
+                now.saturating_duration_since(ticket.arrived) > most
             };
-            let mut expired = self.queues[tempo as usize].expire(limit);
+            let mut expired = self.queues[tempo as usize].expire(&is_over);
             if tempo == Tempo::Backlog {
-                expired.extend(self.lobby.expire(limit));
+                expired.extend(self.lobby.expire(is_over));
             }
             for ticket in expired {
                 count!("edits_turned_away.waited_too_long", ticket.size.edits);
@@ -174,14 +190,19 @@ impl<'a> Gate<'a> {
     fn round(&mut self, tempo: Tempo, now: Instant) {
         let catalog = self.admission.node.catalog();
         let room_edits = self.forwarder.room(tempo).min(ROUND.edits);
-        let mut rooms = match tempo {
-            Tempo::Live => Default::default(),
-            Tempo::Backlog => self.forwarder.backlog_rooms(now),
+        let (pacer, spare) = (&self.admission.pacer, &self.admission.node.spare);
+        let is_backlog = tempo == Tempo::Backlog;
+        let (mut rooms, mut ahead) = match tempo {
+            Tempo::Live => (self.forwarder.live_rooms(), Vec::new()),
+            Tempo::Backlog => (self.forwarder.backlog_rooms(now), pacer.ahead(now)),
         };
         let next = || {
-            while tempo == Tempo::Backlog
-                && !self.queues[tempo as usize]
-                    .has_ordinary(|group| is_open_in(&self.shards, &rooms, group))
+            let is_spare = !is_backlog || spare.allows(Chore::Backlog);
+            while is_backlog
+                && is_spare
+                && !self.queues[tempo as usize].has_ordinary(|group| {
+                    is_open_in(&self.shards, &rooms, group) && !ahead.contains(&group)
+                })
                 && let Some(tickets) = self.lobby.admit()
             {
                 self.courier.note_turn(&tickets[0], now);
@@ -192,12 +213,21 @@ impl<'a> Gate<'a> {
                 tickets.into_iter().for_each(|ticket| self.enqueue(ticket));
             }
             let is_open = |group| is_open_in(&self.shards, &rooms, group);
+            let is_due = is_spare.then_some(|group| !ahead.contains(&group));
             let queue = &mut self.queues[tempo as usize];
-            let Some(ticket) = queue.pop(is_open) else {
-                self.is_blocked |= !queue.is_empty();
+            let Some(mut ticket) = queue.pop(is_open, is_due) else {
+                let is_waiting = !queue.is_empty() || is_backlog && !self.lobby.is_empty();
+                self.is_blocked[tempo as usize] = is_waiting;
                 return None;
             };
-            let placed = self.screen(ticket, &catalog, now);
+            if is_backlog {
+                spare.charge(Chore::Backlog, ticket.size.edits);
+            }
+            if ticket.can_wait() {
+                ticket.paced = true;
+                ahead.extend(pacer.take(ticket.group, ticket.size.edits, now));
+            }
+            let placed = self.screen(ticket, &catalog);
             let placed =
                 placed.and_then(|ticket| self.foundings.place(ticket, &catalog, &mut self.courier));
             if let Some((shard, ticket)) = &placed {
@@ -215,22 +245,15 @@ impl<'a> Gate<'a> {
     }
 
     /// Gives the ticket back, unless it had better stay in its outbox for now.
-    fn screen(&mut self, mut ticket: Ticket, catalog: &Catalog, now: Instant) -> Option<Ticket> {
-        let pacer = &self.admission.pacer;
+    fn screen(&mut self, ticket: Ticket, catalog: &Catalog) -> Option<Ticket> {
         let outcome = if catalog.halted().contains(&ticket.group) {
             retry(Wait::NoMajority, HALTED_RETRY_MS)
         } else if catalog.orders().suspended.contains(&ticket.group) && !ticket.class.is_urgent() {
             retry(Wait::Suspended, SUSPENDED_RETRY_MS)
-        } else if ticket.class != Class::Backlog || ticket.short {
-            return Some(ticket);
-        } else if ticket.sender.is_gone() {
+        } else if ticket.can_wait() && ticket.sender.is_gone() {
             count!("edits_turned_away.sender_gone", ticket.size.edits);
             busy()
-        } else if let Err(wait) = pacer.take(ticket.group, ticket.size.edits, now) {
-            count!("edits_turned_away.paced", ticket.size.edits);
-            retry(Wait::Busy, wait.as_millis() as u32)
         } else {
-            ticket.paced = true;
             return Some(ticket);
         };
         self.courier.answer(ticket, outcome);

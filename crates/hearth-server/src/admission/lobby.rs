@@ -12,7 +12,6 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
@@ -46,7 +45,7 @@ impl Lobby {
         if ticket.class == Class::Live {
             self.attend(&ticket.sender);
         }
-        if ticket.class != Class::Backlog || ticket.short {
+        if !ticket.can_wait() {
             return Some(ticket);
         }
         let sender = ticket.sender.id;
@@ -108,9 +107,9 @@ impl Lobby {
         sender
     }
 
-    /// Takes out all the runs of each sender that has waited since before `limit`.
-    pub(super) fn expire(&mut self, limit: Instant) -> Vec<Ticket> {
-        let late = (self.waiting).extract_if(|_, tickets| tickets[0].arrived < limit);
+    /// Takes out all the runs of each sender whose wait is over.
+    pub(super) fn expire(&mut self, is_over: impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
+        let late = (self.waiting).extract_if(|_, tickets| is_over(&tickets[0]));
         late.flat_map(|(_, tickets)| tickets).collect()
     }
 
@@ -128,6 +127,7 @@ fn spend_turn(ticket: &Ticket) {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::time::Instant;
 
     use super::*;
 
@@ -196,7 +196,7 @@ mod tests {
         std::thread::sleep(std::time::Duration::from_millis(1));
         let limit = Instant::now();
         assert!(!passes(&mut lobby, &late, 1, 32) && !passes(&mut lobby, &early, 2, 32));
-        assert_eq!(lobby.expire(limit).len(), 2);
+        assert_eq!(lobby.expire(|it| it.arrived < limit).len(), 2);
         assert_eq!(order(&mut lobby), [1]);
     }
 }

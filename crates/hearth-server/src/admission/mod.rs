@@ -16,6 +16,7 @@
 mod attest;
 mod budget;
 mod check;
+mod delays;
 mod forward;
 mod founding;
 mod gate;
@@ -118,9 +119,10 @@ impl Admission {
         self.inboxes.iter().for_each(Inbox::stop);
     }
 
-    /// How many backlog edits a connection may have unanswered now, outside its turn.
+    /// How many backlog edits a new connection may send before its first answer. It is little, since
+    /// thousands may be greeted at once, and nothing shows that until they have sent theirs.
     pub fn credit(&self) -> u32 {
-        self.budget.credit()
+        budget::MIN_CREDIT as u32
     }
 
     /// What is waiting, and what was refused.

@@ -2,9 +2,8 @@
 //!
 //! Each entry is copied to every reader, so a backlog that the replicas could take in a second might
 //! leave thousands of readers a minute behind. Nodes tell each other which groups have a crowd, and
-//! each lets through its part of the backlog that the crowd can bear. The rest stays in its outbox,
-//! with a delay that spreads it out. Only edits that are saved use up the pace, and what one node
-//! leaves unused goes to the others.
+//! each lets through its part of the backlog that the crowd can bear. The rest waits in the queue.
+//! Only edits that are saved use up the pace, and what one node leaves unused goes to the others.
 //!
 //! The pace starts low. A storm is at its worst in its first seconds, and readers can only say that
 //! they are behind once they are.
@@ -37,11 +36,9 @@ const DRAINING_LASTS: Duration = Duration::from_millis(500);
 const RISE: Duration = Duration::from_secs(10);
 const FIRST_PART: f64 = 0.1;
 /// It starts anew once no node has been offered backlog for this long.
-const LULL: Duration = LONGEST_DELAY.saturating_add(Duration::from_secs(1));
+const LULL: Duration = Duration::from_secs(5);
 /// How far ahead of its pace a group may get.
 const BURST: Duration = Duration::from_millis(20);
-/// The longest that a sender is told to wait.
-const LONGEST_DELAY: Duration = Duration::from_secs(4);
 
 /// Crowded groups, each with the backlog edits a second that its readers can be sent.
 #[derive(Serialize, Deserialize)]
@@ -73,11 +70,18 @@ struct Pace {
     passed: (f64, f64),
     /// The edits that were let through have taken up the time until this.
     spent_until: Instant,
-    /// Those that were turned away will take up the time until this.
-    promised_until: Instant,
 }
 
 impl Pace {
+    fn is_ahead(&self, now: Instant) -> bool {
+        self.spent_until > now + BURST
+    }
+
+    fn note_offer(&mut self, now: Instant) {
+        self.offered = Some(now);
+        self.prolong_spell(now);
+    }
+
     fn prolong_spell(&mut self, now: Instant) {
         let going_on = self.spell.filter(|(_, last)| now - *last < LULL);
         self.spell = Some((going_on.map_or(now, |(since, _)| since), now));
@@ -151,7 +155,6 @@ impl Pacer {
                 offered: None,
                 passed: (0.0, 0.0),
                 spent_until: now,
-                promised_until: now,
             });
             pace.limits.insert(node, (limit, now));
         }
@@ -184,23 +187,30 @@ impl Pacer {
         });
     }
 
-    /// Lets backlog through, or says how long it should wait.
-    pub(super) fn take(&self, group: GroupId, edits: usize, now: Instant) -> Result<(), Duration> {
+    /// Whether `group` has a crowd.
+    pub(super) fn paces(&self, group: &GroupId) -> bool {
+        self.0.lock().contains_key(group)
+    }
+
+    /// The groups that are ahead of their pace, so that their backlog waits.
+    pub(super) fn ahead(&self, now: Instant) -> Vec<GroupId> {
         let mut paces = self.0.lock();
-        let Some(pace) = paces.get_mut(&group) else {
-            return Ok(());
-        };
-        pace.offered = Some(now);
-        pace.prolong_spell(now);
-        let needed = pace.cost(edits, now);
-        if pace.spent_until <= now + BURST {
-            pace.spent_until = pace.spent_until.max(now) + needed;
-            pace.passed.0 += edits as f64;
-            return Ok(());
-        }
-        let turn = pace.promised_until.max(pace.spent_until);
-        pace.promised_until = (turn + needed).min(now + LONGEST_DELAY);
-        Err(turn - now)
+        let ahead = paces.iter_mut().filter(|(_, pace)| pace.is_ahead(now));
+        let offered = ahead.map(|(group, pace)| {
+            pace.note_offer(now);
+            *group
+        });
+        offered.collect()
+    }
+
+    /// Counts backlog that is let through. Gives the group back if it is now ahead of its pace.
+    pub(super) fn take(&self, group: GroupId, edits: usize, now: Instant) -> Option<GroupId> {
+        let mut paces = self.0.lock();
+        let pace = paces.get_mut(&group)?;
+        pace.note_offer(now);
+        pace.spent_until = pace.spent_until.max(now) + pace.cost(edits, now);
+        pace.passed.0 += edits as f64;
+        pace.is_ahead(now).then_some(group)
     }
 
     /// Takes back the time of edits that were let through and made no entry.
@@ -226,7 +236,10 @@ mod tests {
     fn passed(pacer: &Pacer, group: GroupId, start: Instant, refunded: bool) -> usize {
         let passes = |ms: &u64| {
             let now = start + Duration::from_millis(*ms);
-            let passes = pacer.take(group, 100, now).is_ok();
+            let passes = !pacer.ahead(now).contains(&group);
+            if passes {
+                pacer.take(group, 100, now);
+            }
             if passes && refunded {
                 pacer.refund(group, 100, now);
             }
@@ -239,7 +252,7 @@ mod tests {
     fn at_full_pace() -> (Pacer, Instant) {
         let (pacer, mut now) = (Pacer::default(), Instant::now());
         for _ in 0..RISE.as_secs() {
-            pacer.take(HOT, 0, now).unwrap();
+            pacer.take(HOT, 0, now);
             now += SECOND;
             pacer.hear(NODE, &[(HOT, 6000.0)], now);
         }
@@ -299,12 +312,5 @@ mod tests {
     fn edits_that_are_not_saved_use_up_nothing() {
         let (pacer, start) = at_full_pace();
         assert_eq!(passed(&pacer, HOT, start, true), 100_000);
-    }
-
-    #[test]
-    fn those_who_are_turned_away_are_given_turns_one_after_another() {
-        let (pacer, now) = at_full_pace();
-        let waits = [(); 3].map(|()| pacer.take(HOT, 600, now).err().map(|wait| wait.as_millis()));
-        assert_eq!(waits, [None, Some(100), Some(200)]);
     }
 }

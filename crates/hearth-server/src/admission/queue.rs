@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
-use std::time::Instant;
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
@@ -34,8 +33,8 @@ fn cost(ticket: &Ticket) -> i64 {
 trait Line: Default {
     fn pop(&mut self) -> Option<Ticket>;
     fn is_empty(&self) -> bool;
-    /// Moves to `expired` all that a sender has waiting, if the first of it came before `limit`.
-    fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>);
+    /// Moves to `expired` all that a sender has waiting, if the wait of its first `is_over`.
+    fn expire(&mut self, is_over: &impl Fn(&Ticket) -> bool, expired: &mut Vec<Ticket>);
 }
 
 impl Line for VecDeque<Ticket> {
@@ -47,8 +46,8 @@ impl Line for VecDeque<Ticket> {
         self.is_empty()
     }
 
-    fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>) {
-        if self.front().is_some_and(|first| first.arrived < limit) {
+    fn expire(&mut self, is_over: &impl Fn(&Ticket) -> bool, expired: &mut Vec<Ticket>) {
+        if self.front().is_some_and(is_over) {
             expired.extend(self.drain(..));
         }
     }
@@ -127,10 +126,10 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
         self.order.is_empty()
     }
 
-    fn expire(&mut self, limit: Instant, expired: &mut Vec<Ticket>) {
+    fn expire(&mut self, is_over: &impl Fn(&Ticket) -> bool, expired: &mut Vec<Ticket>) {
         let earlier = expired.len();
         self.lines.retain(|_, (_, line)| {
-            line.expire(limit, expired);
+            line.expire(is_over, expired);
             !line.is_empty()
         });
         expired[earlier..]
@@ -179,8 +178,13 @@ impl Queue {
         None
     }
 
-    /// The next run of any group that is open.
-    pub(super) fn pop(&mut self, is_open: impl Fn(GroupId) -> bool) -> Option<Ticket> {
+    /// The next run of any group that is open. One that is neither urgent nor short goes only if its
+    /// group also `is_due`, and without that none does.
+    pub(super) fn pop(
+        &mut self,
+        is_open: impl Fn(GroupId) -> bool,
+        is_due: Option<impl Fn(GroupId) -> bool>,
+    ) -> Option<Ticket> {
         if self.urgent_lead <= 0
             && let Some(ticket) = self.urgent.pop_open(&is_open)
         {
@@ -188,7 +192,11 @@ impl Queue {
             return Some(ticket);
         }
         let short = self.short.pop_open(&is_open);
-        let Some(ticket) = short.or_else(|| self.ordinary.pop_open(&is_open)) else {
+        let ordinary = || {
+            let is_due = is_due?;
+            (self.ordinary).pop_open(&|group| is_open(group) && is_due(group))
+        };
+        let Some(ticket) = short.or_else(ordinary) else {
             self.urgent_lead = 0;
             return self.urgent.pop_open(&is_open);
         };
@@ -197,11 +205,11 @@ impl Queue {
         Some(ticket)
     }
 
-    /// Takes out the runs that came before `limit`, with those that must follow them.
-    pub(super) fn expire(&mut self, limit: Instant) -> Vec<Ticket> {
+    /// Takes out the runs whose wait is over, with those that must follow them.
+    pub(super) fn expire(&mut self, is_over: &impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
         let mut expired = Vec::new();
         for groups in [&mut self.urgent, &mut self.short, &mut self.ordinary] {
-            groups.expire(limit, &mut expired);
+            groups.expire(is_over, &mut expired);
         }
         expired
     }
@@ -219,6 +227,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::time::Instant;
 
     use super::*;
     use crate::admission::ticket::{Class, Sender};
@@ -235,7 +244,7 @@ mod tests {
     }
 
     fn take(queue: &mut Queue, count: usize) -> Vec<Ticket> {
-        std::iter::from_fn(|| queue.pop(|_| true))
+        std::iter::from_fn(|| queue.pop(|_| true, Some(|_| true)))
             .take(count)
             .collect()
     }
@@ -291,9 +300,20 @@ mod tests {
         add(&mut queue, Class::Backlog, 1, 1, 10, 100);
         add(&mut queue, Class::Backlog, 2, 2, 10, 100);
         let is_open = |group| group != GroupId([1; 20]);
-        let served: Vec<_> = std::iter::from_fn(|| queue.pop(is_open)).collect();
+        let served: Vec<_> = std::iter::from_fn(|| queue.pop(is_open, Some(|_| true))).collect();
         assert_eq!([1, 2].map(|sender| edits_of(&served, sender)), [0, 1000]);
         assert_eq!(take(&mut queue, usize::MAX).len(), 20);
+    }
+
+    #[test]
+    fn a_long_backlog_waits_until_it_is_due_and_a_retraction_or_a_short_one_does_not() {
+        let mut queue = Queue::default();
+        add(&mut queue, Class::Backlog, 1, 1, 10, 100);
+        add(&mut queue, Class::Backlog, 1, 2, 1, 5);
+        add(&mut queue, Class::UrgentBacklog, 1, 3, 1, 1);
+        let served: Vec<_> = std::iter::from_fn(|| queue.pop(|_| true, Some(|_| false))).collect();
+        assert_eq!([1, 2, 3].map(|sender| edits_of(&served, sender)), [0, 5, 1]);
+        assert_eq!(take(&mut queue, usize::MAX).len(), 10);
     }
 
     #[test]
@@ -323,7 +343,7 @@ mod tests {
         let limit = Instant::now();
         add(&mut queue, Class::Live, 1, 1, 1, 1);
         add(&mut queue, Class::Live, 1, 3, 5, 1);
-        assert_eq!(queue.expire(limit).len(), 4);
+        assert_eq!(queue.expire(&|it| it.arrived < limit).len(), 4);
         assert_eq!(edits_of(&take(&mut queue, usize::MAX), 3), 5);
         assert!(queue.is_empty());
     }

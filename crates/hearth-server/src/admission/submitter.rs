@@ -15,6 +15,7 @@ use hearth_core::{Edit, GroupId, Invalid, Run, cbor, limits};
 use serde::Deserialize;
 
 use super::Admission;
+use super::inbox::Inbox;
 use super::ticket::{Class, Sender, Size, Ticket, busy};
 use crate::api::{Outgoing, Part};
 
@@ -28,6 +29,11 @@ const MESSAGE_ANSWERS: usize = 4096;
 const SHORT_EDITS: usize = 16;
 /// Backlog that comes after a pause this long is a new one.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(10);
+/// A ping this long after the last run or answer is from a sender who wonders where its answers are.
+const WONDERING: Duration = Duration::from_millis(50);
+
+/// A sender that is busy with other things never pings, and is told unasked this often.
+const REMINDER: Duration = Duration::from_secs(15);
 
 /// One connection's way in for edits.
 pub struct Submitter {
@@ -35,6 +41,8 @@ pub struct Submitter {
     sender: Arc<Sender>,
     /// How many edits the present backlog has had, and when the last came.
     backlog: (usize, Instant),
+    /// When it last took runs or sent answers.
+    active: Instant,
 }
 
 impl Submitter {
@@ -43,17 +51,18 @@ impl Submitter {
             sender: Sender::new(id, admission.budget.clone()),
             admission,
             backlog: (0, Instant::now()),
+            active: Instant::now(),
         }
     }
 
     /// Submits runs, and waits for all their answers.
-    pub(super) async fn submit_and_wait(mut self, submit: Submit) -> Answers {
+    pub(crate) async fn submit_and_wait(mut self, submit: Submit) -> Answers {
         let (count, mut runs) = (submit.runs.len(), Vec::new());
         self.submit(submit);
         while runs.len() < count {
             runs.extend(poll_fn(|cx| self.poll_answers(cx)).await);
         }
-        let credit = self.admission.credit();
+        let credit = self.admission.budget.credit();
         Answers { runs, credit }
     }
 
@@ -88,8 +97,25 @@ impl Submitter {
         drop(mailbox);
 
         self.mark_short(&mut tickets);
+        self.active = now;
+        self.inbox().add_tickets(tickets);
+    }
+
+    fn inbox(&self) -> &Inbox {
         let inboxes = &self.admission.inboxes;
-        inboxes[self.sender.id as usize % inboxes.len()].add_tickets(tickets);
+        &inboxes[self.sender.id as usize % inboxes.len()]
+    }
+
+    /// Tells a sender whose runs only wait for their turn that this is so, or it would look for
+    /// another node, and send them again there.
+    fn reassure(&mut self, after: Duration) {
+        if self.active.elapsed() <= after {
+            return;
+        }
+        let mut mailbox = self.sender.mailbox.lock();
+        mailbox.is_note_due |= mailbox.unanswered.iter().any(|size| size.edits > 0)
+            && !self.inbox().is_stuck.load(Ordering::Relaxed)
+            && !self.admission.node.is_cut_off();
     }
 
     fn ticket_for(
@@ -121,6 +147,7 @@ impl Submitter {
             },
             arrived,
             paced: false,
+            is_aside: false,
             epoch,
             to_attest: None,
             submission,
@@ -150,7 +177,9 @@ impl Submitter {
 
     fn poll_answers(&self, cx: &mut Context) -> Poll<Vec<Answered>> {
         let mut mailbox = self.sender.mailbox.lock();
+        let is_note_due = std::mem::take(&mut mailbox.is_note_due);
         match mailbox.answers.len() {
+            0 if is_note_due => Poll::Ready(Vec::new()),
             0 => {
                 mailbox.waker.get_or_insert_with(|| cx.waker().clone());
                 Poll::Pending
@@ -164,6 +193,10 @@ impl Submitter {
 impl Part for Submitter {
     fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
         let ClientMessage::Submit(submit) = message else {
+            self.reassure(match message {
+                ClientMessage::Ping(_) => WONDERING,
+                _ => REMINDER,
+            });
             return Some(message);
         };
         self.submit(submit);
@@ -172,6 +205,7 @@ impl Part for Submitter {
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         self.poll_answers(cx).map(|runs| {
+            self.active = Instant::now();
             let credit = self.sender.credit();
             ServerMessage::Answers(Answers { runs, credit })
                 .encode()

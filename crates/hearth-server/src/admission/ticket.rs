@@ -52,6 +52,9 @@ const STORM_WAIT: Duration = Duration::from_millis(250);
 /// The longest that a storm puts off an edit which waits for another.
 const MAX_PUT_OFF: Duration = Duration::from_secs(6);
 
+/// The least that a run which there is no room for is put off.
+const BUSY_DELAY_MS: u32 = 500;
+
 /// How many classes there are.
 pub(super) const CLASSES: usize = 4;
 
@@ -100,6 +103,11 @@ pub(super) struct Mailbox {
     pub(super) answers: Vec<Answered>,
     /// What is unanswered, in each class.
     pub(super) unanswered: [Size; CLASSES],
+    /// The backlog edits among those that wait for a crowded group's pace.
+    pub(super) aside_edits: usize,
+    /// Whether the sender is to be sent `#answers` even if there are none. That tells it its credit,
+    /// and that its runs wait for their turn.
+    pub(super) is_note_due: bool,
     /// Wakes the connection's task.
     pub(super) waker: Option<Waker>,
 }
@@ -120,9 +128,10 @@ impl Sender {
 
     /// How many backlog edits it may have unanswered now.
     pub(super) fn credit(&self) -> u32 {
-        let unanswered = self.mailbox.lock().unanswered[Class::Backlog as usize];
+        let mailbox = self.mailbox.lock();
+        let unanswered = mailbox.unanswered[Class::Backlog as usize].edits;
         let turn_edits = self.turn_edits.load(Ordering::Relaxed);
-        self.budget.credit_in_turn(unanswered.edits, turn_edits)
+        (self.budget).credit_in_turn(unanswered, mailbox.aside_edits, turn_edits)
     }
 
     pub(super) fn is_gone(&self) -> bool {
@@ -145,10 +154,19 @@ pub(super) struct Ticket {
     pub(super) arrived: Instant,
     /// Whether it has used up some of its group's pace.
     pub(super) paced: bool,
+    /// Whether it counts among its sender's edits that are set aside.
+    pub(super) is_aside: bool,
     /// The newest epoch that its sender has dealt with, if they said.
     pub(super) epoch: Option<u32>,
     /// What its verdicts' proof will need, once its signatures are checked.
     pub(super) to_attest: Option<ToAttest>,
+}
+
+impl Ticket {
+    /// Whether it is part of a long backlog, which takes only what others leave.
+    pub(super) fn can_wait(&self) -> bool {
+        self.class == Class::Backlog && !self.short
+    }
 }
 
 #[cfg(test)]
@@ -171,6 +189,7 @@ impl Ticket {
             size: Size { edits, bytes: 0 },
             arrived: Instant::now(),
             paced: false,
+            is_aside: false,
             epoch: None,
             to_attest: None,
         }
@@ -183,6 +202,8 @@ pub(super) struct Courier {
     wakers: Vec<Waker>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
+    /// How long the last live run waited for its verdicts.
+    live_wait: Duration,
 }
 
 impl Courier {
@@ -191,6 +212,7 @@ impl Courier {
             pacer,
             wakers: Vec::new(),
             backlog_wait: (Duration::ZERO, Instant::now()),
+            live_wait: Duration::ZERO,
         }
     }
 
@@ -204,6 +226,25 @@ impl Courier {
     fn storm_wait(&self) -> Option<Duration> {
         let (wait, seen) = self.backlog_wait;
         (wait >= STORM_WAIT && seen.elapsed() < wait).then_some(wait)
+    }
+
+    /// Notes that a ticket will wait for its group's pace, which may take minutes. It uses no credit
+    /// meanwhile, so that it holds up none of its sender's other groups.
+    pub(super) fn set_aside(&mut self, ticket: &mut Ticket) {
+        ticket.is_aside = true;
+        let mut mailbox = ticket.sender.mailbox.lock();
+        mailbox.aside_edits += ticket.size.edits;
+        if mailbox.unanswered[Class::Backlog as usize].edits == mailbox.aside_edits {
+            mailbox.is_note_due = true;
+            self.wakers.extend(mailbox.waker.take());
+        }
+    }
+
+    /// The answer to a live run whose group has too much waiting. It says to come back when what
+    /// waits now is likely to be through.
+    pub(super) fn busy(&self) -> Outcome {
+        let wait_ms = self.live_wait.min(MAX_PUT_OFF).as_millis() as u32;
+        retry(Wait::Busy, wait_ms.max(BUSY_DELAY_MS))
     }
 
     pub(super) fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
@@ -228,7 +269,8 @@ impl Courier {
             }
         }
         if ticket.class.tempo() == Tempo::Live && matches!(outcome, Outcome::Answers(_)) {
-            crate::metrics::LIVE_WAIT.observe(ticket.arrived.elapsed().as_secs_f64());
+            self.live_wait = ticket.arrived.elapsed();
+            crate::metrics::LIVE_WAIT.observe(self.live_wait.as_secs_f64());
         }
         if ticket.paced {
             let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
@@ -243,10 +285,12 @@ impl Courier {
         }
         let (class, token) = (ticket.class, ticket.submission.token);
         let mut mailbox = ticket.sender.mailbox.lock();
+        mailbox.aside_edits -= usize::from(ticket.is_aside) * ticket.size.edits;
+        let aside_edits = mailbox.aside_edits;
         let unanswered = &mut mailbox.unanswered[class as usize];
         ticket.sender.budget.release(class, ticket.size, unanswered);
         // In a storm a sender goes on only once all its backlog is answered, so one message will do.
-        let more_to_come = storm_wait.is_some() && unanswered.edits > 0 && !ticket.short;
+        let more_to_come = storm_wait.is_some() && unanswered.edits > aside_edits && !ticket.short;
         mailbox.answers.push(Answered {
             token,
             outcome,
@@ -288,7 +332,7 @@ pub(super) fn retry(why: Wait, delay_ms: u32) -> Outcome {
 
 /// The answer to a run that there is no room for.
 pub(super) fn busy() -> Outcome {
-    retry(Wait::Busy, 500)
+    retry(Wait::Busy, BUSY_DELAY_MS)
 }
 
 #[cfg(test)]

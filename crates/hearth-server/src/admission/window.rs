@@ -4,43 +4,49 @@
 //! sent delays others. Too little, and the disks and links stand idle. The right amount depends on the
 //! machines, so it is found by watching the delay: the window grows until commands queue to be
 //! applied, and shrinks while they do. That queue is what live edits feel, and leaders report it, so
-//! a slow disk or a distant replica is not mistaken for it. A looser bound on the whole delay catches
-//! a queue anywhere else.
+//! a slow disk or a distant replica is not mistaken for it.
+//!
+//! A looser bound on the whole delay catches a queue anywhere else, such as on a link between nodes.
+//! All shards wait in that one, so the window may become very small, and the long queue then stands
+//! at the gate, where groups take turns. A delay that even the smallest window does not end is no
+//! queue of ours, and is put up with.
 
 use std::time::{Duration, Instant};
 
+/// The least that keeps the apply threads' batches long.
 const MIN_EDITS: usize = 512;
+/// The least of all.
+const LAST_EDITS: usize = 32;
 const FIRST_EDITS: usize = 1024;
 const MAX_EDITS: usize = 16_384;
 /// How long commands may wait to be applied.
 const QUEUE_TARGET: Duration = Duration::from_millis(8);
-/// How much slower than the fastest an answer may be in all.
+/// How [late](super::delays) an answer may be in all.
 const DELAY_TARGET: Duration = Duration::from_millis(120);
 /// The least time between two changes.
 const PERIOD: Duration = Duration::from_millis(25);
-/// The fastest answer is remembered for once to twice this long.
-const MEMORY: Duration = Duration::from_secs(30);
 
 pub(super) struct Window {
-    edits: usize,
+    pub(super) edits: usize,
     /// The edits that are on their way.
     pub(super) used_edits: usize,
-    /// The fastest answer since `forgotten`, and in the span before that.
-    fastest: [Duration; 2],
-    forgotten: Instant,
+    /// The lateness that the smallest window did not end, or any less that was seen since.
+    borne: Duration,
     changed: Instant,
     /// The answers since the last change.
     answers: Answers,
-    /// Whether runs have waited for room since then. An unused window is left as it is.
+    /// Whether runs have waited for room since then. An unused window does not grow.
     was_full: bool,
+    /// What [`MIN_EDITS`] is multiplied by.
+    beats: usize,
 }
 
 #[derive(Default)]
 struct Answers {
     count: u32,
-    /// The sum of their delays.
-    delay: Duration,
-    /// The part of that which was spent waiting to be applied.
+    /// The sum of their lateness.
+    late: Duration,
+    /// The sum of their waits to be applied.
     queued: Duration,
 }
 
@@ -49,11 +55,11 @@ impl Window {
         Self {
             edits: FIRST_EDITS,
             used_edits: 0,
-            fastest: [Duration::MAX; 2],
-            forgotten: now,
+            borne: Duration::ZERO,
             changed: now,
             answers: Answers::default(),
             was_full: false,
+            beats: 1,
         }
     }
 
@@ -61,7 +67,7 @@ impl Window {
     ///
     /// Nodes that rest for several `beats` need as many times more on the way.
     pub(super) fn room(&mut self, beats: u32) -> usize {
-        self.edits = self.edits.max(MIN_EDITS * beats as usize);
+        self.beats = beats as usize;
         let room = self.edits.saturating_sub(self.used_edits);
         // A few large batches cost less than many small ones.
         if room < self.edits / 8 {
@@ -71,26 +77,37 @@ impl Window {
         room
     }
 
-    /// Takes the time that one proposal needed, and how much of it was spent waiting to be applied.
-    pub(super) fn note_answer(&mut self, delay: Duration, queued: Duration, now: Instant) {
-        if now - self.forgotten > MEMORY {
-            (self.fastest, self.forgotten) = ([delay, self.fastest[0]], now);
-        }
-        self.fastest[0] = self.fastest[0].min(delay);
+    /// Some runs wait, because their shard has a window's worth overdue.
+    pub(super) fn note_full(&mut self) {
+        self.was_full = true;
+    }
+
+    /// Takes how late one proposal's answer was, and how long the proposal waited to be applied.
+    pub(super) fn note_answer(&mut self, late: Duration, queued: Duration, now: Instant) {
         let answers = &mut self.answers;
         answers.count += 1;
-        answers.delay += delay;
-        answers.queued += queued.min(delay);
-        let mean = answers.delay / answers.count;
-        if now - self.changed < PERIOD.max(mean) {
+        answers.late += late;
+        answers.queued += queued;
+        let (late, queued) = (answers.late / answers.count, answers.queued / answers.count);
+        if now - self.changed < PERIOD.max(late / 2) {
             return;
         }
-        if self.was_full {
-            let is_quick = answers.queued / answers.count <= QUEUE_TARGET
-                && mean <= self.fastest[0].min(self.fastest[1]) + DELAY_TARGET;
-            let eighths = if is_quick { 9 } else { 7 };
-            self.edits = (self.edits * eighths / 8).clamp(MIN_EDITS, MAX_EDITS);
-        }
+        self.borne = self.borne.min(late);
+        let (least, allowed) = (MIN_EDITS * self.beats, DELAY_TARGET + 2 * self.borne);
+        self.edits = match self.edits {
+            LAST_EDITS if late > allowed => {
+                self.borne = late;
+                LAST_EDITS
+            }
+            edits if late > allowed => {
+                let part = allowed.div_duration_f64(late).clamp(0.25, 0.875);
+                ((edits as f64 * part) as usize).max(LAST_EDITS)
+            }
+            edits if edits < least && late < allowed / 4 => (2 * edits).min(least),
+            edits if !self.was_full => edits,
+            edits if edits >= least && queued > QUEUE_TARGET => (edits * 7 / 8).max(least),
+            edits => (edits * 9 / 8).min(MAX_EDITS),
+        };
         (self.changed, self.answers, self.was_full) = (now, Answers::default(), false);
     }
 }
@@ -103,13 +120,13 @@ mod tests {
     /// and the replicas decide `rate` edits a second.
     fn settled_delay(base: Duration, rate: f64, is_queue_reported: bool) -> Duration {
         let mut now = Instant::now();
-        let (mut window, mut delay) = (Window::new(now), Duration::from_millis(1));
-        window.note_answer(delay, Duration::ZERO, now);
+        let (mut window, mut delay) = (Window::new(now), Duration::ZERO);
         for _ in 0..150 {
             delay = base.max(Duration::from_secs_f64(window.edits as f64 / rate));
             now += delay;
             window.was_full = true;
-            window.note_answer(delay, (delay - base) * u32::from(is_queue_reported), now);
+            let late = delay.saturating_sub(Duration::from_millis(2));
+            window.note_answer(late, (delay - base) * u32::from(is_queue_reported), now);
         }
         delay
     }
@@ -132,5 +149,13 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_thin_link_gets_a_short_queue_and_a_disk_that_turns_slow_is_kept_busy() {
+        let thin = settled_delay(Duration::from_millis(1), 500.0, false);
+        assert!(thin < DELAY_TARGET.mul_f64(1.2), "{thin:?}");
+        let base = Duration::from_millis(400);
+        assert!(settled_delay(base, 5_000.0, false) > base);
     }
 }

@@ -3,7 +3,6 @@
 //! Each turn reads what has arrived and offers it to the parts. Then, if the last write is done,
 //! it asks the parts in turn for what they have, and writes all of that with one system call.
 
-use std::any::Any;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,8 +22,8 @@ use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 use super::outflow::Charge;
 use super::pieces::Pieces;
 use super::places::Place;
-use super::plain::Plain;
-use super::{Outgoing, Part, Service};
+use super::traffic::Transfers;
+use super::{Part, Service};
 
 /// A turn reads about this much at most, and no more is queued for one write.
 const TURN_BYTES: usize = 128 << 10;
@@ -69,6 +68,7 @@ struct Connection<S> {
     unsent_pongs: usize,
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
+    transfers: Transfers,
     /// Whether it is on the threads that a part asked for. It moves only once.
     is_placed: bool,
 }
@@ -87,6 +87,7 @@ where
         is_blocked: false,
         unsent_pongs: 0,
         silences: 0,
+        transfers: Transfers::default(),
         is_placed: false,
     };
     if let Some(place) = &connection.place {
@@ -126,6 +127,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
                     tokio::task::yield_now().await;
                 }
                 () = &mut silence => {
+                    let traffic = self.place.as_ref().map(|place| &place.traffic);
+                    if traffic.is_some_and(|it| self.transfers.has_moved(it, SILENCE)) {
+                        self.silences = 0;
+                    }
                     self.silences += 1;
                     match self.silences {
                         1 => {}
@@ -183,7 +188,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
         let mut read_bytes = 0;
         while read_bytes < TURN_BYTES && !self.is_full() {
             let message = match self.socket.poll_next_unpin(cx) {
-                Poll::Pending => return Ok(false),
+                Poll::Pending => return self.reassure().map(|()| false),
                 Poll::Ready(None | Some(Err(Error::Io(_)))) => return Err(End::Gone),
                 Poll::Ready(Some(Err(error))) => return Err(refused(&error.to_string())),
                 Poll::Ready(Some(Ok(message))) => message,
@@ -212,6 +217,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             }
         }
         Ok(true)
+    }
+
+    /// Shows life to a client whose ping stands behind a long message of its own.
+    fn reassure(&mut self) -> Result<(), End> {
+        let traffic = self.place.as_ref().map(|place| &place.traffic);
+        if traffic.is_some_and(|it| self.transfers.owes_a_sign(it)) && !self.is_blocked {
+            self.socket.start_send_unpin(Message::pong(""))?;
+        }
+        Ok(())
     }
 
     fn receive(&mut self, message: ClientMessage) -> Result<(), End> {
@@ -251,7 +265,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             for at in 0..self.parts.len() {
                 if let Poll::Ready(message) = self.parts[at].poll_send(cx) {
                     queued_bytes += MESSAGE_BYTES + message.bytes.len();
-                    self.send(message, cx)?;
+                    self.queue(message.bytes)?;
                 }
             }
             let is_drained = queued_bytes == before_bytes;
@@ -265,26 +279,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     /// Gives `true` if the socket has taken all that was queued.
     fn flush(&mut self, cx: &mut Context) -> Result<bool, End> {
         let is_flushed = self.socket.poll_flush_unpin(cx)?.is_ready();
+        if !is_flushed {
+            self.transfers.blocked();
+        }
         if std::mem::replace(&mut self.is_blocked, !is_flushed) && is_flushed {
             self.parts.iter_mut().for_each(|part| part.resume());
         }
         Ok(is_flushed)
-    }
-
-    fn send(&mut self, Outgoing { bytes, filed }: Outgoing, cx: &mut Context) -> Result<(), End> {
-        if let Some(filed) = filed
-            && self.plain().is_some()
-            && self.socket.poll_flush_unpin(cx)?.is_ready()
-            && let Some(plain) = self.plain()
-        {
-            plain.send_filed(&filed, &bytes);
-            return Ok(());
-        }
-        self.queue(bytes)
-    }
-
-    fn plain(&mut self) -> Option<&mut Plain> {
-        (self.socket.get_mut() as &mut dyn Any).downcast_mut()
     }
 
     fn queue(&mut self, bytes: impl Into<Bytes>) -> Result<(), End> {

@@ -166,6 +166,8 @@ impl Drop for Meter {
 pub(super) struct Metered {
     pub(super) tcp: TcpStream,
     pub(super) place: Arc<Place>,
+    /// Whether the last write went nowhere. The account is not troubled with others.
+    pub(super) is_blocked: bool,
 }
 
 impl AsyncRead for Metered {
@@ -177,18 +179,23 @@ impl AsyncRead for Metered {
         self.place.check()?;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.tcp).poll_read(cx, buffer))?;
-        self.place
-            .meter
-            .add(buffer.filled().len() - before, cx.waker());
+        let read_bytes = buffer.filled().len() - before;
+        self.place.meter.add(read_bytes, cx.waker());
+        self.place.traffic.read(read_bytes);
         Poll::Ready(Ok(()))
     }
 }
 
-fn count_sent(write: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-    if let Poll::Ready(Ok(bytes)) = write {
-        hearth_client::count!("bytes_sent.to_clients", bytes);
+impl Metered {
+    fn watch(&mut self, write: Poll<io::Result<usize>>, cx: &Context) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(Ok(bytes)) = write {
+            self.place.traffic.wrote(bytes);
+        }
+        match std::mem::replace(&mut self.is_blocked, write.is_pending()) || self.is_blocked {
+            true => self.place.account.watch(write, cx.waker()),
+            false => write,
+        }
     }
-    write
 }
 
 impl AsyncWrite for Metered {
@@ -198,7 +205,7 @@ impl AsyncWrite for Metered {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let write = Pin::new(&mut self.tcp).poll_write(cx, bytes);
-        self.place.account.watch(count_sent(write), cx.waker())
+        self.watch(write, cx)
     }
 
     fn poll_write_vectored(
@@ -207,7 +214,7 @@ impl AsyncWrite for Metered {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let write = Pin::new(&mut self.tcp).poll_write_vectored(cx, parts);
-        self.place.account.watch(count_sent(write), cx.waker())
+        self.watch(write, cx)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -15,29 +15,32 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{FutureExt, TryFutureExt};
-use hearth_core::wire::{CONNECT_PATH, ProblemCode};
+use hearth_client::count;
+use hearth_core::wire::{CONNECT_PATH, PATIENT_ALPN, ProblemCode};
 use hyper::server::conn::http1;
-use hyper::upgrade::Upgraded;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 
 use super::certificate::acceptor;
 use super::intake::Metered;
 use super::outflow::guarded;
 use super::places::{Limits, Place, Places};
-use super::plain::Plain;
 use super::xrpc::Failure;
 use super::{Service, connection};
 use crate::Tls;
+use crate::spare::{Chore, Spare};
 
 /// Room for a region's personal servers to return in the same second.
 const BACKLOG: u32 = 16_384;
 /// How long a client may take over TLS, or over the head of its next request.
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
+/// How long a handshake for which nobody waits is put off at most.
+const PATIENT_WAIT: Duration = Duration::from_secs(60);
 /// The largest head of a request.
 const HEAD_BYTES: usize = 64 << 10;
 /// What the system may hold for a client beyond the bytes in flight. At its own limit of megabytes,
@@ -53,6 +56,8 @@ pub struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
     pub(crate) places: Arc<Places>,
+    /// The budget that patient handshakes wait for. Without one, none waits.
+    pub(crate) spare: Option<Arc<Spare>>,
 }
 
 impl Listener {
@@ -71,6 +76,7 @@ impl Listener {
         Ok(Self {
             tls: tls.map(acceptor).transpose()?,
             places: Places::new(limits, behind_proxy),
+            spare: None,
             socket,
         })
     }
@@ -93,18 +99,53 @@ impl Listener {
                 // Closing at once sends the client on to another node.
                 continue;
             };
-            let stream = Metered { tcp, place };
+            let stream = Metered {
+                tcp,
+                place,
+                is_blocked: false,
+            };
             let (router, place) = (router.clone(), Some(stream.place.clone()));
             match self.tls.clone() {
                 None => tokio::spawn(serve_http(stream, router, place)),
-                Some(tls) => tokio::spawn(async move {
-                    if let Ok(Ok(stream)) = timeout(HANDSHAKE_WAIT, tls.accept(stream)).await {
-                        serve_http(stream, router, place).await;
-                    }
-                }),
+                Some(tls) => {
+                    let handshake = shake_hands(tls, stream, self.spare.clone());
+                    tokio::spawn(async move {
+                        if let Ok(stream) = Box::pin(handshake).await {
+                            serve_http(stream, router, place).await;
+                        }
+                    })
+                }
             };
         }
     }
+}
+
+/// A caller who says that nobody waits is put off until there is time, and costs nothing if it leaves.
+async fn shake_hands(
+    tls: TlsAcceptor,
+    stream: Metered,
+    spare: Option<Arc<Spare>>,
+) -> io::Result<TlsStream<Metered>> {
+    let start = LazyConfigAcceptor::new(Default::default(), stream);
+    let start = timeout(HANDSHAKE_WAIT, start).await??;
+    let is_patient =
+        (start.client_hello().alpn()).is_some_and(|mut all| all.any(|it| it == PATIENT_ALPN));
+    match spare.filter(|_| is_patient) {
+        None => count!("handshakes.at_once"),
+        // It sends nothing more until it is answered, so anything to read is its leaving.
+        Some(spare) => tokio::select! {
+            biased;
+            _ = async { start.io.tcp.peek(&mut [0]).await } => {
+                count!("handshakes.caller_gone");
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            turn = timeout(PATIENT_WAIT, spare.wait(Chore::Handshake)) => {
+                turn?;
+                count!("handshakes.patient");
+            }
+        },
+    }
+    timeout(HANDSHAKE_WAIT, start.into_stream(tls.config().clone())).await?
 }
 
 fn router(service: Arc<dyn Service>) -> Router {
@@ -195,14 +236,8 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
         .flatten();
     let upgrading = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        match upgrading.await.map(Upgraded::downcast::<TokioIo<Metered>>) {
-            Ok(Ok(parts)) => {
-                let plain = Plain::new(parts.io.into_inner(), &parts.read_buf);
-                drop(parts.read_buf);
-                connection::serve(plain, &*service, place).await;
-            }
-            Ok(Err(other)) => connection::serve(TokioIo::new(other), &*service, place).await,
-            Err(_) => {}
+        if let Ok(stream) = upgrading.await {
+            connection::serve(TokioIo::new(stream), &*service, place).await;
         }
     });
     let headers = [

@@ -11,7 +11,9 @@ mod outflow;
 mod outgoing;
 mod pieces;
 mod places;
-mod plain;
+#[cfg(test)]
+mod tests;
+mod traffic;
 pub mod xrpc;
 
 use std::task::{Context, Poll};

@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::intake::{Intake, Meter};
 use super::outflow::{Account, Outflow};
+use super::traffic::Traffic;
 
 /// Descriptors that clients may not take, so that the node can still open its files and links. It keeps
 /// an eighth of them if that is more, since its caches take one for each 8 MiB.
@@ -144,6 +145,7 @@ impl Places {
             is_relay: AtomicBool::new(false),
             meter: Meter::new(self.intake.clone()),
             account: self.outflow.account(),
+            traffic: Traffic::default(),
         }))
     }
 
@@ -168,6 +170,7 @@ pub(super) struct Place {
     is_relay: AtomicBool,
     pub(super) meter: Meter,
     pub(super) account: Account,
+    pub(super) traffic: Traffic,
 }
 
 impl Place {

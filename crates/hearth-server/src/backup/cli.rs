@@ -34,11 +34,11 @@ impl FollowArgs {
     pub(crate) fn run(self) -> Result<()> {
         let nodes = self.nodes();
         nodes.iter().try_for_each(|node| node.client().map(drop))?;
-        let follow = || {
-            let folder = Folder(self.folder.clone());
-            let _lock = folder.lock()?;
-            Follower::open(folder)?.follow(&nodes)
-        };
+        // systemd copies a unit's credentials there as it starts the unit.
+        let copies = std::env::var_os("CREDENTIALS_DIRECTORY");
+        let is_a_copy =
+            (self.token_file.as_ref().zip(copies)).is_some_and(|(it, at)| it.starts_with(at));
+        let follow = || Follower::open(Folder(self.folder.clone()))?.follow(&nodes, is_a_copy);
         follow().with_context(|| format!("cannot keep a backup in {}", self.folder.display()))
     }
 

@@ -1,23 +1,27 @@
 //! A follower's slow work, which its other threads do: copying shards, and checking the copies.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use hearth_client::silence::Portion;
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::{Mirror, Mirrored};
 use parking_lot::Mutex;
 
 use super::folder::Folder;
-use super::source::{CHUNK_BYTES, Next, Piece};
+use super::source::{CHUNK_BYTES, CHUNK_SIZES, Next, Piece};
+use super::stamps::Stamps;
 use crate::admin::AdminClient;
 
 /// The scrub reads about 16 MiB a second.
 const SCRUB_STEP: Duration = Duration::from_millis(60);
-/// It rests this long after each round.
-const SCRUB_REST: Duration = Duration::from_secs(6 * 3600);
+/// After each round it rests for this many times as long, within these bounds.
+const SCRUB_REST: (u32, Duration, Duration) =
+    (100, Duration::from_secs(60), Duration::from_secs(6 * 3600));
 
 /// Brings the mirror of one shard up to a replica's last checkpoint.
 pub(super) struct Job {
@@ -27,16 +31,27 @@ pub(super) struct Job {
     pub(super) source: NodeId,
     /// The checkpoint that the replica is known to have.
     pub(super) least_index: u64,
-    /// The last copy, unless it is in doubt.
-    pub(super) sound: Option<Mirrored>,
-    /// The copies whose files must stay.
-    pub(super) kept: Vec<Mirrored>,
+    /// The last copy, whose files must stay.
+    pub(super) last: Option<Mirrored>,
+    /// Whether they have to be read again.
+    pub(super) is_doubted: bool,
+    /// The copy in the index, whose files must stay too.
+    pub(super) indexed: Option<Mirrored>,
+    /// Those of the shard's files, which the job renews for what it writes or reads.
+    pub(super) stamps: Stamps,
+}
+
+/// What a job has brought.
+pub(super) struct Copied {
+    pub(super) copy: Mirrored,
+    /// Whether its log begins with all of the last copy's.
+    pub(super) goes_on: bool,
 }
 
 /// What the other threads tell the follower.
 pub(super) enum News {
     /// A job has ended.
-    Copied(Job, Result<Mirrored>),
+    Copied(Box<Job>, Result<Copied>),
     /// The scrub could not read a shard's copy.
     Damaged(ShardId),
     /// It has been through them all.
@@ -46,31 +61,56 @@ pub(super) enum News {
 /// Does jobs until the follower stops.
 pub(super) fn work(folder: &Folder, jobs: &Mutex<Receiver<Job>>, news: &Sender<News>) {
     let next = || jobs.lock().recv();
-    while let Ok(job) = next() {
+    while let Ok(mut job) = next() {
         let copied = job.run(folder);
-        news.send(News::Copied(job, copied)).ok();
+        job.stamp(folder, copied.as_ref().ok().map(|it| &it.copy));
+        news.send(News::Copied(job.into(), copied)).ok();
     }
 }
 
 impl Job {
-    fn run(&self, folder: &Folder) -> Result<Mirrored> {
-        let name = rand::random();
-        let fetch = |position| {
+    fn run(&self, folder: &Folder) -> Result<Copied> {
+        let (name, mut portion) = (rand::random(), Portion::new(CHUNK_SIZES));
+        let mut fetch = |position| {
+            let asked = Instant::now();
             let next = Next {
                 name,
                 begin: (position == 0).then_some(self.shard),
                 position: Some(position),
+                size_bytes: Some(portion.size()),
             };
             let piece: Option<Piece> = self.client.ask("/backup/chunk", &(self.source, next))?;
+            if position > 0 {
+                portion.took(asked.elapsed());
+            }
             let piece = piece.filter(|piece| piece.index >= self.least_index);
             piece.with_context(|| format!("node {} did not give its copy", self.source))
         };
         let (disk, list) = (folder.shard(self.shard)?, fetch(0)?.bytes);
-        let mut mirror = Mirror::begin(disk, &list, self.sound.as_ref(), &self.kept)?;
+        let sound = self.last.as_ref().filter(|_| !self.is_doubted);
+        let kept = Vec::from_iter(self.last.iter().chain(&self.indexed).cloned());
+        let mut mirror = Mirror::begin(disk, &list, sound, &kept)?;
         loop {
             if let Some(copy) = mirror.take(&fetch(mirror.position())?.bytes)? {
-                return Ok(copy);
+                let goes_on =
+                    (self.last.as_ref()).map_or(Ok(true), |it| mirror.goes_on_from(it))?;
+                return Ok(Copied { copy, goes_on });
             }
+        }
+    }
+
+    fn stamp(&mut self, folder: &Folder, copy: Option<&Mirrored>) {
+        self.stamps.tidy();
+        let paths = |copy| folder.files(self.shard, copy).map(|(path, _)| path);
+        let logs = self
+            .last
+            .iter()
+            .chain(copy)
+            .filter_map(|it| paths(it).next());
+        let is_read = |path: &PathBuf| self.is_doubted || !self.stamps.knows(path);
+        let read = copy.into_iter().flat_map(paths).filter(is_read);
+        for path in Vec::from_iter(logs.chain(read)) {
+            self.stamps.note(path);
         }
     }
 }
@@ -89,6 +129,7 @@ pub(super) fn scrub(folder: &Folder, news: &Sender<News>) {
         anyhow::Ok(())
     };
     loop {
+        let began = Instant::now();
         for shard in copies().into_keys() {
             while let Some(copy) = copies().remove(&shard)
                 && let Err(error) = read(shard, &copy)
@@ -101,7 +142,8 @@ pub(super) fn scrub(folder: &Folder, news: &Sender<News>) {
                 }
             }
         }
-        sleep(SCRUB_REST);
+        let (times, least, most) = SCRUB_REST;
+        sleep((began.elapsed() * times).clamp(least, most));
         if news.send(News::Scrubbed).is_err() {
             return;
         }

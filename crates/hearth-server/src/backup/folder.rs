@@ -6,13 +6,14 @@
 //! | `catalog-EPOCH` | Each group's shard. It is written before an index that needs it. |
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
 //! | `orders.json` | The operator's [orders](crate::orders) |
+//! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
 //!
 //! What the index names is synced before it, and is removed only after another has replaced it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, BufReader, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -58,9 +59,24 @@ pub(super) struct Whole {
 #[derive(Clone)]
 pub(super) struct Folder(pub(super) PathBuf);
 
+/// The right to write to a folder.
+pub(super) struct Lock(PathBuf, File);
+
+impl Lock {
+    /// Fails if the path no longer leads to the folder that was locked.
+    pub(super) fn check(&self) -> Result<()> {
+        let identity = |it: fs::Metadata| (it.dev(), it.ino());
+        ensure!(
+            fs::metadata(&self.0).ok().map(identity) == Some(identity(self.1.metadata()?)),
+            "it has been removed, moved or unmounted"
+        );
+        Ok(())
+    }
+}
+
 impl Folder {
-    /// Makes the folder if it is missing, and locks it for as long as the file is open.
-    pub(super) fn lock(&self) -> Result<File> {
+    /// Makes the folder if it is missing, and locks it.
+    pub(super) fn lock(&self) -> Result<Lock> {
         let (is_new, disk) = (!self.0.exists(), RealDisk::new(&self.0)?);
         if is_new {
             fs::set_permissions(&self.0, Permissions::from_mode(0o700))?;
@@ -85,7 +101,7 @@ impl Folder {
         }
         // An earlier run may have replaced the index, and been killed before its sync.
         disk.sync()?;
-        Ok(lock)
+        Ok(Lock(self.0.clone(), lock))
     }
 
     pub(super) fn index(&self) -> Result<Option<Index>> {
@@ -119,6 +135,47 @@ impl Folder {
         let mut names = disk.list()?;
         names.retain(|name| epoch_of(name).is_some_and(|it| it < epoch));
         names.iter().try_for_each(|name| disk.remove(name))
+    }
+
+    /// Keeps `whole`, which is what the index names, in a folder of its own inside this one.
+    pub(super) fn set_aside(&self, whole: &Whole) -> Result<PathBuf> {
+        let aside = Self(self.0.join(format!("epoch-{}", whole.epoch)));
+        if aside.index_path().exists() {
+            return Ok(aside.0);
+        }
+        for (&shard, copy) in &whole.copies {
+            let disk = aside.shard(shard)?;
+            for ((from, _), (to, _)) in self.files(shard, copy).zip(aside.files(shard, copy)) {
+                duplicate(&from, &to)?;
+            }
+            disk.sync()?;
+        }
+        duplicate(
+            &self.catalog_path(whole.epoch),
+            &aside.catalog_path(whole.epoch),
+        )?;
+        duplicate(&self.orders(), &aside.orders())?;
+        RealDisk::new(&aside.0)?.sync()?;
+        aside.write_index(&self.index()?.context("it has no index")?)?;
+        Ok(aside.0)
+    }
+
+    /// The files of a copy, the log first, each with the least size that it must have.
+    pub(super) fn files(
+        &self,
+        shard: ShardId,
+        copy: &Mirrored,
+    ) -> impl Iterator<Item = (PathBuf, u64)> {
+        let folder = self.shard_path(shard);
+        (copy.files()).map(move |(name, size_bytes)| (folder.join(name), size_bytes))
+    }
+
+    pub(super) fn index_path(&self) -> PathBuf {
+        self.0.join(INDEX)
+    }
+
+    pub(super) fn catalog_path(&self, epoch: u64) -> PathBuf {
+        self.0.join(format!("{CATALOG}{epoch}"))
     }
 
     pub(super) fn orders(&self) -> PathBuf {
@@ -200,4 +257,17 @@ impl Folder {
         files::write_private(&self.0.join(name), &Writer::default().encode(record))
             .with_context(|| format!("cannot write its file {name}"))
     }
+}
+
+/// Gives the file at `from`, if there is one, a second name, or else copies it.
+fn duplicate(from: &Path, to: &Path) -> io::Result<()> {
+    // An attempt that was cut short may have left a link, and a copy onto that would empty both.
+    if to.exists() {
+        fs::remove_file(to)?;
+    }
+    if from.exists() && fs::hard_link(from, to).is_err() {
+        fs::copy(from, to)?;
+        File::open(to)?.sync_all()?;
+    }
+    Ok(())
 }

@@ -4,25 +4,30 @@
 //! each shard that has a new checkpoint up to that. Their copies enter the index after the next
 //! look, whose catalog therefore knows every group in them. A checkpoint holds only what is
 //! committed, and no body.
+//!
+//! Two rules keep it honest. It gives up a saved edit only for a history that has that edit too: it
+//! stops at any other in the same epoch, and sets the old backup aside for one in a new epoch. And it
+//! reports a lag only while all that its index names is on the disk as it was written.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use hearth_replica::catalog::OrderBook;
+use anyhow::{Result, anyhow};
+use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::{Mirror, Mirrored};
 use parking_lot::Mutex;
 
 use super::copy::{self, Job, News};
-use super::folder::{Folder, Index, Whole};
+use super::folder::{Folder, Lock, Whole};
 use super::lag::Report;
 use super::look::{Cluster, Look, Sight};
+use super::records::Records;
 use super::source::Head;
-use super::track::Track;
+use super::track::{OTHER_HISTORY, Track};
 use crate::admin::{AdminArgs, AdminClient};
 use crate::orders::{book, operator};
 
@@ -31,6 +36,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(500);
 const COPIERS: usize = 8;
 /// While nothing changes, the time in the index is moved on this often.
 const IDLE_PERIOD: Duration = Duration::from_secs(10);
+/// How long a token that cannot change is tried. A quicker exit would reach systemd's limit on starts.
+const REFUSED_WAIT: Duration = Duration::from_secs(5);
 
 /// Why a look came to nothing.
 enum Setback {
@@ -42,13 +49,12 @@ enum Setback {
 
 pub(super) struct Follower {
     folder: Folder,
-    /// What the folder's index says.
-    index: Option<Index>,
-    orders: OrderBook,
+    lock: Lock,
+    /// What tells its reports from those of another backup.
+    name: u32,
+    records: Records,
     /// The newest epoch that has been seen. The index stays in its own until every shard is in this.
     epoch: u64,
-    /// The epoch and the number of groups of the newest catalog in the folder.
-    catalog: Option<(u64, usize)>,
     tracks: BTreeMap<ShardId, Track>,
     /// What the index holds is at least this recent.
     as_of: Option<SystemTime>,
@@ -56,38 +62,26 @@ pub(super) struct Follower {
 
 impl Follower {
     pub(super) fn open(folder: Folder) -> Result<Self> {
-        let index = folder.index()?;
-        let load = |index: &Index| book::load(&folder.orders(), index.host);
-        let orders = index.as_ref().map(load).transpose()?.unwrap_or_default();
-        let whole = index.as_ref().and_then(|it| it.whole.as_ref());
+        let (lock, records) = (folder.lock()?, Records::open(folder.clone())?);
+        let (whole, at) = (records.whole(), &folder);
         let tracks = whole.into_iter().flat_map(|whole| {
-            (0..whole.shards).map(ShardId).map(|shard| {
-                let (copy, source) = (whole.copies.get(&shard), whole.sources.get(&shard));
-                let track = Track::new(copy.cloned(), source.copied(), whole.as_of);
-                (shard, track)
-            })
+            let shards = (0..whole.shards).map(ShardId);
+            shards.map(move |shard| (shard, Track::open(at, shard, whole)))
         });
-        let mut follower = Self {
+        Ok(Self {
             tracks: tracks.collect(),
             epoch: whole.map_or(0, |it| it.epoch),
             as_of: whole.map(|it| it.as_of),
-            catalog: None,
+            name: rand::random(),
             folder,
-            index,
-            orders,
-        };
-        follower.check_catalog();
-        Ok(follower)
+            lock,
+            records,
+        })
     }
 
-    /// A catalog that cannot be read comes again with the next look.
-    fn check_catalog(&mut self) {
-        let heritage = self.folder.catalog(self.epoch).ok();
-        self.catalog = heritage.map(|it| (it.epoch, it.group_count()));
-    }
-
-    /// Asks each of `nodes` for as long as it answers, and then the next.
-    pub(super) fn follow(mut self, nodes: &[AdminArgs]) -> Result<()> {
+    /// Asks each of `nodes` for as long as it answers, and then the next. If the token's file
+    /// `is_a_copy` that was made for this process, only a new process can get a new token.
+    pub(super) fn follow(mut self, nodes: &[AdminArgs], is_a_copy: bool) -> Result<()> {
         let ((jobs, waiting), (tell, news)) = (mpsc::channel(), mpsc::channel());
         let waiting = Arc::new(Mutex::new(waiting));
         for _ in 0..COPIERS {
@@ -97,22 +91,31 @@ impl Follower {
         let folder = self.folder.clone();
         thread::spawn(move || copy::scrub(&folder, &tell));
 
-        let mut complaints = vec![String::new(); nodes.len()];
+        let (mut complaints, mut followed) = (vec![String::new(); nodes.len()], Instant::now());
         for (turn, node) in nodes.iter().enumerate().cycle() {
             let client = node.client().map(Arc::new);
             let error = loop {
                 news.try_iter().for_each(|news| self.hear(news));
-                let looked = match &client {
-                    Ok(client) => self.look(client, &jobs),
-                    Err(error) => Err(Setback::Node(anyhow!("{error:#}"))),
+                let client = match &client {
+                    Ok(client) => client,
+                    Err(error) => break anyhow!("{error:#}"),
                 };
-                match looked {
-                    Ok(()) => complaints[turn].clear(),
-                    Err(Setback::Node(error)) => break format!("{error:#}"),
-                    Err(Setback::Folder(error)) => return Err(error),
+                match self.look(client, &jobs) {
+                    Ok(()) => (complaints[turn], followed) = (String::new(), Instant::now()),
+                    Err(Setback::Node(error)) => break error,
+                    Err(Setback::Folder(error)) => {
+                        self.withdraw_if_lost(client);
+                        return Err(error);
+                    }
                 }
                 thread::sleep(LOOK_PERIOD);
             };
+            if is_a_copy && refuses_the_token(&error) && followed.elapsed() > REFUSED_WAIT {
+                return Err(error.context("stopping, so that the next start loads the token again"));
+            }
+            // The cluster may come back from other disks.
+            self.tracks.values_mut().for_each(Track::lose_sight);
+            let error = format!("{error:#}");
             if complaints[turn] != error {
                 tracing::warn!(error, "cannot follow through a node");
                 complaints[turn] = error;
@@ -125,77 +128,84 @@ impl Follower {
     fn hear(&mut self, news: News) {
         match news {
             News::Copied(job, copied) => {
-                let track = self.tracks.entry(job.shard).or_default();
-                match copied {
-                    Ok(copy) => {
-                        track.is_doubted &= job.sound.is_some();
-                        track.copied(copy, job.epoch == self.epoch);
-                    }
-                    Err(error) if track.failed() => {
-                        tracing::warn!(shard = %job.shard, "a copy will be tried again: {error:#}");
-                    }
-                    Err(_) => {}
+                let (shard, is_of_this_epoch) = (job.shard, job.epoch == self.epoch);
+                let track = self.tracks.entry(shard).or_default();
+                if let Err(error) = track.end(*job, copied, is_of_this_epoch) {
+                    tracing::warn!(%shard, "a copy will be tried again: {error:#}");
                 }
             }
             News::Damaged(shard) => self.tracks.entry(shard).or_default().is_doubted = true,
-            News::Scrubbed => self.check_catalog(),
+            News::Scrubbed => self.records.doubt(),
+        }
+    }
+
+    /// Holds the folder against what was written to it, and says whether it could be restored.
+    fn inspect(&mut self) -> Result<bool> {
+        self.lock.check()?;
+        self.records.mend()?;
+        let whole = self.records.whole();
+        let mut is_sound = whole.is_some_and(|it| self.records.catalog(it.epoch).is_some());
+        for (shard, track) in &mut self.tracks {
+            let indexed = whole.and_then(|it| it.copies.get(shard));
+            is_sound &= track.inspect(&self.folder, *shard, indexed);
+        }
+        Ok(is_sound)
+    }
+
+    fn question(&self, asked_at: SystemTime, is_sound: bool) -> Look {
+        let as_of = self.as_of.filter(|_| is_sound);
+        let lag = as_of.and_then(|at| asked_at.duration_since(at).ok());
+        let catalog = self.records.catalog(self.epoch);
+        Look {
+            host: self.records.host(),
+            report: Report {
+                name: self.name,
+                lag_ms: lag.map(|lag| lag.as_millis() as u64),
+                orders: book::digest(self.records.orders()),
+            },
+            catalog: catalog.map(|it| (it.epoch, it.group_count())),
+            sources: self.sources(),
+        }
+    }
+
+    /// Otherwise the nodes would count on from the last report, as if only the process had died.
+    fn withdraw_if_lost(&mut self, client: &AdminClient) {
+        if !self.inspect().unwrap_or(false) {
+            let look = self.question(SystemTime::now(), false);
+            client.ask::<Sight>("/backup/look", &look).ok();
         }
     }
 
     fn look(&mut self, client: &Arc<AdminClient>, jobs: &Sender<Job>) -> Result<(), Setback> {
+        let is_sound = self.inspect().map_err(Setback::Folder)?;
         let asked_at = SystemTime::now();
-        let lag = self.as_of.and_then(|at| asked_at.duration_since(at).ok());
-        let look = Look {
-            host: self.index.as_ref().map(|index| index.host),
-            report: Report {
-                lag_ms: lag.map(|lag| lag.as_millis() as u64),
-                orders: book::digest(&self.orders),
-            },
-            catalog: self.catalog,
-            sources: self.sources(),
-        };
+        let look = self.question(asked_at, is_sound);
         let sight: Sight = client.ask("/backup/look", &look).map_err(Setback::Node)?;
-        let host = sight.host;
-        self.claim(&sight).map_err(Setback::Folder)?;
+        // The answer may have been long in coming, and what follows writes.
+        self.inspect().map_err(Setback::Folder)?;
+        self.records.claim(sight.host).map_err(Setback::Folder)?;
         if sight.orders != look.report.orders {
-            let both = operator::exchange(client, host, &self.orders).map_err(Setback::Node)?;
-            book::save(&self.folder.orders(), host, both.clone()).map_err(Setback::Folder)?;
-            self.orders = both;
+            let both = operator::exchange(client, sight.host, self.records.orders());
+            let both = both.map_err(Setback::Node)?;
+            self.records.put_orders(both).map_err(Setback::Folder)?;
         }
         let refusal = |why| Setback::Node(anyhow!("{} {why}", client.url()));
         let cluster = (sight.cluster).ok_or_else(|| refusal("has no majority of the catalog"))?;
         if cluster.epoch < self.epoch {
             return Err(refusal("is in an earlier epoch than the backup"));
         }
+        let catalogs = (cluster.heritage.as_ref()).zip(self.records.catalog(cluster.epoch));
+        if catalogs.is_some_and(|(new, old)| !new.has_the_groups_of(old)) {
+            return Err(refusal(OTHER_HISTORY));
+        }
         let due = self.take(cluster, asked_at, sight.serial);
         for (source, head) in due.map_err(Setback::Folder)? {
-            let indexed = self.whole().and_then(|it| it.copies.get(&head.shard));
-            let mut kept = Vec::from_iter(indexed.cloned());
+            let indexed = (self.records.whole()).and_then(|it| it.copies.get(&head.shard));
             let track = self.tracks.entry(head.shard).or_default();
-            kept.extend(track.copy.clone());
-            track.is_busy = true;
-            let job = Job {
-                client: client.clone(),
-                epoch: self.epoch,
-                shard: head.shard,
-                source,
-                least_index: head.flushed,
-                sound: track.copy.clone().filter(|_| !track.is_doubted),
-                kept,
-            };
+            let job = track.begin(client.clone(), self.epoch, (source, head), indexed);
             jobs.send(job).ok();
         }
         Ok(())
-    }
-
-    /// A folder belongs to the first cluster that it is used for.
-    fn claim(&mut self, &Sight { host, .. }: &Sight) -> Result<()> {
-        if let Some(index) = &self.index {
-            ensure!(index.host == host, "it is the backup of another cluster");
-            return Ok(());
-        }
-        let index = self.index.insert(Index { host, whole: None });
-        self.folder.write_index(index)
     }
 
     /// Stores what a look has brought, and returns the shards that are due to be copied.
@@ -206,8 +216,7 @@ impl Follower {
         serial: u32,
     ) -> Result<Vec<(NodeId, Head)>> {
         if let Some(heritage) = cluster.heritage {
-            self.catalog = Some((heritage.epoch, heritage.group_count()));
-            self.folder.write_catalog(heritage)?;
+            self.records.put_catalog(heritage)?;
         }
         for shard in (0..cluster.shards).map(ShardId) {
             self.tracks.entry(shard).or_default();
@@ -221,12 +230,18 @@ impl Follower {
             let track = self.tracks.get_mut(&head.shard);
             track.is_some_and(|track| track.see(*source, *head, asked_at))
         });
+        if self.tracks.values().any(|track| track.is_estranged) {
+            // Shards of two histories might not fit one catalog.
+            due.retain(|(_, head)| self.tracks[&head.shard].is_estranged);
+            return Ok(due);
+        }
         let as_of = self.tracks.values().map(|track| track.as_of).min();
         if let Some(as_of) = as_of.flatten() {
             let copy = |(shard, track): (&ShardId, &Track)| Some((*shard, track.copy.clone()?));
+            let old = self.records.whole();
             self.commit(Whole {
                 epoch: self.epoch,
-                serial: self.whole().map_or(serial, |it| it.serial.max(serial)),
+                serial: old.map_or(serial, |it| it.serial.max(serial)),
                 shards: cluster.shards,
                 as_of,
                 copies: self.tracks.iter().filter_map(copy).collect(),
@@ -244,12 +259,21 @@ impl Follower {
             (old.epoch, old.serial, &old.copies) == (new.epoch, new.serial, &new.copies)
                 && age.is_ok_and(|age| age < IDLE_PERIOD)
         };
-        if self.whole().is_some_and(is_as_good) {
+        if self.records.whole().is_some_and(is_as_good) {
             return Ok(());
         }
-        let index = self.index.as_mut().context("it has no index")?;
-        let old = index.whole.replace(new.clone());
-        self.folder.write_index(index)?;
+        let old = self.records.whole().cloned();
+        let tracks = self.tracks.values_mut();
+        let has_lost = tracks.fold(false, |any, it| any | std::mem::take(&mut it.has_lost));
+        if let Some(old) = old.as_ref().filter(|_| has_lost) {
+            let folder = self.folder.set_aside(old)?;
+            tracing::warn!(
+                folder = %folder.display(),
+                "the new epoch lacks edits that the backup had, so that backup is kept here; \
+                 restore it, or delete it once it is not needed"
+            );
+        }
+        self.records.put_whole(new.clone())?;
         for (shard, track) in &self.tracks {
             let before = old.as_ref().and_then(|it| it.copies.get(shard));
             if before != track.copy.as_ref() && !track.is_busy {
@@ -257,19 +281,19 @@ impl Follower {
             }
         }
         if old.is_none_or(|old| old.epoch != new.epoch) {
-            self.folder.prune_catalogs(new.epoch)?;
             let size_bytes: u64 = new.copies.values().map(Mirrored::size_bytes).sum();
             tracing::info!(epoch = new.epoch, size_bytes, "the backup is whole");
         }
         Ok(())
     }
 
-    fn whole(&self) -> Option<&Whole> {
-        self.index.as_ref()?.whole.as_ref()
-    }
-
     fn sources(&self) -> BTreeMap<ShardId, NodeId> {
         let source = |(shard, track): (&ShardId, &Track)| Some((*shard, track.source?));
         self.tracks.iter().filter_map(source).collect()
     }
+}
+
+fn refuses_the_token(error: &anyhow::Error) -> bool {
+    let problem = error.downcast_ref::<Problem>();
+    problem.is_some_and(|it| it.error == ProblemCode::AuthRequired)
 }

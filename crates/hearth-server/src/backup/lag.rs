@@ -15,13 +15,18 @@ use crate::orders::book;
 
 /// A backup that has reported within this long is taken to be running.
 const RUNNING: Duration = Duration::from_secs(10);
+/// The freshest backup's figure gives way to any other once it has not been renewed for this long.
+const RENEWAL: Duration = Duration::from_secs(3);
 /// How long an order waits for it.
 const ORDER_WAIT: Duration = Duration::from_secs(4);
 
 /// What a backup says of itself at each look.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
-    /// It holds all that was saved this long ago. It is missing until the first copy is whole.
+    /// Tells one process from another.
+    #[serde(default)]
+    pub(super) name: u32,
+    /// It holds all that was saved this long ago. It is missing while the folder cannot be restored.
     pub(super) lag_ms: Option<u64>,
     /// The digest of the orders that it has stored.
     pub(super) orders: Hash,
@@ -39,13 +44,23 @@ pub(crate) struct Lag(watch::Sender<Heard>);
 struct Heard {
     /// When the last report came, and its orders.
     last: Option<(Instant, Hash)>,
-    /// When the freshest backup reported, and its lag then.
-    best: Option<(Instant, Duration)>,
+    /// When the freshest backup reported, its lag then, and its name.
+    best: Option<(Instant, Duration, u32)>,
 }
 
 impl Heard {
     fn lag(&self) -> Option<Duration> {
-        self.best.map(|(at, lag)| lag.saturating_add(at.elapsed()))
+        self.best
+            .map(|(at, lag, _)| lag.saturating_add(at.elapsed()))
+    }
+
+    fn hear(&mut self, report: Report) {
+        let (now, lag) = (Instant::now(), report.lag_ms.map(Duration::from_millis));
+        self.last = Some((now, report.orders));
+        let stands = |(at, _, name): (Instant, _, _)| name != report.name && now - at < RENEWAL;
+        if !self.best.is_some_and(stands) || lag.is_some() && lag < self.lag() {
+            self.best = lag.map(|lag| (now, lag, report.name));
+        }
     }
 }
 
@@ -54,19 +69,12 @@ impl Lag {
         let lag = Arc::new(Self::default());
         let this = lag.clone();
         node.peers().on_message(move |_, report: Report| {
-            this.0.send_modify(|heard| {
-                heard.last = Some((Instant::now(), report.orders));
-                if let Some(lag) = report.lag_ms.map(Duration::from_millis)
-                    && heard.lag().is_none_or(|best| lag < best)
-                {
-                    heard.best = Some((Instant::now(), lag));
-                }
-            });
+            this.0.send_modify(|heard| heard.hear(report));
         });
         lag
     }
 
-    /// How old a restore would be, if a whole backup has reported since this node started.
+    /// How old a restore would be, if a backup that can be restored has reported to this node.
     pub(crate) fn get(&self) -> Option<Duration> {
         self.0.borrow().lag()
     }

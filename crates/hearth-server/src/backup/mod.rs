@@ -11,8 +11,10 @@ mod folder;
 mod follow;
 mod lag;
 pub(crate) mod look;
+mod records;
 mod restore;
 mod source;
+mod stamps;
 mod take;
 mod track;
 

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hearth_replica::ShardId;
-use hearth_replica::catalog::{Heritage, OrderBook};
+use hearth_replica::catalog::{Given, Heritage, OrderBook};
 use hearth_replica::consensus::Consensus;
 use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::state::{Import, Store};
@@ -20,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use super::file::{DAMAGED, Reader, Record};
 use crate::cluster::{Layout, ensure_empty};
 use crate::credentials::{HostKey, write_all};
+use crate::loss::epoch_after;
 use crate::node::Folder;
+use crate::node::clock::own_ms;
 use crate::orders::book;
 use crate::orders::operator::OwnRecord;
 use crate::orders::reached::Reached;
@@ -35,6 +38,9 @@ pub(crate) struct Restored {
     heritage: Heritage,
     /// The checkpoint that each shard with any state is at.
     indexes: BTreeMap<ShardId, u64>,
+    /// Whether `heritage` has the new epoch. A note of an older format has the one before it.
+    #[serde(default)]
+    has_new_epoch: bool,
 }
 
 impl Restored {
@@ -50,13 +56,16 @@ impl Restored {
             note => note?,
         };
         let note = serde_json::from_slice::<Self>(&note).ok();
-        let Some(Self { heritage, .. }) = note.filter(|note| note.indexes == *flushed) else {
+        let Some(mut note) = note.filter(|note| note.indexes == *flushed) else {
             bail!(
                 "{} no longer holds all that was restored into it; restore the backup again",
                 folder.display()
             );
         };
-        consensus.inherit(heritage, flushed.clone());
+        if !note.has_new_epoch {
+            note.heritage.epoch = epoch_after(note.heritage.epoch as u32, own_ms()).into();
+        }
+        consensus.inherit(note.heritage, flushed.clone());
         Ok(())
     }
 
@@ -86,7 +95,7 @@ pub(crate) fn restore(
     };
     let Record::Start {
         host,
-        serial,
+        serial: backed_up,
         shards,
     } = next()?
     else {
@@ -99,6 +108,9 @@ pub(crate) fn restore(
          public key is {host}",
         host_key.display()
     );
+    // Of two restores at once, the second reads what the first has noted.
+    let turn = File::open(host_key)?;
+    turn.lock()?;
     let old_authority = files::folder_of(host_key)?;
     let mut orders = record.read(host, Some(&old_authority))?;
     ensure_empty(folder)?;
@@ -111,7 +123,7 @@ pub(crate) fn restore(
     let holders = configs.iter().map(|config| config.credentials.clone());
     // The old authority's folder knows of keys that were issued after the backup.
     let last = KeyFile::load(&old_authority);
-    let serial = last.map_or(serial, |last| last.warrant.serial.max(serial));
+    let serial = last.map_or(backed_up, |last| last.warrant.serial.max(backed_up));
     let reached = record.reached(host, Some(&old_authority))?;
     let serial = serial.max(orders.last_serial()).max(reached.serial);
     let (authority, shared) = (draft.path().join("authority"), key.for_nodes(serial));
@@ -120,22 +132,24 @@ pub(crate) fn restore(
     let data = Folder::lock(&configs[0].data)?;
     let (store, _) = Store::open(data.disk.folder("state")?)?;
     let mut restored = import(next, &store, &mut orders)?;
-    // The new epoch must be above any that began after the backup, even by a clock that was ahead.
-    let epoch = restored
-        .heritage
-        .epoch
-        .max(orders.last_epoch())
-        .max(reached.epoch);
-    restored.heritage.epoch = epoch;
+    if restored.heritage.epoch == 1 {
+        // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
+        orders.merge([Given::replacing_keys(backed_up)]);
+    }
+    // The epoch is chosen here and not at the founding, so that the note below is exact.
+    let last = restored.heritage.epoch.max(orders.last_epoch());
+    let epoch = epoch_after(last.max(reached.epoch) as u32, own_ms()).into();
+    (restored.heritage.epoch, restored.has_new_epoch) = (epoch, true);
     for holder in holders.chain([authority.clone()]) {
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
     }
-    // While clocks are behind the old epoch, the new one is just one higher.
-    let (serial, epoch) = (KeyFile::load(&authority)?.warrant.serial, epoch + 1);
+    let serial = KeyFile::load(&authority)?.warrant.serial;
     for authority in [&old_authority, &authority] {
         record.note(host, Some(authority), Reached { serial, epoch });
     }
+    // A later restore that has none of those notes goes by its clock, and must not be in this second.
+    std::thread::sleep(Duration::from_millis(1000 - own_ms() % 1000));
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
 
     // Nothing is founded without the first node, so its folder goes last.
@@ -179,7 +193,13 @@ fn import(
                 indexes.insert(shard, index);
             }
             (Record::Orders(book), None) => drop(orders.merge(book.iter())),
-            (Record::End(heritage), None) => return Ok(Restored { heritage, indexes }),
+            (Record::End(heritage), None) => {
+                return Ok(Restored {
+                    heritage,
+                    indexes,
+                    has_new_epoch: false,
+                });
+            }
             _ => bail!(DAMAGED),
         }
     }

@@ -1,5 +1,6 @@
 //! A replica's side of a backup.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,12 +18,14 @@ use super::Lag;
 use crate::node::{Node, Request};
 
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
+/// The sizes of the chunks that are sent to a backup.
+pub(super) const CHUNK_SIZES: RangeInclusive<usize> = 64 << 10..=CHUNK_BYTES;
 /// How long a backup that follows the cluster waits for a majority's word.
 pub(super) const CONFIRM_WAIT: Duration = Duration::from_secs(2);
 /// Two periods between checkpoints, and less than a request waits for its reply.
 const FLUSH_WAIT: Duration = Duration::from_secs(9);
 /// A snapshot that nobody asks after is dropped after one to two times this long.
-const IDLE: Duration = Duration::from_secs(120);
+const IDLE: Duration = Duration::from_secs(300);
 
 /// Asks a replica to store all that its shard has committed by now. It answers with the index.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +64,8 @@ pub(super) struct Next {
     pub(super) begin: Option<ShardId>,
     /// Where the chunk starts, if that is not where the last one ended.
     pub(super) position: Option<u64>,
+    /// About how long it should be, if shorter than the longest.
+    pub(super) size_bytes: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +149,10 @@ fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
             (export.position(), export)
         }
     };
-    let chunk = export.chunk(next.position.unwrap_or(position), CHUNK_BYTES);
+    let size_bytes = next
+        .size_bytes
+        .map_or(CHUNK_BYTES, |it| it.clamp(1, CHUNK_BYTES));
+    let chunk = export.chunk(next.position.unwrap_or(position), size_bytes);
     let chunk = chunk.inspect_err(|error| tracing::warn!(%error, "cannot read for a backup"));
     let ((bytes, last), index) = (chunk.ok()?, export.index());
     if !last {

@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
 use futures_util::future::try_join_all;
+use hearth_client::silence::Portion;
 use hearth_replica::catalog::Catalog;
 use hearth_replica::{NodeId, ShardId};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::file::{Record, Writer};
-use super::source::{Next, Settle};
+use super::source::{CHUNK_SIZES, Next, Settle};
 use crate::node::Node;
 
 /// How long a shard gets to have a majority again, as after a failover.
@@ -84,11 +85,14 @@ impl Taking<'_> {
     /// Sends on a snapshot that reaches `least_index`, and says whether `from` gave all of it.
     async fn copy(&mut self, shard: ShardId, from: NodeId, least_index: u64) -> Result<bool> {
         let (name, mut begin) = (rand::random(), Some(shard));
+        let mut portion = Portion::new(CHUNK_SIZES);
         loop {
+            let asked = Instant::now();
             let next = Next {
                 name,
                 begin,
                 position: None,
+                size_bytes: Some(portion.size()),
             };
             let piece = self.node.peers().ask(from, &next).await;
             let Some(piece) = piece.ok().flatten().filter(|it| it.index >= least_index) else {
@@ -102,6 +106,7 @@ impl Taking<'_> {
             if last {
                 return Ok(true);
             }
+            portion.took(asked.elapsed());
         }
     }
 

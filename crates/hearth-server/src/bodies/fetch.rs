@@ -12,15 +12,16 @@ use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hearth_client::count;
+use hearth_core::Cid;
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Cid, GroupId};
-use hearth_replica::{NodeId, ShardId};
+use hearth_replica::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 
-use super::{Bodies, Shown};
+use super::{Bodies, Origin, Shown};
+use crate::door::Fetched;
 use crate::node::Request;
 use crate::read::Line;
 
@@ -35,18 +36,23 @@ const RESULT_STAY: Duration = Duration::from_millis(250);
 /// Past this many bodies in flight, further ones are unavailable.
 const IN_FLIGHT: usize = 100_000;
 
-type Found = HashMap<BodyRef, Body>;
-type Flight = Shared<BoxFuture<'static, Arc<Found>>>;
+type Flight = Shared<BoxFuture<'static, Arc<Fetched>>>;
 
 /// The bodies that are being fetched. One flight is for records or for parts, never for both.
 #[derive(Default)]
 pub(super) struct Flights(Mutex<HashMap<BodyRef, Flight>>);
 
+impl Flights {
+    /// Lets nobody join those that are under way.
+    pub(super) fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
 /// One node's question to another.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Ask {
-    shard: ShardId,
-    group: GroupId,
+    origin: Origin,
     wanted: Vec<Shown>,
     /// Whether owners are asked for what the cache lacks.
     owners: bool,
@@ -60,10 +66,9 @@ impl Ask {
         }
     }
 
-    pub(super) fn of_cache(shard: ShardId, group: GroupId, wanted: Vec<Shown>) -> Self {
+    pub(super) fn of_cache(origin: Origin, wanted: Vec<Shown>) -> Self {
         Self {
-            shard,
-            group,
+            origin,
             wanted,
             owners: false,
         }
@@ -77,12 +82,7 @@ impl Request for Ask {
 
 impl Bodies {
     /// Those of `missing` that can be had, each checked against its CID.
-    pub(super) async fn fetch(
-        self: &Arc<Self>,
-        shard: ShardId,
-        group: GroupId,
-        missing: Vec<Shown>,
-    ) -> Vec<Body> {
+    pub(crate) async fn fetch(self: &Arc<Self>, origin: Origin, missing: Vec<Shown>) -> Fetched {
         let (result, landed) = oneshot::channel();
         let flight = landed.map(Result::unwrap_or_default).boxed().shared();
         let (mut wanted, mut joined) = (Vec::new(), Vec::new());
@@ -103,28 +103,35 @@ impl Bodies {
             // A task of its own, since the reader who started it may leave.
             tokio::spawn(self.clone().fly(
                 Ask {
-                    shard,
-                    group,
+                    origin,
                     wanted,
                     owners: true,
                 },
                 result,
             ));
         }
-        let mut bodies = Vec::new();
+        let mut bodies = Fetched::default();
         for (reference, flight) in joined {
-            bodies.extend(flight.await.get(&reference).cloned());
+            bodies.extend(
+                flight
+                    .await
+                    .get(&reference)
+                    .map(|it| (reference, it.clone())),
+            );
         }
+        bodies.retain(|_, _| self.is_in(origin.epoch));
         bodies
     }
 
-    async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Found>>) {
+    async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Fetched>>) {
         let (peers, owner_wait) = (self.node.peers(), ask.owner_wait());
-        let deadline = Instant::now() + owner_wait + (NODE_WAIT - OWNER_WAIT);
-        let mut found = Found::default();
+        let patience = owner_wait + (NODE_WAIT - OWNER_WAIT);
+        let mut found = Fetched::default();
         // To wait out a frozen node would make every round too slow for a body that has just come back.
         let remote = |node| {
-            let reply = peers.ask(node, &ask).map(Result::unwrap_or_default);
+            let reply = peers
+                .ask_within(patience, node, &ask)
+                .map(Result::unwrap_or_default);
             let heard = async move {
                 tokio::select! {
                     bodies = reply => bodies,
@@ -137,10 +144,16 @@ impl Bodies {
         count!("bodies_sought", ask.wanted.len());
         count!("bodies_asked_of_nodes", ask.wanted.len() * replies.len());
         let me = self.node.id();
-        let here = self.ask_owners(me, ask.shard, ask.group, &ask.wanted, owner_wait);
+        let here = self.ask_owners(
+            me,
+            ask.origin.shard,
+            ask.origin.group,
+            &ask.wanted,
+            owner_wait,
+        );
         replies.push(here.boxed());
         while found.len() < ask.wanted.len()
-            && let Ok(Some(bodies)) = timeout_at(deadline, replies.next()).await
+            && let Some(bodies) = replies.next().await
         {
             found.extend(genuine(&ask.wanted, bodies));
         }
@@ -153,15 +166,10 @@ impl Bodies {
         });
         let cacheable: Vec<_> = cacheable.collect();
         result.send(Arc::new(found)).ok();
-        let Ask {
-            shard,
-            group,
-            wanted,
-            ..
-        } = ask;
+        let Ask { origin, wanted, .. } = ask;
         if !cacheable.is_empty() {
-            let refill = move |this: &Self| this.refill_any(shard, group, cacheable);
-            self.read(Line::Feeds, refill).await.ok();
+            let refill = move |this: &Self| this.refill_any(origin, cacheable);
+            self.read(Line::Bodies, refill).await.ok();
         }
         sleep(RESULT_STAY).await;
         let mut flights = self.flights.0.lock();
@@ -173,24 +181,25 @@ impl Bodies {
     pub(super) async fn answer(self: Arc<Self>, asker: NodeId, ask: Ask) -> Vec<Body> {
         let owner_wait = ask.owner_wait();
         let Ask {
-            shard,
-            group,
+            origin,
             wanted,
             owners,
         } = ask;
+        if !self.is_in(origin.epoch) {
+            return Vec::new();
+        }
+        let Origin { shard, group, .. } = origin;
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
-            let asked: Vec<_> = missing.iter().map(|shown| (*shown, *shown)).collect();
-            let look_up = move |this: &Self| {
-                // Most are not here either, and an old post's state is dearer to read than its body.
-                let held = this.held(shard, group, asked).filter(|it| it.1.is_ok());
-                let asked = held.map(|(shown, _)| (shown, ())).collect();
-                let current = this.still_current(shard, group, asked).into_iter();
-                this.split(shard, group, current.map(|(shown, ())| shown).collect())
-                    .0
-            };
-            let held = self.read(Line::Relays, look_up).await.unwrap_or_default();
-            let here: Found = genuine(&missing, held).collect();
+            let asked = missing.clone();
+            let lend = move |this: &Self| Some(this.door(shard, group).ok()?.lend(&asked));
+            let lent = self
+                .read(Line::Bodies, lend)
+                .await
+                .into_iter()
+                .flatten()
+                .flatten();
+            let here: Fetched = lent.map(|(shown, body)| (shown.reference, body)).collect();
             missing.retain(|shown| !here.contains_key(&shown.reference));
             found = here.into_values().collect();
         }
@@ -207,15 +216,13 @@ pub(super) fn genuine(
     wanted: &[Shown],
     bodies: Vec<Body>,
 ) -> impl Iterator<Item = (BodyRef, Body)> + use<> {
-    let sizes: HashMap<_, _> = wanted
-        .iter()
-        .map(|shown| (shown.reference, shown.size as usize))
-        .collect();
+    let wanted: HashMap<_, _> = wanted.iter().map(|it| (it.reference, *it)).collect();
     bodies.into_iter().filter_map(move |body| {
         let reference = BodyRef {
             uri: body.uri,
             cid: Cid::of(&body.bytes),
         };
-        (sizes.get(&reference) == Some(&body.bytes.len())).then_some((reference, body))
+        let shown = wanted.get(&reference)?;
+        (shown.size as usize == body.bytes.len()).then(|| (reference, shown.label(body)))
     })
 }

@@ -8,8 +8,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use hearth_core::{Blob, GroupId, Seq};
+use foldhash::{HashMap, HashSet};
+use hearth_core::wire::call::Body;
+use hearth_core::{GroupId, Seq};
 use hearth_replica::ShardId;
 
 use super::fetch::{Ask, genuine};
@@ -21,7 +22,7 @@ const ENTRIES: Seq = 1_000_000;
 /// The entries that are listed at a time.
 const LISTED: usize = 512;
 /// A request ends with the body that takes it past this size.
-const BATCH_BYTES: usize = super::REQUEST_BYTES / 2;
+const BATCH_BYTES: usize = crate::door::REQUEST_BYTES / 2;
 
 impl Bodies {
     /// The shards that have moved here, and whose bodies have yet to follow.
@@ -71,7 +72,12 @@ impl Bodies {
                 let (_, log) = reader(this)?.log(after, LISTED).ok()?;
                 let posts = log.entries().iter().filter_map(|entry| entry.content());
                 let posts: Vec<_> = posts.map(|(post, _)| post).collect();
-                let shown = this.shown(shard, group, &posts).into_iter().flatten();
+                let shown = this
+                    .door(shard, group)
+                    .ok()?
+                    .current(&posts)
+                    .into_iter()
+                    .flatten();
                 Some((log.entries().last()?.seq, shown.collect::<Vec<_>>()))
             };
             let records;
@@ -98,42 +104,35 @@ impl Bodies {
         self: &Arc<Self>,
         shard: ShardId,
         group: GroupId,
-        all: Vec<Shown>,
-    ) -> Option<Vec<(Shown, Blob)>> {
+        mut all: Vec<Shown>,
+    ) -> Option<Vec<(Shown, Body)>> {
+        let origin = self.origin(shard, group);
         let look_up = move |this: &Self| {
-            let labelled = all.into_iter().map(|shown| (shown, shown)).collect();
-            let (mut here, mut wanted) = (Vec::new(), Vec::new());
-            for (shown, body) in this.held(shard, group, labelled) {
-                match body {
-                    Ok(body) => here.push((shown, body.bytes)),
-                    Err(_) => wanted.push(shown),
-                }
-            }
-            (here, wanted)
+            let here = this.door(shard, group).ok()?.lend(&all);
+            let had: HashSet<_> = here.iter().map(|(shown, _)| shown.reference).collect();
+            all.retain(|shown| !had.contains(&shown.reference));
+            Some((here, all))
         };
-        let (mut here, mut wanted) = self.read(Line::Relays, look_up).await.ok()?;
+        let (mut here, mut wanted) = self.read(Line::Relays, look_up).await.ok()??;
         for peer in self.node.replicas(shard) {
             if peer == self.node.id() || wanted.is_empty() {
                 continue;
             }
-            let ask = Ask::of_cache(shard, group, wanted.clone());
+            let ask = Ask::of_cache(origin, wanted.clone());
             let bodies = self.node.peers().ask(peer, &ask).await.unwrap_or_default();
             let bodies: HashMap<_, _> = genuine(&wanted, bodies).collect();
             let mut found = Vec::new();
             wanted.retain(|shown| {
                 let body = bodies.get(&shown.reference);
-                found.extend(
-                    body.filter(|it| !it.uncached)
-                        .map(|it| (*shown, it.bytes.clone())),
-                );
+                if let Some(body) = body.filter(|it| !it.uncached) {
+                    found.push((*shown, body.bytes.clone()));
+                    here.push((*shown, body.clone()));
+                }
                 body.is_none()
             });
-            here.extend(found.iter().cloned());
-            self.read(Line::Relays, move |this| {
-                this.refill_any(shard, group, found)
-            })
-            .await
-            .ok()?;
+            self.read(Line::Relays, move |this| this.refill_any(origin, found))
+                .await
+                .ok()?;
         }
         Some(here)
     }

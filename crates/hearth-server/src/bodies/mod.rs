@@ -2,21 +2,26 @@
 //!
 //! A body comes with its edit, and is sent straight to the shard's replicas, where it waits in
 //! [`transit`] for the entry. It then moves to the cache, until its post is revised, hidden or
-//! retracted. A body that is missing is [`fetch`]ed from other nodes or from its owner.
+//! retracted. A body that is missing is [`fetch`]ed from other nodes or from its owner. All go when
+//! an [`epoch`] ends, or the node is [`leaving`].
 //!
 //! Safety: the cache changes with the log, in [`Observer::applied`]. Any other way in takes a
-//! ticket, checks the post's state, and is refused if the post was erased meanwhile. Any way out
-//! that can take time checks the post's state last, and none is open until the replica has
-//! [`caught_up`].
+//! ticket, checks the post's state, and is refused if the post was erased meanwhile. The only way
+//! out is the [`door`](crate::door).
 
+mod blank;
 mod caught_up;
+mod epoch;
 mod fetch;
 mod holders;
 mod inherit;
+mod leaving;
 mod owners;
 mod parts;
 mod purge;
 mod recipients;
+mod share;
+mod stock;
 mod transit;
 mod wants;
 
@@ -26,32 +31,30 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use bytes::Bytes;
-use hearth_core::page::{Core, Mark, Wrapper};
 use hearth_core::wire::Problem;
-use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Page, PageKey};
+use hearth_core::{Blob, EditId, Effect, GroupId};
 use hearth_replica::ShardId;
-use hearth_replica::machine::{Applied, Post};
-use hearth_store::bodies::{BodyCache, Shelf};
+use hearth_replica::machine::Applied;
+use hearth_store::bodies::{BodyCache, Shelf, Ticket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
+use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 use self::recipients::Recipients;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
 use crate::Config;
+use crate::door::{Door, Shown};
 use crate::node::{Node, Observer};
 use crate::read::{Line, Turns};
 
 /// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
 /// sooner never reaches the disk.
 const TEND_PERIOD: Duration = Duration::from_millis(500);
-/// One request is given bodies until they reach this size.
-const REQUEST_BYTES: usize = 8 << 20;
 
 /// A node's bodies.
 pub(crate) struct Bodies {
@@ -59,6 +62,7 @@ pub(crate) struct Bodies {
     cache: BodyCache,
     /// The same for the parts of attachments.
     parts: BodyCache,
+    epoch: CacheEpoch,
     node: Arc<Node>,
     transit: Transit,
     recipients: Mutex<Recipients>,
@@ -67,39 +71,20 @@ pub(crate) struct Bodies {
     caught_up: CaughtUp,
     /// How many of the operator's orders the disk has been brought in line with.
     orders_done: AtomicU64,
+    /// The catalog's revision at which the node was last told to erase its bodies, or 0.
+    left_at: AtomicU64,
     /// The shards that have had their bodies since they came to this node.
     filled: Mutex<BTreeSet<ShardId>>,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
 }
 
-/// The current version of a post that may be shown, or a part of its attachments.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Shown {
-    reference: BodyRef,
-    /// The edit that made this version.
-    version: EditId,
-    size: u32,
-    /// Its place among the version's parts, unless it is the record.
-    part: Option<u8>,
-}
-
-impl Shown {
-    /// The post's current version, unless it is retracted or hidden.
-    pub(crate) fn of(wrapper: &Wrapper, mark: Option<&Mark>, core: &Core) -> Option<Self> {
-        let (Content { cid, size }, uri) = (wrapper.showable(mark, core)?, wrapper.uri());
-        Some(Self {
-            reference: BodyRef { uri, cid },
-            version: wrapper.current(mark).0,
-            size,
-            part: None,
-        })
-    }
-
-    fn matches(&self, body: &[u8]) -> bool {
-        let (cid, size) = (self.reference.cid, self.size);
-        Content { cid, size }.matches(body)
-    }
+/// The group that some bodies are of, and the epoch in which they were sought.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    shard: ShardId,
+    group: GroupId,
+    epoch: u32,
 }
 
 impl Bodies {
@@ -115,6 +100,8 @@ impl Bodies {
                 node.data().folder("bodies")?.folder("parts")?,
                 u64::from(config.attachment_cache_mib) << 20,
             ),
+            epoch: CacheEpoch::open(node.data().folder("bodies")?, node.epoch())?,
+            left_at: AtomicU64::new(0),
             transit: Transit::default(),
             recipients: Mutex::default(),
             flights: Flights::default(),
@@ -125,6 +112,7 @@ impl Bodies {
             holders: Arc::default(),
         });
         tokio::spawn(bodies.clone().keep_catching_up());
+        tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_inheriting());
         let this = bodies.clone();
         node.peers()
@@ -141,14 +129,18 @@ impl Bodies {
         node.peers()
             .on_request(move |_, share| this.clone().take_share(share));
         let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, leave| this.clone().leave(leave));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, count| this.clone().count(count));
+        let this = bodies.clone();
         tokio::spawn(async move {
             loop {
                 let tender = this.clone();
                 match tokio::task::spawn_blocking(move || tender.tend()).await {
                     Ok(Ok(true)) => continue,
-                    Ok(Err(error)) => this
-                        .node
-                        .fail(format!("cannot erase from the body cache: {error}")),
+                    Ok(Err(error)) => this.fail(error),
                     _ => {}
                 }
                 tokio::time::sleep(TEND_PERIOD).await;
@@ -157,197 +149,39 @@ impl Bodies {
         Ok(bodies)
     }
 
-    /// The body of each entry, for a frame, if it is here and its post may still be shown.
-    ///
-    /// Entries can be read a moment before the cache has seen them. So the cache is taken at its
-    /// word only for a frame that `leads` its feed, which has then passed on no later retraction.
-    pub(crate) fn at_hand(
-        &self,
-        shard: ShardId,
-        group: GroupId,
-        entries: &[Entry],
-        leads: bool,
-    ) -> Vec<Option<Bytes>> {
-        if !self.caught_up.has(shard) {
-            return Vec::new();
-        }
-        let withdrawn: foldhash::HashSet<_> = entries.iter().filter_map(Entry::withdraws).collect();
-        let in_transit = self.transit.peek(entries.iter().map(|entry| &entry.id));
-        let shelf = self.cache.shelf(shard).ok();
-        let catalog = self.node.catalog();
-        let core = self.core(shard, group);
-        let core = core.as_deref().and_then(Page::core);
-        let (mut doubtful, mut posts) = (Vec::new(), Vec::new());
-        let body_of = |(place, (entry, in_transit)): (usize, (&Entry, Option<(Blob, _)>))| {
-            let (post, content) = entry
-                .content()
-                .filter(|_| core.is_some_and(|core| core.hides(&entry.author).is_none()))
-                .filter(|(post, _)| !withdrawn.contains(post))
-                .filter(|(post, _)| !catalog.orders().withhold(&group, post))?;
-            let is_sure = leads && in_transit.is_none();
-            let cached = || shelf.as_ref()?.get(&post).filter(|it| content.matches(it));
-            let body = in_transit.map(|(body, _)| body.0).or_else(cached)?;
-            if !is_sure {
-                doubtful.push(place);
-                posts.push(post);
-            }
-            Some(body)
-        };
-        let held = entries.iter().zip(in_transit).enumerate();
-        let mut bodies: Vec<_> = held.map(body_of).collect();
-        for (place, shown) in doubtful.into_iter().zip(self.shown(shard, group, &posts)) {
-            bodies[place].take_if(|_| shown.is_none_or(|it| it.version != entries[place].id));
-        }
-        bodies
-    }
-
-    /// Those of the bodies that may be shown and can be had, from here or from elsewhere.
-    pub(crate) async fn get(
-        self: &Arc<Self>,
-        shard: ShardId,
-        group: GroupId,
-        refs: Vec<BodyRef>,
-        line: Line<'_>,
-    ) -> Result<Vec<Body>, Problem> {
-        if refs.is_empty() || !self.caught_up.has(shard) {
-            return Ok(Vec::new());
-        }
-        let look_up = move |this: &Self| (this.look_up(shard, group, &refs), refs);
-        let ((found, missing), refs) = self.read(line, look_up).await?;
-        if missing.is_empty() {
-            return Ok(found);
-        }
-        // What is here is read again afterwards, so a call that waits for an owner holds no bodies.
-        let has_any = !found.is_empty();
-        drop(found);
-        let fetched = self.fetch(shard, group, missing).await;
-        if !has_any && fetched.is_empty() {
-            return Ok(fetched);
-        }
-        let recheck = move |this: &Self| {
-            let (mut found, missing) = this.look_up(shard, group, &refs);
-            found.extend(fetch::genuine(&missing, fetched).map(|(_, body)| body));
-            found
-        };
-        self.read(Line::Feeds, recheck).await
-    }
-
-    /// Of the versions that may be shown, the bodies that are here, and the rest.
-    fn look_up(&self, shard: ShardId, group: GroupId, refs: &[BodyRef]) -> (Vec<Body>, Vec<Shown>) {
-        let posts: Vec<_> = refs.iter().map(|reference| reference.uri.post).collect();
-        let states = refs.iter().zip(self.shown(shard, group, &posts));
-        let wanted =
-            states.filter_map(|(asked, shown)| shown.filter(|shown| shown.reference == *asked));
-        self.split(shard, group, wanted.collect())
-    }
-
-    /// Those of `items` whose posts may be shown and are still at the same version.
-    fn still_current<T>(
-        &self,
-        shard: ShardId,
-        group: GroupId,
-        items: Vec<(Shown, T)>,
-    ) -> Vec<(Shown, T)> {
-        let posts: Vec<_> = items.iter().map(|(it, _)| it.reference.uri.post).collect();
-        let states = items.into_iter().zip(self.shown(shard, group, &posts));
-        let current =
-            states.filter(|((then, _), now)| now.is_some_and(|now| now.version == then.version));
-        current.map(|(item, _)| item).collect()
-    }
-
-    /// The bodies that are here, and the rest. The caller has just read the posts' state.
-    fn split(&self, shard: ShardId, group: GroupId, wanted: Vec<Shown>) -> (Vec<Body>, Vec<Shown>) {
-        let mut size_bytes = 0;
-        let wanted = wanted.into_iter().take_while(|shown| {
-            size_bytes += shown.size as usize;
-            size_bytes <= REQUEST_BYTES
-        });
-        let (mut found, mut missing) = (Vec::new(), Vec::new());
-        for ((), body) in self.held(shard, group, wanted.map(|shown| ((), shown)).collect()) {
-            match body {
-                Ok(body) => found.push(body),
-                Err(shown) => missing.push(shown),
-            }
-        }
-        (found, missing)
-    }
-
-    /// Each version's body, or the version again if that is not here. The caller has just read the
-    /// posts' state. This may read the disk.
-    pub(crate) fn held<T>(
-        &self,
-        shard: ShardId,
-        group: GroupId,
-        wanted: Vec<(T, Shown)>,
-    ) -> impl Iterator<Item = (T, Result<Body, Shown>)> {
-        let in_transit = self.transit.peek(wanted.iter().map(|it| &it.1.version));
-        let shelf = self.cache.shelf(shard).ok();
-        let (catalog, is_caught_up) = (self.node.catalog(), self.caught_up.has(shard));
-        let body = move |((label, shown), in_transit): ((T, Shown), Option<_>)| {
-            let uri = shown.reference.uri;
-            let cached = || Some((Blob(shelf.as_ref()?.get(&uri.post)?), false));
-            let part = |place| {
-                let id = parts::part_id(&uri.post, place);
-                Some((Blob(self.parts.shelf(shard).ok()?.get(&id)?), false))
-            };
-            let found = shown.part.map_or_else(|| in_transit.or_else(cached), part);
-            let found = found.filter(|it| is_caught_up && shown.matches(&it.0));
-            let found = found.filter(|_| !catalog.orders().withhold(&group, &uri.post));
-            let body = found.map(|(bytes, uncached)| Body {
-                uri,
-                bytes,
-                uncached,
-            });
-            (label, body.ok_or(shown))
-        };
-        wanted.into_iter().zip(in_transit).map(body)
-    }
-
-    /// Caches bodies that did not come with their entries, if each is its post's current one.
-    fn refill(&self, shard: ShardId, group: GroupId, bodies: &[(EditId, Blob)]) {
-        let Ok(shelf) = self.cache.shelf(shard) else {
+    /// Caches records that did not come with their entries, if each is its post's current one.
+    fn refill(&self, origin: Origin, bodies: &[(EditId, Blob)]) {
+        let Some((shelf, ticket, door)) = self.way_in(&self.cache, origin) else {
             return;
         };
-        let ticket = shelf.ticket();
         // Most are duplicates, and a post's state is dearer to read than its body.
         let is_new =
             |(post, body): &&(EditId, Blob)| shelf.get(post).is_none_or(|held| held != body.0);
         let new: Vec<_> = bodies.iter().filter(is_new).collect();
         let posts: Vec<_> = new.iter().map(|(post, _)| *post).collect();
-        for ((post, body), shown) in new.into_iter().zip(self.shown(shard, group, &posts)) {
-            if shown.is_some_and(|shown| shown.matches(body)) {
+        for ((post, body), shown) in new.into_iter().zip(door.current(&posts)) {
+            if shown.is_ok_and(|shown| shown.matches(body)) {
                 shelf.refill(ticket, post, body);
             }
         }
     }
 
-    /// Each post's current version, unless it is unknown, retracted, hidden or withheld, or this
-    /// replica may not answer.
-    fn shown(&self, shard: ShardId, group: GroupId, posts: &[EditId]) -> Vec<Option<Shown>> {
-        if posts.is_empty() {
-            return Vec::new();
-        }
-        let reader = self
-            .node
-            .machine()
-            .group(shard, group)
-            .ok()
-            .filter(|_| self.node.route(shard).answers);
-        let Some(Ok((_, found))) = reader.map(|reader| reader.posts(posts)) else {
-            return vec![None; posts.len()];
-        };
-        let core = self.core(shard, group);
-        let core = core.as_deref().and_then(Page::core);
-        let shown = |post: Post| Shown::of(&post.wrapper, post.mark.as_ref(), core?);
-        let catalog = self.node.catalog();
-        let is_free = |it: &Shown| !catalog.orders().withhold(&group, &it.reference.uri.post);
-        let states = found.into_iter().map(|post| post.and_then(shown));
-        states.map(|state| state.filter(is_free)).collect()
+    /// What it takes to cache bodies from `origin`, unless none may be.
+    fn way_in(&self, cache: &BodyCache, origin: Origin) -> Option<(Arc<Shelf>, Ticket, Door<'_>)> {
+        let shelf = cache.shelf(origin.shard).ok()?;
+        let ticket = shelf.ticket();
+        let door = self.door(origin.shard, origin.group).ok()?;
+        (self.is_in(origin.epoch) && !self.has_left()).then_some((shelf, ticket, door))
     }
 
-    fn core(&self, shard: ShardId, group: GroupId) -> Option<Arc<Page>> {
-        let reader = self.node.machine().group(shard, group).ok()?;
-        reader.pages(&[PageKey::Core]).ok()?.1.pop()
+    /// The origin of a group's bodies that are sought from now on.
+    pub(crate) fn origin(&self, shard: ShardId, group: GroupId) -> Origin {
+        let epoch = self.node.epoch();
+        Origin {
+            shard,
+            group,
+            epoch,
+        }
     }
 
     fn tend(&self) -> io::Result<bool> {
@@ -376,9 +210,21 @@ impl Bodies {
             .shelves(shard)
             .and_then(|[texts, parts]| work([&texts, &parts]))
         {
-            self.node
-                .fail(format!("cannot erase from the body cache: {error}"));
+            self.fail(error);
         }
+    }
+
+    /// Gives up every body that is here or on its way, durably. The files are overwritten later.
+    fn discard_all(&self) -> io::Result<()> {
+        // A command that is being applied has now put its bodies.
+        *self.transit.lock() = Default::default();
+        self.flights.clear();
+        self.cache.discard().and(self.parts.discard())
+    }
+
+    fn fail(&self, error: io::Error) {
+        self.node
+            .fail(format!("cannot erase from the body cache: {error}"));
     }
 }
 
@@ -386,7 +232,7 @@ impl Observer for Bodies {
     fn applied(&self, shard: ShardId, applied: &Applied) {
         self.with_shelves(shard, |[shelf, parts]| {
             let mut transit = self.transit.lock();
-            let catalog = self.node.catalog();
+            let (catalog, has_left) = (self.node.catalog(), self.has_left());
             for entry in applied
                 .groups
                 .iter()
@@ -400,7 +246,7 @@ impl Observer for Bodies {
                     shelf.erase(post);
                     parts::erase(parts, post);
                 }
-                if let Some((post, _)) = entry.content()
+                if let Some((post, _)) = entry.content().filter(|_| !has_left)
                     && let Some(body) = transit.take_cacheable(&entry.id)
                     && !catalog.orders().purged.contains_key(&post)
                 {

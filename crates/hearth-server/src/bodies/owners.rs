@@ -70,7 +70,7 @@ impl Bodies {
             (vet.devices).retain(|(did, key)| group.is_revoked(did, *key).is_ok_and(|it| !it));
             this.node.route(vet.shard).answers.then_some(vet.devices)
         };
-        let good = self.read(Line::Feeds, judge).await;
+        let good = self.read(Line::Bodies, judge).await;
         good.ok().flatten().unwrap_or_default()
     }
 }

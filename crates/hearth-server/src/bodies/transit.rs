@@ -12,7 +12,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::rules::Decided;
 use hearth_core::wire::AttachedBody;
-use hearth_core::{Action, Blob, EditId, GroupId, OpenRun};
+use hearth_core::{Action, Blob, EditId, GroupId, OpenRun, Record};
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -105,7 +105,7 @@ impl Shipment {
                     Action::Revise { post, .. } => post,
                     _ => *id,
                 },
-                uncached: attached.uncached,
+                uncached: attached.uncached || Record::forbids_caching(body),
             };
             let (edit, load) = (*id, self.0.entry(shard).or_default());
             postcard::to_io(&Parcel { edit, label, body }, &mut load.parcels)
@@ -225,6 +225,7 @@ impl Bodies {
     pub(super) fn cache_latecomers(&self) {
         let due = self.transit.lock().review();
         for ((shard, group), parcels) in due {
+            let origin = self.origin(shard, group);
             let edits: Vec<_> = parcels.iter().map(|(edit, _)| *edit).collect();
             let reader = self.node.machine().group(shard, group);
             let Ok((_, verdicts)) = reader.and_then(|reader| reader.decided(&edits)) else {
@@ -238,7 +239,7 @@ impl Bodies {
                 }
             }
             drop(waiting);
-            self.refill(shard, group, &saved);
+            self.refill(origin, &saved);
         }
     }
 }

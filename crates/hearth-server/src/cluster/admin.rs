@@ -74,6 +74,7 @@ pub(crate) fn actions() -> Router<Admin> {
     Router::new()
         .route("/cluster/token", post(token))
         .route("/cluster/node", post(change_node))
+        .route("/cluster/drained", post(drained))
         .route("/cluster/policy", post(change_policy))
 }
 
@@ -160,6 +161,16 @@ async fn change_node(
         steward.amend(assignment).await?;
     }
     Ok(Json(()))
+}
+
+/// Has a node that holds no shard any more erase its bodies, and says whether that is done.
+async fn drained(State(Admin { steward, .. }): State<Admin>, Json(node): Json<u16>) -> Json<bool> {
+    let (census, node) = (steward.census().await, NodeId(node));
+    let catalog = &census.catalog;
+    let is_drained = catalog.duty(node) == Some(Duty::Draining)
+        && member(&census, node).shards == 0
+        && census.settled() == catalog.placements().len();
+    Json(is_drained && steward.bodies.dismiss(node, catalog.revision()).await)
 }
 
 async fn change_policy(

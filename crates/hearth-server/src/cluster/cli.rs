@@ -197,7 +197,9 @@ impl Emptying {
                 return Ok(writeln!(out, "Node {node} is removed. Erase its folder.")?);
             };
             ensure!(member.duty == duty, "node {node} was given another duty");
-            if duty == Duty::Draining && member.shards + overview.moving + overview.leaderless == 0
+            if duty == Duty::Draining
+                && member.shards + overview.moving + overview.leaderless == 0
+                && admin.post("/cluster/drained", &node)?
             {
                 return Ok(writeln!(
                     out,

@@ -3,10 +3,12 @@
 //! Any node takes any request, so this only saves a hop. It does nothing in a cluster whose nodes
 //! have no URLs, and looks at a connection only when that has sent something.
 //!
-//! A client that only pings is also told if this node is cut off, which it could not notice.
+//! A client that only pings is also told if this node is cut off, which it could not notice. Any
+//! client is told if this node crawls, since it could not tell that from a busy cluster.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -40,6 +42,8 @@ pub(crate) struct Guide {
     unsent: Option<Vec<u8>>,
     /// The last ping that came while the node was cut off.
     cut_off: Option<Beat>,
+    /// When the client may next be told that the node is slow.
+    next_warning: Instant,
 }
 
 impl Guide {
@@ -53,6 +57,7 @@ impl Guide {
             samples: 0,
             unsent: None,
             cut_off: None,
+            next_warning: Instant::now(),
         };
         guide.look(false);
         guide
@@ -123,13 +128,17 @@ impl Part for Guide {
             self.note(&message);
         }
         if let ClientMessage::Ping(beat) = &message {
-            self.cut_off = (!self.node.knows_a_leader()).then(|| beat.clone());
+            self.cut_off = self.node.is_cut_off().then(|| beat.clone());
         }
         let now = Instant::now();
         if now >= self.next_look {
             self.next_look = now + LOOK_PERIOD;
             // A move costs a handshake and a second copy of all that is unanswered.
             self.look(!self.node.pressure.is_on());
+        }
+        if self.unsent.is_none() && now >= self.next_warning && self.node.is_slow.load(Relaxed) {
+            self.next_warning = now + LOOK_PERIOD;
+            self.unsent = Some(ServerMessage::Slow(Beat { token: 0 }).encode());
         }
         Some(message)
     }

@@ -98,10 +98,15 @@ impl Steward {
         }
         // A node that no placement names goes on voting until its shards have settled.
         if changes.is_empty() && census.settled() == catalog.placements().len() {
+            let removal = |node| Amendment::Assign(node, Duty::Removed);
             let leaving = catalog.with_duty(Duty::Leaving);
-            let mut removals = leaving.map(|node| Amendment::Assign(node, Duty::Removed));
-            let removal = removals.find(|removal| catalog.check(removal).is_ok());
-            changes.extend(removal.map(|removal| Change::Amend(catalog.revision(), removal)));
+            let ready = Vec::from_iter(leaving.filter(|it| catalog.check(&removal(*it)).is_ok()));
+            for node in ready {
+                if self.bodies.dismiss(node, catalog.revision()).await {
+                    changes.push(Change::Amend(catalog.revision(), removal(node)));
+                    break;
+                }
+            }
         }
         for change in &changes {
             self.node.change_catalog(change.clone());

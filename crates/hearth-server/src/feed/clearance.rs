@@ -6,7 +6,6 @@
 use hearth_core::{Did, Seq};
 use tokio::sync::watch;
 
-use super::buffer::Admittance;
 use super::{Feed, State};
 
 /// What a follower has found of its reader's access.
@@ -28,7 +27,11 @@ impl Clearance {
             self.checked.has_changed().ok()?;
             let checked = *self.checked.borrow_and_update();
             if let (Some(checked), State::Open(open)) = (checked, &*feed.state.read())
-                && open.buffer.admittance(checked, self.member.as_ref()) == Admittance::Holds
+                && open
+                    .buffer
+                    .exclusions()
+                    .admit(checked, self.member.as_ref())
+                    .is_ok()
             {
                 return Some(());
             }

@@ -12,18 +12,19 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hearth_core::Seq;
+use hearth_core::log::compact::Told;
 use hearth_core::wire::{CatchUp, Follow, Pass, Problem, ProblemCode};
 use tokio::sync::watch;
 
-use super::buffer::{Admittance, Exclusion};
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame, size_bytes_of};
 use super::{Clearance, Feed, Seat, State, retry};
 use crate::api::Outgoing;
+use crate::door::{Admitted, Doubt, Exclusion};
 use crate::read::{Caller, Line, Passes};
 
 /// A feed's readers past this many are its crowd.
-const FEW_READERS: usize = 8;
+pub(super) const FEW_READERS: usize = 8;
 /// A reader who is further back than this when it is let in is reading history, and would not ask
 /// for those bodies. It is more than a view replays before it jumps.
 const BODIES_BEHIND: Seq = 128 << 10;
@@ -37,12 +38,17 @@ pub(crate) struct Follower {
     /// It is looked at only if the group is, or becomes, private.
     pass: Option<Box<Pass>>,
     filter: Filter,
+    /// What its compact frames have defined.
+    told: Told,
     /// The last entry that the reader has.
     cursor: Seq,
     /// The reader could read the group as of this entry.
     checked: Seq,
-    /// The same for their probes, once they are let in.
+    /// The same for their probes, once they are let in. To tell it is dear, so it is left behind
+    /// while no exclusion comes after it.
     cleared: watch::Sender<Option<Seq>>,
+    /// What `cleared` holds.
+    last_cleared: Option<Seq>,
     /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
     /// cost far more, and keep the reader behind.
     bodies_after: Seq,
@@ -55,13 +61,12 @@ pub(crate) struct Follower {
 }
 
 enum Step {
-    Frame(Arc<SharedFrame>),
+    Frame(Arc<SharedFrame>, Admitted),
     Checkpoint(Seq, Bytes),
     /// Read the log, up to this entry.
-    CatchUp(Seq),
+    CatchUp(Seq, Admitted),
     /// Check the reader's access again.
     Check(Option<Exclusion>),
-    Wait,
 }
 
 impl Follower {
@@ -78,10 +83,12 @@ impl Follower {
             seat,
             caller,
             pass: order.pass.filter(|pass| Passes::is_plausible(pass)),
-            filter: Filter::new(order.channels, order.bodies),
+            filter: Filter::new(order.channels, order.bodies, order.compact),
+            told: Told::default(),
             cursor: order.after,
             checked: 0,
             cleared: watch::Sender::new(None),
+            last_cleared: None,
             bodies_after: 0,
             is_confirmed: false,
             next_checkpoint: order.after,
@@ -112,7 +119,9 @@ impl Follower {
             let rung = self.feed().bell(self.part).notified();
             match &*self.seat.0.state.read() {
                 State::Opening => {}
-                State::Open(open) => break open.buffer.is_public().then(|| open.buffer.head()),
+                State::Open(open) => {
+                    break (open.buffer.exclusions().is_public()).then(|| open.buffer.head());
+                }
                 State::Closed(problem) => return Err(problem.clone()),
             }
             rung.await;
@@ -122,71 +131,91 @@ impl Follower {
             None => self.access().await?,
         };
         self.bodies_after = self.checked.saturating_sub(BODIES_BEHIND);
-        self.cleared.send_replace(Some(self.checked));
+        self.last_cleared = Some(self.checked);
+        self.cleared.send_replace(self.last_cleared);
         Ok(())
     }
 
-    /// The reader's next frame or checkpoint, or why there will be none.
+    /// The reader's next frame or checkpoint, or why there will be none. The rare steps are boxed, so
+    /// that a reader who keeps up takes little memory.
     pub(crate) async fn next(&mut self) -> Result<Outgoing, Problem> {
-        if self.cleared.borrow().is_none() {
-            self.admit().await?;
+        if self.last_cleared.is_none() {
+            Box::pin(self.admit()).await?;
         }
-        let feed = self.feed().clone();
         loop {
-            let rung = feed.bell(self.part).notified();
-            match self.step()? {
-                Step::Frame(frame) => {
+            match self.step().await? {
+                Step::Frame(frame, admitted) => {
                     self.cursor = frame.last;
-                    return Ok(frame.message(&self.filter.with_bodies(self.is_confirmed)));
+                    let filter = self.filter.with_bodies(self.is_confirmed);
+                    return frame.message(&filter, admitted, &mut self.told);
                 }
                 Step::Checkpoint(seq, message) => {
                     self.next_checkpoint = seq + 1;
                     return Ok(message.into());
                 }
-                Step::CatchUp(last) => {
+                Step::CatchUp(last, admitted) => {
                     let bodies =
                         self.filter.bodies && self.is_confirmed && self.cursor >= self.bodies_after;
-                    return self.read_log(last, self.checked, bodies).await;
+                    return Box::pin(self.read_log(last, admitted, bodies)).await;
                 }
                 Step::Check(exclusion) => {
-                    if let Err(problem) = self.check_again(exclusion).await {
+                    if let Err(problem) = Box::pin(self.check_again(exclusion)).await {
                         self.shut_out = Some(problem.clone());
-                        return self.last_frame(exclusion).await.ok_or(problem);
+                        return Box::pin(self.last_frame(exclusion)).await.ok_or(problem);
                     }
                 }
-                Step::Wait => rung.await,
             }
         }
     }
 
-    fn step(&mut self) -> Result<Step, Problem> {
-        let state = self.seat.0.state.read();
-        let contents = match (&*state, &self.shut_out) {
-            (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
-            (State::Open(contents), _) => contents,
-            (State::Opening, _) => unreachable!("the reader was let in after the feed opened"),
-        };
-        let buffer = &contents.buffer;
-        let member = self.pass.as_ref().map(|pass| &pass.author);
-        if let Admittance::InDoubt(exclusion) = buffer.admittance(self.checked, member) {
-            return Ok(Step::Check(exclusion));
-        }
-        self.checked = self.checked.max(buffer.head());
-        if *self.cleared.borrow() != Some(self.checked) {
-            self.cleared.send_replace(Some(self.checked));
-        }
-        self.is_confirmed = buffer.head() >= self.seat.0.confirmed.load(Relaxed);
-        Ok(match &contents.checkpoint {
-            Some((seq, message)) if (self.next_checkpoint..=self.cursor).contains(seq) => {
-                Step::Checkpoint(*seq, message.clone())
+    /// Waits until there is something to do.
+    async fn step(&mut self) -> Result<Step, Problem> {
+        let feed = &*self.seat.0;
+        loop {
+            let rung = feed.bell(self.part).notified();
+            {
+                let state = feed.state.read();
+                let contents = match (&*state, &self.shut_out) {
+                    (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
+                    (State::Open(contents), _) => contents,
+                    (State::Opening, _) => {
+                        unreachable!("the reader was let in after the feed opened")
+                    }
+                };
+                let buffer = &contents.buffer;
+                let member = self.pass.as_ref().map(|pass| &pass.author);
+                let admitted = match buffer.exclusions().admit(self.checked, member) {
+                    Ok(admitted) => admitted,
+                    Err(Doubt(exclusion)) => return Ok(Step::Check(exclusion)),
+                };
+                self.checked = admitted.until();
+                if self.last_cleared < Some(buffer.exclusions().newest()) {
+                    self.last_cleared = Some(self.checked);
+                    self.cleared.send_replace(self.last_cleared);
+                }
+                self.is_confirmed = buffer.head() >= feed.confirmed.load(Relaxed);
+                if let Some((seq, message)) = &contents.checkpoint
+                    && (self.next_checkpoint..=self.cursor).contains(seq)
+                {
+                    return Ok(Step::Checkpoint(*seq, message.clone()));
+                } else if self.cursor < buffer.base() {
+                    return Ok(Step::CatchUp(buffer.base(), admitted));
+                } else if let Some(frame) = buffer.after(self.cursor) {
+                    return Ok(Step::Frame(frame.clone(), admitted));
+                }
             }
-            _ if self.cursor < buffer.base() => Step::CatchUp(buffer.base()),
-            _ => (buffer.after(self.cursor).cloned()).map_or(Step::Wait, Step::Frame),
-        })
+            rung.await;
+        }
     }
 
-    /// The number as of which the reader may read.
+    /// The number as of which the reader may read. A relay may read everything, and its crowd must not
+    /// wait for a read to say so.
     async fn access(&self) -> Result<Seq, Problem> {
+        if self.caller.is_vouched()
+            && let State::Open(open) = &*self.feed().state.read()
+        {
+            return Ok(open.buffer.head());
+        }
         let (caller, group) = (self.caller.clone(), self.feed().group);
         let pass = self.pass.as_deref().cloned();
         let access = async move { caller.access(group, pass).await };
@@ -195,28 +224,28 @@ impl Follower {
 
     async fn check_again(&mut self, exclusion: Option<Exclusion>) -> Result<(), Problem> {
         let seq = self.access().await?;
-        if seq < exclusion.map_or(self.checked + 1, |exclusion| exclusion.seq) {
+        if seq < exclusion.map_or(self.checked + 1, Exclusion::seq) {
             return Err(lagging());
         }
         self.checked = seq;
         Ok(())
     }
 
-    /// A member who keeps up gets the entry that shut them out, so that their view can say why.
-    /// The entry that makes a group private is itself private.
+    /// A reader who keeps up gets what came before they were shut out.
     async fn last_frame(&mut self, exclusion: Option<Exclusion>) -> Option<Outgoing> {
-        let last = exclusion.map(|it| it.seq - Seq::from(it.member.is_none()))?;
+        let parting = exclusion?.parting();
+        let last = parting.until();
         if !(1..=FRAME_ENTRIES.into()).contains(&last.saturating_sub(self.cursor)) {
             return None;
         }
-        self.read_log(last, last, false).await.ok()
+        self.read_log(last, parting, false).await.ok()
     }
 
-    /// One frame that goes on from the cursor towards `last`, and ends at `allowed` or before.
+    /// One frame that goes on from the cursor towards `last`.
     async fn read_log(
         &mut self,
         last: Seq,
-        allowed: Seq,
+        admitted: Admitted,
         bodies: bool,
     ) -> Result<Outgoing, Problem> {
         let ask = CatchUp {
@@ -247,13 +276,14 @@ impl Follower {
             async move { reads.finish(read).await?.ok_or_else(lagging) }
         };
         let (past, readers) = (&self.feed().past, self.feed().readers.load(Relaxed));
-        let frame = past.frame(ask, allowed, readers, read).await?;
+        let frame = past.frame(ask, admitted.until(), readers, read).await?;
         // A feed that has closed no longer takes withdrawn bodies out of such frames.
         if let State::Closed(problem) = &*self.feed().state.read() {
             return Err(problem.clone());
         }
         self.cursor = frame.last;
-        Ok(frame.message(&self.filter).guarded(charge))
+        let message = frame.message(&self.filter, admitted, &mut self.told)?;
+        Ok(message.guarded(charge))
     }
 }
 

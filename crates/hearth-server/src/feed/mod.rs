@@ -10,6 +10,7 @@ mod buffer;
 mod clearance;
 mod crowd;
 mod follower;
+mod lacks;
 mod pace;
 mod past;
 mod pump;
@@ -121,6 +122,7 @@ pub(crate) struct Feed {
     /// Only the pump writes this.
     state: RwLock<State>,
     past: Past,
+    lacks: lacks::Lacks,
     /// The first head that a majority confirmed to this feed. No body is sent until the feed has
     /// reached it: before that, its supplier may lack a retraction that this server passed on
     /// earlier, from another supplier or before a restart.
@@ -162,6 +164,7 @@ impl Feed {
             lease,
             state: RwLock::new(State::Opening),
             past: Past::default(),
+            lacks: Default::default(),
             confirmed: Seq::MAX.into(),
             bell: Notify::new(),
             crowd: OnceLock::new(),

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 use super::buffer::KEEP_AT_MOST;
 use super::shared::SharedFrame;
+use crate::door::{Cleared, Withdrawal};
 
 /// How long a frame is shared. A body that was missing from it may have come by then.
 const STAY: Duration = Duration::from_secs(2);
@@ -54,8 +55,7 @@ struct Span {
 
 #[derive(Default)]
 struct Withdrawn {
-    posts: HashSet<EditId>,
-    owners: HashSet<Did>,
+    listed: HashSet<Withdrawal>,
     /// Whether there were too many to list, so that every body goes.
     all: bool,
 }
@@ -72,21 +72,19 @@ impl Past {
         let Spans { head, spans, held } = &mut *self.0.lock();
         spans.retain(|span| now.saturating_duration_since(span.began) < STAY);
         held.retain(|span| span.strong_count() > 0);
-        let (mut posts, mut owners) = (Vec::<EditId>::new(), Vec::<Did>::new());
+        let mut new = Vec::new();
         for entry in entries {
             *head = entry.seq.max(*head);
-            posts.extend(entry.withdraws());
-            owners.extend(entry.hides_all());
+            new.extend(Withdrawal::by(entry));
         }
-        if posts.is_empty() && owners.is_empty() {
+        if new.is_empty() {
             return;
         }
         for span in held.iter().filter_map(Weak::upgrade) {
             let withdrawn = &mut *span.withdrawn.lock();
-            withdrawn.all |= withdrawn.posts.len() + withdrawn.owners.len() > MOST_WITHDRAWALS;
+            withdrawn.all |= withdrawn.listed.len() > MOST_WITHDRAWALS;
             if !withdrawn.all {
-                withdrawn.posts.extend(&posts);
-                withdrawn.owners.extend(&owners);
+                withdrawn.listed.extend(&new);
             }
         }
     }
@@ -101,7 +99,7 @@ impl Past {
         read: impl Fn(CatchUp) -> F,
     ) -> Result<Arc<SharedFrame>, Problem>
     where
-        F: Future<Output = Result<Frame, Problem>> + Send + 'static,
+        F: Future<Output = Result<Cleared<Frame>, Problem>> + Send + 'static,
     {
         let most_frames = (readers / READERS_PER_FRAME).min(MOST_FRAMES);
         loop {
@@ -133,7 +131,7 @@ impl Past {
 impl Span {
     fn new(
         ask: CatchUp,
-        read: impl Future<Output = Result<Frame, Problem>> + Send + 'static,
+        read: impl Future<Output = Result<Cleared<Frame>, Problem>> + Send + 'static,
     ) -> Self {
         let open = async move {
             let frame = read.await?;
@@ -145,8 +143,7 @@ impl Span {
                 let place = |it: Entry| Some((it.section()?, it.seq, it.content()?.0, it.author));
                 bodies.extend(entries.filter_map(place));
             }
-            let frame = Arc::new(SharedFrame::new(frame, header.last, Instant::now()));
-            frame.age();
+            let frame = Arc::new(SharedFrame::new(frame, None, header.last, Instant::now()));
             Ok(Arc::new(Read { frame, bodies }))
         };
         Self {
@@ -172,11 +169,11 @@ impl Span {
         let read = self.read.clone().await?;
         // The lock is held until the bodies are gone, so that nobody else takes the frame sooner.
         let mut withdrawn = self.withdrawn.lock();
-        let Withdrawn { posts, owners, all } = std::mem::take(&mut *withdrawn);
+        let Withdrawn { listed, all } = std::mem::take(&mut *withdrawn);
         let all = all || self.began.elapsed() > KEEP_AT_MOST;
-        let any = all || !(posts.is_empty() && owners.is_empty());
+        let any = all || !listed.is_empty();
         for (channel, seq, post, owner) in read.bodies.iter().take_while(|_| any) {
-            if all || posts.contains(post) || owners.contains(owner) {
+            if all || Withdrawal::of(*post, *owner).any(|it| listed.contains(&it)) {
                 read.frame.drop_body(*channel, *seq);
             }
         }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetGroup, Method};
 use hearth_core::wire::{Problem, ProblemCode, ServerMessage};
 use hearth_core::{Checkpoint, Frame, FrameHeader, GroupId, Seq, Signed};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 use super::buffer::{self, Buffer};
 use super::{Contents, Feed, State, pace, retry};
+use crate::door::{self, Cleared};
 use crate::read::{Asker, Confirmed, Line, Place, Reads, Replica};
 use crate::upstream::{Lane, Link, Upstream};
 
@@ -35,8 +37,7 @@ const TICK: Duration = Duration::from_secs(1);
 /// How long an upstream may leave a probe unanswered before another is tried.
 const PROBE_WAIT: Duration = Duration::from_secs(2);
 /// The pause before trying another supplier. It doubles while they fail at once.
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const PAUSE: Backoff = Backoff::new(5, 500);
 /// The longest that a frame waits for a body.
 const BODY_WAIT: Duration = Duration::from_millis(30);
 /// A timer cannot wait less than this.
@@ -140,7 +141,7 @@ impl Pump<'_> {
         let group = self.feed.group;
         let (source, call) = (&self.reads.source, || GetGroup { group }.into_call());
         let found = retry::briefly(|| source.call(call(), &Asker::Operator, Line::Feeds));
-        let found = GetGroup::output(found.await?)?;
+        let found = GetGroup::output(found.await?.into_inner())?;
         self.head = found.seq;
         if !found.stale {
             self.feed.confirmed.store(found.seq, Relaxed);
@@ -150,14 +151,14 @@ impl Pump<'_> {
             checkpoint: None,
         };
         self.set(State::Open(contents.into()));
-        let mut pause = FIRST_PAUSE;
+        let mut failures = 0;
         loop {
             let started = Instant::now();
             let outcome = match self.reads.source.locate(group).await? {
                 Place::Here(replica) => self.seal_from(replica).await,
                 Place::Elsewhere(upstreams) => {
-                    let upstream = &upstreams[0];
-                    let outcome = self.take_from(upstream).await;
+                    let (upstream, others) = (&upstreams[0], &upstreams[1..]);
+                    let outcome = (upstream.unless_outdone(others, self.take_from(upstream))).await;
                     outcome.inspect_err(|_| upstream.fault())
                 }
             };
@@ -168,10 +169,10 @@ impl Pump<'_> {
                     tracing::debug!(%group, %problem, "a feed lost its supplier");
                     self.publish(Vec::new(), None).ok();
                     if started.elapsed() > TICK {
-                        pause = FIRST_PAUSE;
+                        failures = 0;
                     }
-                    sleep(pause).await;
-                    pause = (2 * pause).min(LONGEST_PAUSE);
+                    sleep(Duration::from_millis(PAUSE.ms(failures))).await;
+                    failures += 1;
                 }
                 Err(Halt::Epoch) => {
                     return Err(ProblemCode::Unavailable
@@ -226,7 +227,11 @@ impl Pump<'_> {
     /// A body travels beside its entry, and can be a moment later. Without it every reader would ask
     /// for it, which costs far more than the frame, so the larger the audience the longer it is
     /// waited for.
-    async fn newest_frame(&self, replica: &Replica, count: u32) -> Result<Option<Frame>, Problem> {
+    async fn newest_frame(
+        &self,
+        replica: &Replica,
+        count: u32,
+    ) -> Result<Option<Cleared<Frame>>, Problem> {
         let deadline = Instant::now() + (2 * self.interval()).min(BODY_WAIT);
         loop {
             let unsealed = replica.newest(self.head, count)?;
@@ -254,18 +259,21 @@ impl Pump<'_> {
             let (mut frames, mut checkpoint) = (Vec::new(), None);
             let is_crowded = pace::interval_for(feed.weight()) >= TIMER_STEP;
             tokio::select! {
-                messages = subscription.next() => for message in messages? {
-                    match message {
-                        ServerMessage::Frame(frame) => frames.push(frame),
-                        ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
-                        ServerMessage::Head(head) => {
-                            self.enter(head.epoch)?;
-                            unconfirmed.take_if(|_| head.seq >= self.head);
+                came = door::upstream::next(&mut subscription) => {
+                    let others;
+                    (frames, others) = came?;
+                    for message in others {
+                        match message {
+                            ServerMessage::Checkpoint(signed) => checkpoint = Some(signed),
+                            ServerMessage::Head(head) => {
+                                self.enter(head.epoch)?;
+                                unconfirmed.take_if(|_| head.seq >= self.head);
+                            }
+                            ServerMessage::Ended(ended) => return Err(ended.problem.into()),
+                            _ => {}
                         }
-                        ServerMessage::Ended(ended) => return Err(ended.problem.into()),
-                        _ => {}
                     }
-                },
+                }
                 _ = reports.tick(), if is_crowded => link.report_audience(feed.audience())?,
                 _ = ticks.tick() => {
                     if self.reads.source.has_nearer(group, upstream) {
@@ -330,7 +338,7 @@ impl Pump<'_> {
     /// Adds what is new and lets go of what is old, in one step, so that readers wake once.
     fn publish(
         &mut self,
-        frames: Vec<Frame>,
+        frames: Vec<Cleared<Frame>>,
         checkpoint: Option<Signed<Checkpoint>>,
     ) -> Result<(), Halt> {
         let mut opened = Vec::new();

@@ -3,19 +3,18 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
+use hearth_core::log::compact::{Cast, Packed, Told};
 use hearth_core::log::frame::follows;
-use hearth_core::wire::ServerMessage;
+use hearth_core::wire::{Problem, ServerMessage};
 use hearth_core::{ChannelNo, Frame, Section, Seq};
 use parking_lot::Mutex;
 
 use crate::api::Outgoing;
+use crate::door::{Admitted, Cleared};
 
 /// A frame keeps encodings of up to this many times its own size. Past that, a reader with a
 /// filter of its own pays for it alone.
 const KEPT_COPIES: usize = 4;
-/// A message that this many readers have taken is being sent to a crowd.
-const CROWD_READERS: usize = 16;
 /// About what a frame takes beside its header's bytes and its sections.
 const ENVELOPE_BYTES: usize = 200;
 
@@ -26,17 +25,23 @@ pub(crate) struct Filter {
     channels: Option<Arc<[ChannelNo]>>,
     /// Whether bodies are wanted.
     pub(super) bodies: bool,
+    /// Whether compact frames are.
+    compact: bool,
 }
 
 impl Filter {
     /// Lists of the same channels make equal filters, in whatever order.
-    pub(crate) fn new(channels: Option<Vec<ChannelNo>>, bodies: bool) -> Self {
+    pub(crate) fn new(channels: Option<Vec<ChannelNo>>, bodies: bool, compact: bool) -> Self {
         let channels = channels.map(|mut channels| {
             channels.sort_unstable();
             channels.dedup();
             channels.into()
         });
-        Self { channels, bodies }
+        Self {
+            channels,
+            bodies,
+            compact,
+        }
     }
 
     /// The same channels, and bodies only if those are `allowed`.
@@ -44,11 +49,13 @@ impl Filter {
         Self {
             channels: self.channels.clone(),
             bodies: self.bodies && allowed,
+            // A compact frame without bodies does not tell a light reader whose it should ask for.
+            compact: self.compact && (allowed || !self.bodies),
         }
     }
 
     /// The message that carries this part of `frame`.
-    pub(super) fn encode(&self, frame: &Frame) -> Bytes {
+    fn encode(&self, frame: &Cleared<Frame>, cast: Option<&Cast>) -> Encoded {
         let sections = frame
             .sections
             .iter()
@@ -61,7 +68,33 @@ impl Filter {
             header: frame.header.clone(),
             sections: sections.collect(),
         };
-        ServerMessage::Frame(frame).encode().into()
+        let pack = || Packed::new(&frame, cast, self.channels.as_deref(), self.bodies);
+        match self.compact.then(pack).flatten() {
+            Some(packed) => Encoded::Compact(packed),
+            None => Encoded::Plain(ServerMessage::Frame(frame).encode().into()),
+        }
+    }
+}
+
+/// A frame as it goes to the readers with one filter.
+enum Encoded {
+    Plain(Outgoing),
+    Compact(Packed),
+}
+
+impl Encoded {
+    fn size_bytes(&self) -> usize {
+        match self {
+            Self::Plain(message) => message.bytes.len(),
+            Self::Compact(packed) => packed.size_bytes(),
+        }
+    }
+
+    fn message(&self, told: &mut Told) -> Outgoing {
+        match self {
+            Self::Plain(message) => message.clone(),
+            Self::Compact(packed) => packed.message(told).into(),
+        }
     }
 }
 
@@ -85,75 +118,67 @@ pub(super) struct SharedFrame {
 }
 
 struct Forms {
-    frame: Frame,
+    frame: Cleared<Frame>,
+    /// Its authors' slots in the feed's table, if it is in the buffer.
+    cast: Option<Cast>,
     messages: Vec<Kept>,
-    /// Whether the frame is among the newest, which a crowd is still being sent.
-    is_new: bool,
     kept_bytes: usize,
 }
 
 struct Kept {
     filter: Filter,
-    message: Outgoing,
-    /// How many readers have taken it.
-    readers: usize,
+    encoded: Encoded,
 }
 
 impl SharedFrame {
-    pub(super) fn new(frame: Frame, last: Seq, made: Instant) -> Self {
+    pub(super) fn new(frame: Cleared<Frame>, cast: Option<Cast>, last: Seq, made: Instant) -> Self {
         Self {
             last,
             made,
             size_bytes: size_bytes_of(&frame),
             forms: Mutex::new(Forms {
                 frame,
+                cast,
                 messages: Vec::new(),
-                is_new: true,
                 kept_bytes: 0,
             }),
         }
     }
 
-    /// The message for readers with this filter. They all get the same memory.
-    pub(super) fn message(&self, filter: &Filter) -> Outgoing {
+    /// The message for readers with this filter. They all get the same memory. `told` is the reader's
+    /// own, and is brought up to date, so the message must be sent.
+    pub(super) fn message(
+        &self,
+        filter: &Filter,
+        reader: Admitted,
+        told: &mut Told,
+    ) -> Result<Outgoing, Problem> {
+        reader.check(self.last)?;
         let forms = &mut *self.forms.lock();
-        if let Some(kept) = forms.messages.iter_mut().find(|it| it.filter == *filter) {
-            kept.readers += 1;
-            if kept.readers == CROWD_READERS && forms.is_new {
-                kept.message = Outgoing::for_crowd(kept.message.bytes.clone());
-            }
-            return kept.message.clone();
+        if let Some(kept) = forms.messages.iter().find(|it| it.filter == *filter) {
+            return Ok(kept.encoded.message(told));
         }
-        let message = Outgoing::from(filter.encode(&forms.frame));
+        let encoded = filter.encode(&forms.frame, forms.cast.as_ref());
+        let message = encoded.message(told);
         if forms.kept_bytes < KEPT_COPIES * self.size_bytes {
-            forms.kept_bytes += message.bytes.len();
+            forms.kept_bytes += encoded.size_bytes();
             forms.messages.push(Kept {
                 filter: filter.clone(),
-                message: message.clone(),
-                readers: 1,
+                encoded,
             });
         }
-        message
-    }
-
-    /// Lets go of what is worth keeping only while a crowd is being sent the frame.
-    pub(super) fn age(&self) {
-        let forms = &mut *self.forms.lock();
-        forms.is_new = false;
-        forms.messages.iter_mut().for_each(|it| it.message.unfile());
+        Ok(message)
     }
 
     /// Takes out the body of entry `seq`, and forgets every message that held it.
     pub(super) fn drop_body(&self, channel: ChannelNo, seq: Seq) {
         let forms = &mut *self.forms.lock();
-        let mut sections = forms.frame.sections.iter_mut();
-        let Some(section) = sections.find(|section| section.channel == Some(channel)) else {
-            return;
-        };
-        let mut bodies = section.bodies().unwrap_or_default();
-        bodies.retain(|(pinned_by, _)| *pinned_by != seq);
-        section.bodies = Section::pack_bodies(bodies);
+        forms.frame.drop_body(channel, seq);
         forms.messages.retain(|kept| !kept.filter.bodies);
-        forms.kept_bytes = forms.messages.iter().map(|it| it.message.bytes.len()).sum();
+        forms.kept_bytes = forms
+            .messages
+            .iter()
+            .map(|it| it.encoded.size_bytes())
+            .sum();
     }
 }

@@ -17,6 +17,7 @@ use super::pressure::Gauge;
 use super::proposal::{Addition, Fate, Replies};
 use super::strangers::Strangers;
 use crate::read::attest;
+use crate::spare::Stage;
 
 /// While there is more to apply, answers to backlog are gathered for this long.
 const GATHER: Duration = Duration::from_millis(3);
@@ -65,9 +66,12 @@ impl Applier {
             };
             if let Task::Apply { command, .. } = &next.task {
                 unreported_bytes += command.len();
+                if was_live {
+                    (self.node.spare).note(Stage::Applying, next.handed_out.elapsed());
+                }
             }
             self.perform(next, &mut replies)?;
-            gauge.note_task(now);
+            gauge.note_task(now, &self.node.spare);
 
             let ends_live = was_live && !agenda.is_live_next();
             if ends_live || agenda.is_empty() || now - replied > GATHER {
@@ -130,11 +134,15 @@ impl Applier {
             entries.entries().first()?,
             self.node.machine.group(shard, id).ok()?,
         );
+        let readers = attest::readers(&group, 0, attest::PUSHED_CLOSINGS).ok()?;
         Some(Addition {
             group: id,
             first: first.seq,
             time_ms: first.time_ms,
-            readers: attest::readers(&group, 0, attest::PUSHED_CLOSINGS).ok()?,
+            closings: attest::named(&group, &readers).ok()?,
+            base: attest::base(&group, self.node.epoch()).ok()?,
+            readers,
+            signed: Default::default(),
         })
     }
 }

@@ -111,7 +111,7 @@ impl Node {
         }
     }
 
-    pub(super) fn is_removed(&self, node: NodeId) -> bool {
+    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
         self.directory.borrow().removed.contains(&node)
     }
 
@@ -122,6 +122,7 @@ impl Node {
     }
 
     pub(super) fn stop_as_removed(&self) {
+        (self.directory).send_if_modified(|directory| directory.removed.insert(self.id()));
         self.fail("this node was removed from its cluster; erase its folder, or join anew");
     }
 }

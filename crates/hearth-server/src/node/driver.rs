@@ -4,6 +4,7 @@
 //! while it works, and every other sender has a bounded number of requests outstanding.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ const PACKET: &str = "raft";
 
 pub(super) enum Input {
     Packet(NodeId, Packet),
+    Receiving(NodeId),
     LinkUp(NodeId),
     LinkDown(NodeId),
     Propose(NodeId, Proposals),
@@ -116,6 +118,7 @@ impl Driver {
     fn take(&mut self, input: Input) {
         match input {
             Input::Packet(from, packet) => self.consensus.receive(from, packet),
+            Input::Receiving(peer) => self.consensus.receiving(peer),
             Input::LinkUp(peer) => self.consensus.link_up(peer),
             Input::LinkDown(peer) => self.consensus.link_down(peer),
             Input::Propose(from, proposals) => self.propose(from, proposals),
@@ -143,7 +146,8 @@ impl Driver {
         for proposal in proposals.0 {
             let (shard, id, attest) = (proposal.shard, proposal.id, proposal.attest);
             let strangers = self.strangers.allowance(shard);
-            let command = Command::encode(
+            let command = Command::encode_in(
+                self.consensus.catalog().epoch() as u32,
                 self.consensus.stamp(shard),
                 strangers,
                 proposal.live,
@@ -181,6 +185,7 @@ impl Driver {
         self.read_clocks();
         let output = self.consensus.poll(now_ms);
         self.keep_time();
+        (self.node.is_slow).store(self.consensus.is_slower_than_others(), Relaxed);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
             self.jobs.send(job).ok();

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use hearth_client::count;
+use hearth_client::silence::Ear;
 use hearth_replica::consensus::MAX_PACKET_BYTES;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
@@ -17,6 +18,15 @@ const PARCEL_BYTES: usize = MAX_PACKET_BYTES + (1 << 20);
 const QUEUE_BYTES: usize = 32 << 20;
 /// An empty parcel is sent after this long with nothing to say.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// How often a parcel that is still arriving counts as a sign of life.
+const RECEIVING_PERIOD: Duration = Duration::from_millis(100);
+/// Nothing that can do without a node waits for one that has been silent for this long.
+const QUIET: Duration = Duration::from_millis(350);
+/// A quick link is strained for this long after bytes came late. Others' traffic may leave it a packet
+/// in a second or two.
+const STRAINED: Duration = Duration::from_secs(4);
+/// They are late after such a pause, which is two and a half heartbeats.
+const LATE: Duration = Duration::from_millis(250);
 /// A link that brings nothing for this long is closed, and dialled again.
 const SILENCE: Duration = Duration::from_secs(5);
 
@@ -35,8 +45,10 @@ pub(super) struct Outlet {
     queue: Mutex<(Vec<Bytes>, usize)>,
     filled: Notify,
     closed: Notify,
-    /// When the other end last began a parcel or a keep-alive.
-    heard: Mutex<Option<Instant>>,
+    /// When the other end last sent anything, and when it last did so late.
+    heard: Mutex<[Option<Instant>; 2]>,
+    /// Hears the parcels arrive.
+    pub(super) ear: Ear,
 }
 
 impl Outlet {
@@ -55,27 +67,42 @@ impl Outlet {
         true
     }
 
-    /// Whether the other end has missed a keep-alive. The link is given up only some seconds later.
+    /// Whether the other end of a quick link has missed some heartbeats. The link is given up only
+    /// some seconds later.
     pub(super) fn is_quiet(&self) -> bool {
-        let heard = *self.heard.lock();
-        heard.is_some_and(|at| at.elapsed() > KEEP_ALIVE * 3 / 2)
+        self.heard.lock()[0].is_some_and(|at| at.elapsed() > QUIET)
+    }
+
+    /// Whether a quick link still brings something, but slowly.
+    pub(super) fn is_strained(&self) -> bool {
+        self.heard.lock()[1].is_some_and(|at| at.elapsed() < STRAINED)
+    }
+
+    /// Bytes came, perhaps of a parcel that `is_slow` in coming.
+    fn hear(&self, is_slow: bool) -> Instant {
+        let ([last, late], now) = (&mut *self.heard.lock(), Instant::now());
+        let is_late = last.replace(now).is_some_and(|at| now - at > LATE);
+        *late = (is_slow || is_late).then_some(now).or(*late);
+        now
     }
 
     pub(super) fn close(&self) {
         self.closed.notify_one();
     }
 
-    /// Moves parcels both ways, and says in the end why it stopped.
+    /// Moves parcels both ways, and says in the end why it stopped. `receiving` is called now and
+    /// then while a parcel is long in coming.
     pub(super) async fn serve(
         &self,
         stream: impl AsyncRead + AsyncWrite,
+        receiving: impl Fn(),
         deliver: impl Fn(Bytes),
     ) -> io::Error {
         count!("node_links_opened");
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             Err(error) = self.write(writer) => error,
-            Err(error) = read(reader, &self.heard, deliver) => error,
+            Err(error) = self.read(reader, receiving, deliver) => error,
             () = self.closed.notified() => io::Error::other("this node closed it"),
         }
     }
@@ -95,28 +122,45 @@ impl Outlet {
             writer.flush().await?;
         }
     }
-}
 
-async fn read(
-    mut reader: impl AsyncRead + Unpin,
-    heard: &Mutex<Option<Instant>>,
-    deliver: impl Fn(Bytes),
-) -> io::Result<()> {
-    loop {
-        let size_bytes = timeout(SILENCE, reader.read_u32_le()).await?? as usize;
-        *heard.lock() = Some(Instant::now());
+    async fn read(
+        &self,
+        reader: impl AsyncRead + Unpin,
+        receiving: impl Fn(),
+        deliver: impl Fn(Bytes),
+    ) -> io::Result<()> {
+        let mut reader = self.ear.on(reader);
+        loop {
+            let parcel = self.read_parcel(&mut reader, &receiving);
+            let parcel = self.ear.within(SILENCE, parcel).await??;
+            self.ear.rest();
+            if !parcel.is_empty() {
+                deliver(parcel);
+            }
+        }
+    }
+
+    async fn read_parcel(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        receiving: impl Fn(),
+    ) -> io::Result<Bytes> {
+        let size_bytes = reader.read_u32_le().await? as usize;
+        let mut noted = self.hear(false);
         if size_bytes > PARCEL_BYTES {
             return Err(io::Error::other("a parcel is too large"));
         }
         let mut parcel = BytesMut::with_capacity(size_bytes);
         let mut rest = (&mut reader).take(size_bytes as u64);
         while parcel.len() < size_bytes {
-            if timeout(SILENCE, rest.read_buf(&mut parcel)).await?? == 0 {
+            if rest.read_buf(&mut parcel).await? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
+            if noted.elapsed() >= RECEIVING_PERIOD {
+                noted = self.hear(true);
+                receiving();
+            }
         }
-        if size_bytes > 0 {
-            deliver(parcel.freeze());
-        }
+        Ok(parcel.freeze())
     }
 }

@@ -19,16 +19,18 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsStream;
+use tokio_rustls::{TlsAcceptor, TlsStream};
 
 use super::Node;
 use super::driver::Input;
 use super::link::{Lane, Outlet};
+use crate::Config;
 use crate::api::{self, Service};
-use crate::{Config, credentials};
+use crate::credentials::{self, Credentials};
 
-/// Names the protocol and its version.
-const GREETING: [u8; 7] = *b"hearth\x02";
+/// The version of the links. Nodes of different ones do not link.
+pub(super) const VERSION: u8 = 3;
+const GREETING: [u8; 7] = greeting(VERSION);
 /// In place of a lane: any node may open such a connection to any other, when it needs one.
 const READS: u8 = 2;
 /// In place of a lane: a node that has only a token.
@@ -36,9 +38,9 @@ const JOIN: u8 = 3;
 /// The listener's last word in a handshake.
 const WELCOME: u8 = 1;
 const REMOVED: u8 = 2;
-const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
+pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
 /// Callers past this many, not yet known to be nodes, are hung up on.
-const HANDSHAKES: usize = 256;
+pub(super) const HANDSHAKES: usize = 256;
 const REDIAL_WAIT: Duration = Duration::from_millis(100);
 
 type Stream = TlsStream<BufReader<TcpStream>>;
@@ -46,13 +48,20 @@ type Stream = TlsStream<BufReader<TcpStream>>;
 /// Takes a caller that wants to join under this number. It must not block.
 pub(crate) type Newcomers = Box<dyn Fn(NodeId, TcpStream) + Send + Sync>;
 
-fn opening(lane: u8, caller: NodeId) -> Vec<u8> {
-    [&GREETING[..], &[lane], &caller.0.to_le_bytes()].concat()
+/// Names the protocol and its version.
+const fn greeting(version: u8) -> [u8; 7] {
+    let mut greeting = *b"hearth?";
+    greeting[6] = version;
+    greeting
+}
+
+fn opening(version: u8, lane: u8, caller: NodeId) -> Vec<u8> {
+    [&greeting(version)[..], &[lane], &caller.0.to_le_bytes()].concat()
 }
 
 /// What a node that wants to join says first.
 pub(crate) fn join_opening(caller: NodeId) -> Vec<u8> {
-    opening(JOIN, caller)
+    opening(VERSION, JOIN, caller)
 }
 
 /// Opens connections to other nodes.
@@ -78,12 +87,38 @@ impl Dialer {
 
     async fn dial(&self, peer: NodeId, lane: u8) -> io::Result<Stream> {
         let name = self.node.directory.borrow().addresses.get(&peer).cloned();
-        let mut found = addresses_of(name.unwrap_or_default()).await?;
+        let call = Call {
+            credentials: &self.node.credentials,
+            source: self.source,
+            peer,
+            opening: opening(VERSION, lane, self.node.id()),
+        };
+        let (stream, word) = call.to(name.unwrap_or_default()).await?;
+        if word == REMOVED {
+            self.node.stop_as_removed();
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        Ok(stream)
+    }
+}
+
+/// The caller's side of a handshake.
+struct Call<'a> {
+    credentials: &'a Credentials,
+    source: IpAddr,
+    peer: NodeId,
+    opening: Vec<u8>,
+}
+
+impl Call<'_> {
+    /// Gives the connection, and the listener's last word.
+    async fn to(&self, name: String) -> io::Result<(Stream, u8)> {
+        let mut found = addresses_of(name).await?;
         found.sort_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
-        first_to_answer(found.into_iter().map(|it| self.dial_at(it, peer, lane))).await
+        first_to_answer(found.into_iter().map(|it| self.at(it))).await
     }
 
-    async fn dial_at(&self, address: SocketAddr, peer: NodeId, lane: u8) -> io::Result<Stream> {
+    async fn at(&self, address: SocketAddr) -> io::Result<(Stream, u8)> {
         let socket = api::socket_for(address)?;
         let can_reach = address.ip().is_loopback() || !self.source.is_loopback();
         if address.is_ipv4() == self.source.is_ipv4() && can_reach {
@@ -91,16 +126,57 @@ impl Dialer {
         }
         let mut stream = TcpSocket::connect(socket, address).await?;
         stream.set_nodelay(true)?;
-        stream.write_all(&opening(lane, self.node.id())).await?;
-        let connector = &self.node.credentials.connector;
-        let connecting = connector.connect(credentials::name_of(peer), buffered(stream));
+        stream.write_all(&self.opening).await?;
+        let connector = &self.credentials.connector;
+        let connecting = connector.connect(credentials::name_of(self.peer), buffered(stream));
         let mut stream = connecting.await?;
         // The other side checks our certificate last, and then sends one byte.
-        if stream.read_u8().await? == REMOVED {
-            self.node.stop_as_removed();
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
-        Ok(stream.into())
+        let word = stream.read_u8().await?;
+        Ok((stream.into(), word))
+    }
+}
+
+/// Whether the node at `name` takes a connection in this version of the links.
+pub(super) async fn speaks(
+    credentials: &Credentials,
+    source: IpAddr,
+    (peer, name): (NodeId, &str),
+    version: u8,
+) -> bool {
+    let opening = opening(version, READS, credentials.id);
+    let call = Call {
+        credentials,
+        source,
+        peer,
+        opening,
+    };
+    call.to(name.into()).await.is_ok()
+}
+
+/// The node that is calling, if it wants a link in an earlier version.
+pub(super) async fn older_caller(acceptor: TlsAcceptor, mut stream: TcpStream) -> Option<NodeId> {
+    let ([.., version], lane, peer) = read_opening(&mut stream).await.ok()?;
+    (version < VERSION && lane < READS).then_some(())?;
+    accept(&acceptor, peer, stream).await.ok().map(|_| peer)
+}
+
+async fn read_opening(stream: &mut TcpStream) -> io::Result<([u8; 7], u8, NodeId)> {
+    let mut opening = [0; GREETING.len() + 3];
+    stream.read_exact(&mut opening).await?;
+    let [greeting @ .., lane, low, high] = opening;
+    Ok((greeting, lane, NodeId(u16::from_le_bytes([low, high]))))
+}
+
+/// The listener's side of TLS, with a caller that must prove to be `peer`.
+async fn accept(acceptor: &TlsAcceptor, peer: NodeId, stream: TcpStream) -> io::Result<Stream> {
+    let stream = acceptor.accept(buffered(stream)).await?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    match chain
+        .first()
+        .is_some_and(|own| credentials::names(own, peer))
+    {
+        true => Ok(stream.into()),
+        false => Err(io::Error::other("the certificate is for another node")),
     }
 }
 
@@ -184,10 +260,7 @@ impl Mesh {
     }
 
     async fn answer(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
-        let mut opening = [0; GREETING.len() + 3];
-        stream.read_exact(&mut opening).await?;
-        let [greeting @ .., lane, low, high] = opening;
-        let peer = NodeId(u16::from_le_bytes([low, high]));
+        let (greeting, lane, peer) = read_opening(&mut stream).await?;
         crate::format::note_greeting(peer, greeting, GREETING);
         let lane = match lane {
             READS if greeting == GREETING => {
@@ -220,22 +293,15 @@ impl Mesh {
     }
 
     async fn authenticate(&self, peer: NodeId, stream: std::net::TcpStream) -> io::Result<Stream> {
-        let stream = buffered(TcpStream::from_std(stream)?);
-        let mut stream = self.node.credentials.acceptor.accept(stream).await?;
-        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let is_named = chain
-            .first()
-            .is_some_and(|own| credentials::names(own, peer));
-        if !is_named {
-            return Err(io::Error::other("the certificate is for another node"));
-        }
+        let acceptor = &self.node.credentials.acceptor;
+        let mut stream = accept(acceptor, peer, TcpStream::from_std(stream)?).await?;
         let is_removed = self.node.is_removed(peer);
         (stream.write_u8(if is_removed { REMOVED } else { WELCOME })).await?;
         stream.flush().await?;
         if is_removed {
             return Err(io::Error::other("the node has been removed"));
         }
-        Ok(stream.into())
+        Ok(stream)
     }
 
     async fn serve(&self, peer: NodeId, lane: Lane, stream: Stream) {
@@ -256,7 +322,12 @@ impl Mesh {
             node.removal_of(peer).await;
             closing.close();
         });
-        let error = outlet.serve(stream, deliver).await;
+        let receiving = || {
+            if lane == Lane::Quick {
+                self.node.tell(Input::Receiving(peer));
+            }
+        };
+        let error = outlet.serve(stream, receiving, deliver).await;
         watch.abort();
         if peers.detach(peer, lane, &outlet) && lane == Lane::Quick {
             tracing::warn!(%peer, %error, "lost the link to a node");

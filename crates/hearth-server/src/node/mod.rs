@@ -29,9 +29,11 @@ mod pressure;
 pub(crate) mod proposal;
 mod strangers;
 mod threads;
+pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use driver::Input;
 pub(crate) use folder::Folder;
@@ -51,6 +53,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;
 use crate::orders::Orders;
+use crate::spare::Spare;
 
 /// Each shard's route. One that is missing has the default.
 pub type Routes = HashMap<ShardId, Route>;
@@ -96,6 +99,10 @@ pub struct Node {
     peers: Arc<Peers>,
     machine: Machine,
     pub(crate) pressure: Arc<Pressure>,
+    /// The budget for work that can wait.
+    pub(crate) spare: Arc<Spare>,
+    /// Whether it keeps freezing while another node does not.
+    pub(crate) is_slow: AtomicBool,
     /// The time by a majority's clocks.
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,
@@ -181,9 +188,9 @@ impl Node {
             .unwrap_or_default()
     }
 
-    /// Whether any shard has a leader, as far as this node knows.
-    pub(crate) fn knows_a_leader(&self) -> bool {
-        self.routes.borrow().values().any(|it| it.leader.is_some())
+    /// Whether this node knows no leader of any shard, and not just because the network is full.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.routes.borrow().values().all(|it| it.leader.is_none()) && !self.peers.are_strained()
     }
 
     /// Tells of each change to a route.

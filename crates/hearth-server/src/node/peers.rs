@@ -19,10 +19,10 @@ use tokio::sync::oneshot;
 
 use super::link::{Lane, Outlet};
 
-/// How long a request waits for its reply.
+/// How long a request waits for its reply on a silent link.
 const REPLY_WAIT: Duration = Duration::from_secs(10);
 /// How often [`Peers::until_quiet`] looks.
-const QUIET_PERIOD: Duration = Duration::from_millis(250);
+const QUIET_PERIOD: Duration = Duration::from_millis(50);
 /// The name of all replies.
 const REPLY: &str = "";
 
@@ -95,6 +95,14 @@ impl Peers {
         }
     }
 
+    /// Whether most other nodes can be heard, but slowly. The network is then full, and not cut: no
+    /// other node would serve a client better, and whatever is handed back is only sent again.
+    pub(crate) fn are_strained(&self) -> bool {
+        let outlets = self.outlets.read();
+        let quick = outlets.iter().filter(|((_, lane), _)| *lane == Lane::Quick);
+        2 * quick.clone().filter(|(_, it)| it.is_strained()).count() > quick.count()
+    }
+
     /// How many quick links have been opened. While this stays the same, a link that is up has lost
     /// nothing that it took.
     pub(crate) fn openings(&self) -> u64 {
@@ -116,6 +124,16 @@ impl Peers {
 
     /// Sends a request and waits for the reply. It fails as soon as the link does.
     pub async fn ask<R: Request>(&self, to: NodeId, request: &R) -> Result<R::Reply, Unreachable> {
+        self.ask_within(REPLY_WAIT, to, request).await
+    }
+
+    /// The same, with this much patience for a [silent](hearth_client::silence) link.
+    pub async fn ask_within<R: Request>(
+        &self,
+        patience: Duration,
+        to: NodeId,
+        request: &R,
+    ) -> Result<R::Reply, Unreachable> {
         /// Forgets the request, also if the caller stops waiting.
         struct Forget<'a>(&'a Peers, (NodeId, u64));
         impl Drop for Forget<'_> {
@@ -129,7 +147,8 @@ impl Peers {
         self.waiting.lock().insert((to, number), sender);
         let _forget = Forget(self, (to, number));
         self.send_parcel(to, Lane::Bulk, encode(R::NAME, number, request))?;
-        match tokio::time::timeout(REPLY_WAIT, reply).await {
+        let ear = (self.outlets.read().get(&(to, Lane::Bulk))).map(|outlet| outlet.ear.clone());
+        match ear.unwrap_or_default().within(patience, reply).await {
             Ok(Ok(bytes)) => cbor::decode(&bytes).map_err(|_| Unreachable(to)),
             _ => Err(Unreachable(to)),
         }

@@ -1,10 +1,11 @@
 //! Runs on their way from the node that checked them to their shard's leader, and the answers.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use hearth_core::wire::call::Readers;
-use hearth_core::{Answer, Blob, GroupId, Seq};
+use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq};
 use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,13 @@ pub(crate) struct Addition {
     pub(crate) time_ms: u64,
     /// Who could read the group just after.
     pub(crate) readers: Readers,
+    /// What the closings among those shut, for the host's word on them.
+    pub(crate) closings: Vec<NamedClosing>,
+    /// What attestations are to give as their base.
+    pub(crate) base: Option<Place>,
+    /// `readers` with that word, which is signed once for all who are told.
+    #[serde(skip)]
+    pub(crate) signed: OnceLock<Readers>,
 }
 
 /// What became of a proposal.

@@ -24,6 +24,7 @@ use crate::backup::Restored;
 use crate::credentials::Credentials;
 use crate::orders::Orders;
 use crate::priority::Priority;
+use crate::spare::Spare;
 use crate::{Config, api};
 
 /// A node that has recovered its files, and does nothing yet. This is the time to register
@@ -84,6 +85,8 @@ impl Opened {
             credentials,
             machine,
             pressure,
+            spare: Spare::start(),
+            is_slow: false.into(),
             clock: Default::default(),
             inputs: sender,
             orders: Arc::new(orders),

@@ -65,7 +65,7 @@ impl OwnRecord {
         })
     }
 
-    /// Raises those notes where it can. They matter only after a wrong clock, and so stop no command.
+    /// Raises those notes where it can. The clock stands in for a missing one, so that stops no command.
     pub(crate) fn note(&self, host: PublicKey, authority: Option<&Path>, reached: Reached) {
         for path in self.notes(host, authority) {
             if let Err(error) = make_room(&path).and_then(|()| reached.raise(&path)) {
@@ -127,6 +127,13 @@ impl OrderArgs {
         self.own
             .note(host, authority.as_deref(), client.get("/status")?);
         Ok(())
+    }
+
+    /// The highest serial and epoch that have been noted for the cluster.
+    pub(crate) fn reached(&self, client: &AdminClient) -> Result<Reached> {
+        let host = host_of(client)?;
+        let authority = self.authority(host)?.map(|(folder, _)| folder);
+        self.own.reached(host, authority.as_deref())
     }
 
     /// Hands the node all that is written down. Returns the authority's newest signing key.

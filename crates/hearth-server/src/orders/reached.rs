@@ -1,7 +1,7 @@
 //! The highest signing serial and epoch that an operator's commands have met.
 //!
-//! Both are times in seconds, and readers refuse one that is lower than they have seen. So if a
-//! clock was ahead when one was made, only this note keeps a restore of an older backup above it.
+//! Readers refuse one that is lower than they have seen, and a disaster can take the cluster's own
+//! record of them. This note keeps the next restore or recovery above both, whatever the clocks say.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;

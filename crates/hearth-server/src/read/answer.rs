@@ -7,30 +7,26 @@ use std::sync::Arc;
 use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{
-    Bodies, Body, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts,
-    GetView, Group, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PlacedBody,
-    PostList, Posts, Verdicts, View,
+    Bodies, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts, GetView,
+    Group, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PostList, Posts, Verdicts,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
     Blob, ChannelNo, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run,
     Seq, Signed, SigningKey, limits,
 };
-use hearth_replica::ShardId;
 use hearth_replica::machine::GroupReader;
 
+use super::access::unreadable;
 use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES, SEARCHED_ENTRIES};
-use super::replica::unreadable;
 use super::{Asker, access, attest};
-use crate::bodies::{self, Shown};
+use crate::door::{Draft, Version};
 
 /// One group on this node, about to be asked.
 pub(super) struct Answerer<'a> {
     pub(super) id: GroupId,
     pub(super) group: &'a GroupReader,
     pub(super) asker: &'a Asker,
-    pub(super) shard: ShardId,
-    pub(super) bodies: &'a bodies::Bodies,
     pub(super) host: &'a SigningKey,
     pub(super) epoch: u32,
     pub(super) stale: bool,
@@ -80,13 +76,13 @@ impl Moment {
 }
 
 impl Answerer<'_> {
-    /// The reply, but for bodies that must be looked up or fetched.
-    pub(super) fn answer(&self, call: &Call) -> Result<Reply, Problem> {
-        Ok(match call {
+    /// The reply, but for its bodies.
+    pub(super) fn answer(&self, call: &Call) -> Result<Draft, Problem> {
+        let reply = match call {
             Call::GetGroup(_) => Reply::GetGroup(self.core()?.into()),
             Call::GetMembers(get) => Reply::GetMembers(self.members(get)?.into()),
-            Call::GetPosts(get) => Reply::GetPosts(self.posts(get)?.into()),
-            Call::GetView(get) => Reply::GetView(self.view(get)?.into()),
+            Call::GetPosts(get) => return self.posts(get),
+            Call::GetView(get) => return self.view(get),
             Call::GetPages(get) => Reply::GetPages(self.pages(get)?.into()),
             Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
@@ -101,11 +97,13 @@ impl Answerer<'_> {
                 parts: Vec::new(),
             })),
             Call::GetBodies(_) => Reply::GetBodies(Box::new(Bodies {
+                absent: Vec::new(),
                 seq: self.group.head().map_err(unreadable)?,
                 stale: self.stale,
                 bodies: Vec::new(),
             })),
-        })
+        };
+        Ok(reply.into())
     }
 
     fn moment(&self, keys: Vec<PageKey>) -> Result<Moment, Problem> {
@@ -151,10 +149,10 @@ impl Answerer<'_> {
         })
     }
 
-    fn posts(&self, get: &GetPosts) -> Result<Posts, Problem> {
+    fn posts(&self, get: &GetPosts) -> Result<Draft, Problem> {
         let channel = get.channel;
         let (moment, indexes) = self.timeline(get)?;
-        let (mut posts, mut shown, mut body_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut posts, mut versions, mut body_bytes) = (Vec::new(), Vec::new(), 0);
         let core = moment.core()?;
         for index in indexes.rev() {
             let at = PostAt { channel, index };
@@ -166,21 +164,20 @@ impl Answerer<'_> {
             if body_bytes > PAYLOAD_BYTES {
                 break;
             }
-            shown.extend(Shown::of(wrapper, mark, core).map(|it| (posts.len(), it)));
+            versions.push((at, Version::current(wrapper, mark)));
             posts.push(PostView::new(at, wrapper, mark, core, |key| {
                 moment.page(key)
             }));
         }
-        for (place, body) in self.bodies.held(self.shard, self.id, shown) {
-            if let Ok(body) = body {
-                posts[place].fill(body.bytes);
-            }
-        }
         posts.reverse();
-        Ok(Posts {
+        let page = Posts {
             seq: moment.seq,
             stale: self.stale,
             posts,
+        };
+        Ok(Draft {
+            reply: Reply::GetPosts(page.into()),
+            posts: versions,
         })
     }
 
@@ -245,40 +242,28 @@ impl Answerer<'_> {
         )))
     }
 
-    fn view(&self, get: &GetView) -> Result<View, Problem> {
+    fn view(&self, get: &GetView) -> Result<Draft, Problem> {
         let head = self.group.view(&get.keys, &get.newest);
         let head = head.map_err(unreadable)?;
         let pages = head.pages.iter().map(|(key, page)| (*key, &**page));
         let mut view = sign_view(self.id, self.epoch, &head.log, pages, self.host);
         let (keys, pages) = head.pages.into_iter().take(view.pages.len()).unzip();
         let seq = view.seq;
-        let (moment, mut body_bytes) = (Moment { seq, keys, pages }, 0);
+        let moment = Moment { seq, keys, pages };
         let newest = get.newest.iter().flat_map(|&channel| {
             let count = moment.page(PageKey::Count(channel)).and_then(Page::count);
             let indexes = (0..count.unwrap_or(0)).rev().take(get.bodies as usize);
             indexes.map(move |index| PostAt { channel, index })
         });
-        // The reply need not hold the core, and a later one hides no less than it must.
-        let later = self.moment(vec![PageKey::Core])?;
-        let core = later.core()?;
-        let shown = newest.filter_map(|at| {
+        let versions = newest.filter_map(|at| {
             let (wrapper, mark) = moment.post(at)?;
-            body_bytes += wrapper.showable(mark, core)?.size as usize;
-            Some((at, Shown::of(wrapper, mark, core)?)).filter(|_| body_bytes <= PAYLOAD_BYTES / 2)
+            Some((at, Version::current(wrapper, mark)))
         });
-        let placed = |(at, body): (_, Result<Body, _>)| {
-            let Body {
-                bytes, uncached, ..
-            } = body.ok()?;
-            Some(PlacedBody {
-                at,
-                bytes,
-                uncached,
-            })
-        };
-        let held = self.bodies.held(self.shard, self.id, shown.collect());
-        (view.bodies, view.stale) = (held.filter_map(placed).collect(), self.stale);
-        Ok(view)
+        view.stale = self.stale;
+        Ok(Draft {
+            posts: versions.collect(),
+            reply: Reply::GetView(view.into()),
+        })
     }
 
     fn pages(&self, get: &GetPages) -> Result<Pages, Problem> {

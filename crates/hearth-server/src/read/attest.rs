@@ -3,18 +3,19 @@
 use std::collections::HashMap;
 
 use hearth_core::format::admitted;
-use hearth_core::rules::{Closing, ClosingAt, LastClosing};
-use hearth_core::wire::Problem;
+use hearth_core::rules::seal::{LineageOf, Reported};
+use hearth_core::rules::{Closing, ClosingAt, LastClosing, ShutAt};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
+use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
-    Attestation, Attested, Blob, Did, FORMAT_VERSION, GroupId, Invalid, Receipt, Run, Seq, Signed,
-    SigningKey, Verdict,
+    Attestation, Attested, Blob, Closings, Did, FORMAT_VERSION, GroupId, Invalid, NamedClosing,
+    PageKey, Place, Receipt, Run, Seq, Signed, SigningKey, Verdict,
 };
 use hearth_replica::machine::GroupReader;
 use hearth_store::Error;
 
+use super::access::unreadable;
 use super::answer::Answerer;
-use super::replica::unreadable;
 use super::{Asker, access};
 
 /// The most closings in one reply.
@@ -25,7 +26,7 @@ pub(crate) const PUSHED_CLOSINGS: usize = 4;
 /// Signs for the verdicts on one author's edits.
 pub(crate) fn sign(
     group: GroupId,
-    epoch: u32,
+    (epoch, base): (u32, Option<Place>),
     edits: &[Attested],
     key: &SigningKey,
 ) -> Vec<Signed<Attestation>> {
@@ -33,10 +34,51 @@ pub(crate) fn sign(
         v: FORMAT_VERSION,
         group,
         epoch,
+        base,
         edits: edits.to_vec(),
     };
     let each = edits.chunks(Attestation::EDITS);
     each.map(|it| Signed::new(&attestation(it), key)).collect()
+}
+
+/// The base of the attestations that are made of a group now.
+pub(crate) fn base(group: &GroupReader, epoch: u32) -> Result<Option<Place>, Error> {
+    if epoch <= 1 {
+        return Ok(None);
+    }
+    let head = group.head()?;
+    Ok(group.memo(&LineageOf)?.and_then(|it| it.base(epoch, head)))
+}
+
+/// What each of the closings that `readers` lists shuts, where the rules noted that.
+pub(crate) fn named(group: &GroupReader, readers: &Readers) -> Result<Vec<NamedClosing>, Error> {
+    let mut named = Vec::new();
+    for &Closing { id, seq } in &readers.closings {
+        named.extend(
+            group
+                .memo(&ShutAt(seq))?
+                .map(|closes| NamedClosing { id, closes }),
+        );
+    }
+    Ok(named)
+}
+
+/// Adds the host's word on the closings that are `named`.
+pub(crate) fn vouch(
+    readers: Readers,
+    named: &[NamedClosing],
+    (group, epoch): (GroupId, u32),
+    key: &SigningKey,
+) -> Readers {
+    let word = |closings: &[NamedClosing]| Closings {
+        v: FORMAT_VERSION,
+        group,
+        epoch,
+        closings: closings.to_vec(),
+    };
+    let each = named.chunks(Closings::MOST);
+    let words = each.map(|it| Signed::new(&word(it), key)).collect();
+    Readers { words, ..readers }
 }
 
 /// Who can read a group now, with up to `limit` of its closings after the entry `after`.
@@ -52,6 +94,7 @@ pub(crate) fn readers(group: &GroupReader, after: Seq, limit: usize) -> Result<R
         public,
         closings,
         before,
+        words: Vec::new(),
     })
 }
 
@@ -94,20 +137,55 @@ impl Answerer<'_> {
             return Err(access::unknown_group(self.stale));
         };
         let (_, verdicts) = self.verdicts_on(&get.ids)?;
+        let report = self.wants_report(pass).map_err(unreadable)?;
         let readers = match access::check_author(self.group, self.asker, self.stale) {
             Ok((_, end)) => self.readers_until(end, get.closings_after)?,
-            Err(problem) if verdicts.is_empty() => return Err(problem),
+            Err(problem) if verdicts.is_empty() && !report => return Err(problem),
             Err(_) => None,
         };
+        let vouched = |readers| {
+            let named = named(self.group, &readers).map_err(unreadable)?;
+            Ok::<_, Problem>(vouch(readers, &named, (self.id, self.epoch), self.host))
+        };
+        let readers = readers.map(vouched).transpose()?;
 
         let attested = self.attested(&verdicts, Some(pass.author))?;
         Ok(Attestations {
             stale: self.stale,
             epoch: self.epoch,
             verdicts,
-            attestations: sign(self.id, self.epoch, &attested, self.host),
+            attestations: sign(self.id, self.footing()?, &attested, self.host),
+            report: Some(report),
             readers,
         })
+    }
+
+    /// Whether the seal waits for this device, or would once a member's run had made it.
+    fn wants_report(&self, pass: &Pass) -> Result<bool, Error> {
+        if self.epoch <= 1 {
+            return Ok(false);
+        }
+        let lineage = self.group.memo(&LineageOf)?.unwrap_or_default();
+        let number = self.group.member(&pass.author)?;
+        if lineage.is_due(self.epoch) {
+            return Ok(number.is_some());
+        }
+        let keys = [PageKey::Core, PageKey::member(number.unwrap_or(0))];
+        let (_, pages) = self.group.pages(&keys)?;
+        let standing = number.and_then(|it| Some(pages[1].member(it)?.standing));
+        let seal = pages[0].core().and_then(|core| core.seal.as_ref());
+        let reported = Reported(self.epoch, pass.author, Some(pass.key));
+        Ok(
+            seal.is_some_and(|it| it.wants_report(&pass.author, standing))
+                && self.group.memo(&reported)?.is_none(),
+        )
+    }
+
+    fn footing(&self) -> Result<(u32, Option<Place>), Problem> {
+        Ok((
+            self.epoch,
+            base(self.group, self.epoch).map_err(unreadable)?,
+        ))
     }
 
     /// Signs each verdict on its own.
@@ -117,6 +195,7 @@ impl Answerer<'_> {
     ) -> Result<Vec<Signed<Receipt>>, Problem> {
         let attested = self.attested(verdicts, None)?.into_iter();
         let attested: HashMap<_, _> = attested.map(|it| (it.id, [it])).collect();
+        let footing = self.footing()?;
         let receipt = |&EditVerdict { id, verdict }: &EditVerdict| Receipt {
             v: FORMAT_VERSION,
             group: self.id,
@@ -124,7 +203,7 @@ impl Answerer<'_> {
             id,
             verdict,
             attestation: (attested.get(&id))
-                .and_then(|it| sign(self.id, self.epoch, it, self.host).pop()),
+                .and_then(|it| sign(self.id, footing, it, self.host).pop()),
         };
         Ok(verdicts
             .iter()
@@ -186,6 +265,7 @@ impl Answerer<'_> {
             public: false,
             closings,
             before,
+            words: Vec::new(),
         }))
     }
 }

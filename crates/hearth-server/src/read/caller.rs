@@ -16,6 +16,7 @@ use super::fresh::Asked;
 use super::turns::Share;
 use super::{Asker, Line, Reads, limits};
 use crate::api::Account;
+use crate::door::Cleared;
 
 /// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
 /// only another check.
@@ -101,6 +102,7 @@ impl Caller {
     fn line(&self, call: &Call) -> Line<'_> {
         match self.is_vouched() {
             true if matches!(call, Call::GetView(_)) => Line::Views,
+            true if matches!(call, Call::GetBodies(_)) => Line::Bodies,
             true => Line::Relays,
             false => Line::Client(&self.share),
         }
@@ -177,10 +179,17 @@ impl Caller {
     }
 
     /// Answers a call.
-    pub(crate) async fn call(&self, call: Call, pass: Option<Pass>) -> Result<Reply, Problem> {
-        let line = self.line(&call);
-        let asked = Asked::now();
+    pub(crate) async fn call(
+        &self,
+        call: Call,
+        pass: Option<Pass>,
+    ) -> Result<Cleared<Reply>, Problem> {
+        let (line, is_view) = (self.line(&call), matches!(call, Call::GetView(_)));
         limits::check(&call)?;
+        if is_view && let Some(spare) = self.reads.source.spare_for(call.group()) {
+            line.await_view(spare).await?;
+        }
+        let asked = Asked::now();
         let Some(group) = call.group() else {
             return self.reads.source.call(call, &Asker::Anyone, line).await;
         };
@@ -190,7 +199,8 @@ impl Caller {
         }
         self.check_route(&group)?;
         let needs_access = call.needs_access();
-        let is_view = matches!(call, Call::GetView(_));
+        // Its reply does not show that the asker may read the group.
+        let is_own = super::access::is_own(&call, &asker);
         count!("view_calls", is_view.into());
         let mut reply = self.reads.source.call(call, &asker, line).await?;
         // A relay that has just started hears of revocations only now.
@@ -203,11 +213,12 @@ impl Caller {
         if let Asker::Member(pass) = &asker
             && !self.is_vouched()
             && needs_access
+            && (reply.is_stale() || !is_own)
         {
             self.admit(group, pass.key, reply.is_stale()).await?;
         }
         // What a relay passes on is counted there.
-        match &reply {
+        match &*reply {
             _ if self.is_vouched() => count!("views_sent_to_servers", is_view.into()),
             Reply::GetView(_) => count!("views_sent"),
             Reply::GetBodies(reply) => count!("bodies_sent", reply.bodies.len()),
@@ -217,7 +228,7 @@ impl Caller {
     }
 
     /// Reads the log for a reader whom a relay or another node has let in.
-    pub(super) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Frame>, Problem> {
+    pub(super) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Cleared<Frame>>, Problem> {
         if !self.is_vouched() {
             return Err(ProblemCode::Forbidden
                 .because("only a relay may send #catchUp; follow the group, or call getLog"));
@@ -231,7 +242,8 @@ impl Caller {
 
     /// The number as of which the holder of `pass` may read `group`.
     pub(crate) async fn access(&self, group: GroupId, pass: Option<Pass>) -> Result<Seq, Problem> {
-        Ok(GetMembers::output(self.call(nothing_of(group), pass).await?)?.seq)
+        let reply = self.call(nothing_of(group), pass).await?;
+        Ok(GetMembers::output(reply.into_inner())?.seq)
     }
 
     /// A stale list of members may name someone who has since been banned. It is good enough only

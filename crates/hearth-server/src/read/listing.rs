@@ -75,5 +75,5 @@ async fn read(replicas: &Arc<Replicas>, group: GroupId, line: Line<'_>) -> Resul
         replicas.locate(group).await?,
         GetGroup { group }.into_call(),
     );
-    GetGroup::output(place.ask(call, &Asker::Anyone, line).await?)
+    GetGroup::output(place.ask(call, &Asker::Anyone, line).await?.into_inner())
 }

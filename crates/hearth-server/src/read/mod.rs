@@ -1,11 +1,10 @@
-//! Answers reads: who may read a group, how fresh an answer is, and where it comes from.
+//! Answers reads: who is asking, how fresh an answer is, and where it comes from.
 //!
 //! A request comes through a WebSocket's [`Session`] or through [`xrpc`]. Its [`Caller`] checks the
 //! limits and the pass. The [`Source`] finds who holds the group: a [`Replica`] on this node, which
-//! confirms that it is current, judges [`access`] and builds the [`answer`]; or a server upstream,
-//! which runs this same code. A relay is all of this with no replicas.
+//! confirms that it is current, builds the [`answer`] and takes it through the [`door`](crate::door);
+//! or a server upstream, which runs this same code. A relay is all of this with no replicas.
 
-mod access;
 mod answer;
 pub(crate) mod attest;
 mod caller;
@@ -18,7 +17,6 @@ mod rounds;
 mod session;
 mod source;
 mod turns;
-mod unsealed;
 pub(crate) mod xrpc;
 
 use std::sync::Arc;
@@ -37,6 +35,7 @@ pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
 pub(crate) use self::turns::{Line, Turns, patiently};
 use crate::api::{Part, Service};
+use crate::door::access;
 use crate::epoch::Epoch;
 use crate::feed::{Feeds, SendThreads};
 

@@ -1,6 +1,5 @@
 //! Reading from this node's own replicas, and knowing when it has none to read.
 
-use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,9 +7,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream};
-use hearth_core::wire::call::{Body, BodyRef, GetPosts, Method, Posts};
-use hearth_core::wire::{Call, PostStatus, PostView, Problem, ProblemCode, Reply};
-use hearth_core::{Checkpoint, Cid, Frame, GroupId, Seq, Signed};
+use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
+use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
 use hearth_replica::NodeId;
 use hearth_replica::machine::GroupReader;
 use hearth_store::ShardId;
@@ -19,10 +17,12 @@ use tokio::runtime::Handle;
 
 use super::answer::Answerer;
 use super::fresh::{Confirmations, Confirmed};
-use super::unsealed::Unsealed;
 use super::{Asker, Line, Passes, Place, Turns, access};
 use crate::bodies::Bodies;
+use crate::door::access::unreadable;
+use crate::door::{Answer, Cleared, Fetched, Unsealed};
 use crate::node::{Dialer, Node};
+use crate::spare::Spare;
 use crate::upstream::Upstream;
 
 /// How long a replica is given to reach an entry that another has sent on, and how often it is looked at.
@@ -69,6 +69,10 @@ impl Replicas {
         let ids = catalog.groups().keys().skip(from).take(count);
         let named = ids.map(|id| (!catalog.orders().suspended.contains(id)).then_some(*id));
         (named.collect(), confirmed)
+    }
+
+    pub(super) fn spare(&self) -> &Spare {
+        &self.node.spare
     }
 
     pub(super) fn answers_for(&self, group: &GroupId) -> bool {
@@ -185,81 +189,70 @@ impl Replica {
         (self.epoch() == epoch).then_some(Confirmed { epoch, seq })
     }
 
+    /// A search for bodies can take seconds, in which any post may be withdrawn or the asker shut
+    /// out. So the reply is made again after each, and meanwhile the call holds none of the cache's.
     pub(super) async fn answer(
         &self,
         call: Call,
         asker: &Asker,
-        line: Line<'_>,
-    ) -> Result<Reply, Problem> {
+        mut line: Line<'_>,
+    ) -> Result<Cleared<Reply>, Problem> {
         let stale = !self.all.confirm(self.shard).await;
-        let (call, reply) = self.build(call, asker, stale, line).await?;
-        let get = |refs| self.all.bodies.get(self.shard, self.group, refs, line);
-        let reply = match (call, reply) {
-            (Call::GetBodies(wanted), Reply::GetBodies(mut found)) => {
-                found.bodies = get(wanted.refs).await?;
-                Reply::GetBodies(found)
+        let (call, mut fetched) = (Arc::new(call), Fetched::default());
+        let origin = self.all.bodies.origin(self.shard, self.group);
+        // Records are sought once, and so are the parts that one of them pins.
+        let (mut seeks_records, mut seeks_parts) = (true, true);
+        loop {
+            let Answer {
+                reply,
+                mut missing,
+                warmed,
+            } = self.build(&call, &fetched, asker, stale, line).await?;
+            missing.retain(|it| it.part.map_or(seeks_records, |_| seeks_parts));
+            let Some(first) = missing.first() else {
+                self.all.bodies.share(origin, warmed).await;
+                return Ok(reply);
+            };
+            (seeks_records, seeks_parts) = (false, first.part.is_none());
+            drop(warmed);
+            let is_empty = matches!(&*reply, Reply::GetBodies(it) if it.bodies.is_empty());
+            let empty = Some(reply).filter(|_| is_empty);
+            fetched.extend(self.all.bodies.fetch(origin, missing).await);
+            if let Some(reply) = empty.filter(|_| fetched.is_empty()) {
+                return Ok(reply);
             }
-            (Call::GetParts(wanted), Reply::GetParts(mut found)) => {
-                found.parts = self.all.bodies.get_parts(self.shard, wanted, line).await?;
-                Reply::GetParts(found)
+            // What an owner has uploaded is not thrown away for want of a turn.
+            if !matches!(*call, Call::GetPosts(_)) {
+                line = Line::Bodies;
             }
-            (Call::GetPosts(wanted), Reply::GetPosts(mut page)) => {
-                let refs: Vec<_> = lacking(&mut page).map(|(it, _)| it).collect();
-                if refs.is_empty() {
-                    return Ok(Reply::GetPosts(page));
-                }
-                drop(page);
-                let bodies = get(refs).await?;
-                // The search can take seconds, in which any post of the page may be withdrawn.
-                let same = Call::GetPosts(wanted);
-                let mut page = GetPosts::output(self.build(same, asker, stale, line).await?.1)?;
-                fill(&mut page, bodies);
-                return Ok(Reply::GetPosts(page.into()));
-            }
-            (_, reply) => return Ok(reply),
-        };
-        // They were looked up later, and may have been posted after the asker's access ended.
-        let asker = asker.clone();
-        let judge = move |_: &Self, group: &_| access::check(group, &asker, stale);
-        self.read(Line::Feeds, judge).await?;
-        Ok(reply)
+        }
     }
 
-    /// The call again, and its reply, but for bodies that must be looked up or fetched.
+    /// The answer, with the bodies that are here or have been `fetched`.
     async fn build(
         &self,
-        call: Call,
+        call: &Arc<Call>,
+        fetched: &Fetched,
         asker: &Asker,
         stale: bool,
         line: Line<'_>,
-    ) -> Result<(Call, Reply), Problem> {
-        let asker = asker.clone();
+    ) -> Result<Answer, Problem> {
+        let (call, fetched, asker) = (call.clone(), fetched.clone(), asker.clone());
         let build = self.read(line, move |replica, group| {
-            // Access is judged before, to spare the work, and after, in case it ended meanwhile.
-            let judge = || match call.needs_access() {
-                true => access::check(group, &asker, stale),
-                false => Ok(()),
-            };
             access::check_exists(group, stale)?;
-            judge()?;
+            // This only spares the work. The door judges the asker when that is done.
+            access::check_call(group, &call, &asker, stale)?;
             let answerer = Answerer {
                 id: replica.group,
                 group,
                 asker: &asker,
-                shard: replica.shard,
-                bodies: &replica.all.bodies,
                 host: &replica.all.node.signing_key(),
                 epoch: replica.epoch(),
                 stale,
             };
-            let mut reply = answerer.answer(&call)?;
-            judge()?;
-            if let Reply::GetVerdicts(found) = &mut reply
-                && !call.needs_access()
-            {
-                access::withhold_head(group, &asker, found);
-            }
-            Ok((call, reply))
+            let draft = answerer.answer(&call)?;
+            let door = replica.all.bodies.door(replica.shard, replica.group)?;
+            door.answer(&call, draft, &fetched, &asker, stale)
         });
         build.await
     }
@@ -302,7 +295,7 @@ impl Replica {
         limit: u32,
         bodies: bool,
         line: Line<'_>,
-    ) -> Result<Option<Frame>, Problem> {
+    ) -> Result<Option<Cleared<Frame>>, Problem> {
         let leads = matches!(line, Line::Feeds);
         let seal = move |replica: &Self, group: &_| {
             Ok(replica.seal(&replica.gather(group, after, limit, bodies, leads)?))
@@ -310,9 +303,8 @@ impl Replica {
         self.read(line, seal).await
     }
 
-    pub(crate) fn seal(&self, unsealed: &Unsealed) -> Option<Frame> {
-        let host = &self.all.node.signing_key();
-        Frame::seal(self.group, self.epoch(), unsealed.outgoing(), host)
+    pub(crate) fn seal(&self, unsealed: &Unsealed) -> Option<Cleared<Frame>> {
+        unsealed.seal(self.group, self.epoch(), &self.all.node.signing_key())
     }
 
     fn gather(
@@ -324,11 +316,10 @@ impl Replica {
         leads: bool,
     ) -> Result<Unsealed, Problem> {
         let (_, entries) = group.log(after, limit as usize).map_err(unreadable)?;
-        let bodies = match bodies {
-            true => (self.all.bodies).at_hand(self.shard, self.group, entries.entries(), leads),
-            false => Vec::new(),
-        };
-        Ok(Unsealed { entries, bodies })
+        Ok(match bodies {
+            true => (self.all.bodies.door(self.shard, self.group)?).attach(entries, leads),
+            false => Unsealed::bare(entries),
+        })
     }
 
     /// Does `work` on a thread that may wait for the disk.
@@ -353,34 +344,4 @@ impl Replica {
         }
         result
     }
-}
-
-/// The posts of a page that may be shown and have no body.
-fn lacking(page: &mut Posts) -> impl Iterator<Item = (BodyRef, &mut PostView)> {
-    let posts = page.posts.iter_mut();
-    let posts = posts.filter(|post| post.status == PostStatus::Unavailable);
-    posts.map(|post| {
-        let (uri, cid) = (post.uri, post.cid);
-        (BodyRef { uri, cid }, post)
-    })
-}
-
-/// Gives those posts the bodies that are their current versions'.
-fn fill(page: &mut Posts, bodies: Vec<Body>) {
-    let named = |Body { uri, bytes, .. }| {
-        let cid = Cid::of(&bytes);
-        (BodyRef { uri, cid }, bytes)
-    };
-    let mut bodies: HashMap<_, _> = bodies.into_iter().map(named).collect();
-    for (reference, post) in lacking(page) {
-        if let Some(body) = bodies.remove(&reference) {
-            post.fill(body);
-        }
-    }
-}
-
-pub(super) fn unreadable(cause: impl Display) -> Problem {
-    ProblemCode::Unavailable.because(format!(
-        "this node cannot read its replica of the group ({cause}); try again soon, or try another"
-    ))
 }

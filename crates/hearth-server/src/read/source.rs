@@ -7,7 +7,9 @@ use hearth_core::{Frame, GroupId};
 
 use super::replica::{Replica, Replicas};
 use super::{Asker, Line};
-use crate::upstream::{Lane, Routes, Upstream};
+use crate::door::{self, Cleared};
+use crate::spare::Spare;
+use crate::upstream::{Routes, Upstream};
 
 /// Where this process gets what it serves.
 pub(crate) enum Source {
@@ -31,13 +33,13 @@ impl Place {
         call: Call,
         asker: &Asker,
         line: Line<'_>,
-    ) -> Result<Reply, Problem> {
+    ) -> Result<Cleared<Reply>, Problem> {
         match self {
             Self::Here(replica) => replica.answer(call, asker, line).await,
             Self::Elsewhere(upstreams) => {
                 let (_under_way, call) = (line.upstream().await?, &call);
                 let ask = |upstream: Arc<Upstream>| async move {
-                    let reply = upstream.call(call.clone(), asker).await?;
+                    let reply = door::upstream::call(&upstream, call.clone(), asker).await?;
                     // It is passed on rather than wait for a better, but the next goes elsewhere.
                     if reply.is_stale() {
                         upstream.fault();
@@ -67,6 +69,14 @@ impl Source {
         matches!(self, Self::Node(replicas) if replicas.answers_for(group))
     }
 
+    /// The budget that a read of `group` spends, if this process is the one to do it.
+    pub(super) fn spare_for(&self, group: Option<GroupId>) -> Option<&Spare> {
+        match self {
+            Self::Node(replicas) if replicas.answers_for(&group?) => Some(replicas.spare()),
+            _ => None,
+        }
+    }
+
     /// Whether a feed of `group` that takes frames from `upstream` could have them with a hop less.
     pub(crate) fn has_nearer(&self, group: GroupId, upstream: &Upstream) -> bool {
         match self {
@@ -89,11 +99,11 @@ impl Source {
         call: Call,
         asker: &Asker,
         line: Line<'_>,
-    ) -> Result<Reply, Problem> {
+    ) -> Result<Cleared<Reply>, Problem> {
         let group = match (self, &call) {
             (Self::Node(replicas), Call::ListGroups(list)) => {
                 let groups = Box::pin(super::listing::public_groups(replicas, list, line)).await;
-                return Ok(Reply::ListGroups(groups.into()));
+                return Ok(Cleared::listing(groups));
             }
             (Self::Relay(routes), Call::ListGroups(_)) => {
                 return Place::Elsewhere(routes.to_any())
@@ -122,7 +132,7 @@ impl Source {
         &self,
         ask: CatchUp,
         line: Line<'_>,
-    ) -> Result<Option<Frame>, Problem> {
+    ) -> Result<Option<Cleared<Frame>>, Problem> {
         match self.locate(ask.group).await? {
             Place::Here(replica) => {
                 replica.reach(ask.bodies_as_of.unwrap_or(0)).await?;
@@ -131,7 +141,7 @@ impl Source {
             }
             Place::Elsewhere(upstreams) => {
                 let ask = |upstream: Arc<Upstream>| async move {
-                    upstream.link(Lane::Behind).await?.catch_up(ask).await
+                    door::upstream::catch_up(&upstream, ask).await
                 };
                 ask_in_turn(&upstreams, ask).await
             }
@@ -145,13 +155,14 @@ async fn ask_in_turn<T, F: Future<Output = Result<T, Problem>>>(
     ask: impl Fn(Arc<Upstream>) -> F,
 ) -> Result<T, Problem> {
     let mut failure = None;
-    for upstream in upstreams {
+    for (place, upstream) in upstreams.iter().enumerate() {
         match failure {
             None => hearth_client::count!("upstream_calls.first"),
             Some(_) => hearth_client::count!("upstream_calls.next_upstream"),
         }
-        match ask(upstream.clone()).await {
-            Err(problem) if problem.error == ProblemCode::Unavailable => failure = Some(problem),
+        let asked = upstream.unless_outdone(&upstreams[place + 1..], ask(upstream.clone()));
+        match asked.await {
+            Err(problem) if problem.is_outage() => failure = Some(problem),
             answer => return answer,
         }
         upstream.fault();

@@ -9,12 +9,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::wire::Problem;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use super::stopping;
+use crate::spare::{Chore, Spare};
 
 /// Reads at once from each line.
 const AT_ONCE: usize = 3;
@@ -22,6 +23,8 @@ const AT_ONCE: usize = 3;
 const CALLS_UPSTREAM: u32 = 16;
 /// A read that has waited this long is refused, while its client is still waiting for the reply.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// The same for a client's view. To refuse it and hear it again costs more than to keep it.
+const LONGEST_VIEW_WAIT: Duration = Duration::from_secs(45);
 
 /// Who a read is for.
 #[derive(Clone, Copy)]
@@ -35,6 +38,9 @@ pub(crate) enum Line<'a> {
     ServerBehind,
     /// A relay or another node, which has made its own clients take turns.
     Relays,
+    /// Missing bodies that one of those asks for, or that were fetched. A crowd can lack many, and
+    /// no feed or check of access may wait behind them.
+    Bodies,
     /// A first view that one of those asks for. A storm brings so many that they must wait with
     /// the clients', or readers' bodies would wait behind them.
     Views,
@@ -43,22 +49,57 @@ pub(crate) enum Line<'a> {
 }
 
 /// What one client may have under way.
-pub(crate) struct Share(Semaphore);
+pub(crate) struct Share {
+    calls: Semaphore,
+    /// Whether it has had a view. Only one of its views waits for the budget at a time.
+    has_view: tokio::sync::Mutex<bool>,
+}
 
 impl Default for Share {
     fn default() -> Self {
-        Self(Semaphore::new(CALLS_UPSTREAM as usize))
+        Self {
+            calls: Semaphore::new(CALLS_UPSTREAM as usize),
+            has_view: Default::default(),
+        }
     }
 }
 
 impl<'a> Line<'a> {
+    /// Waits until there is time to build a view. One that would wait long is refused at once.
+    pub(super) async fn await_view(self, spare: &Spare) -> Result<(), Problem> {
+        let wait_for = async |chore, most: Duration| {
+            let wait = spare.expected_wait(chore);
+            if wait > most / 2 {
+                hearth_client::count!("views_refused_on_arrival");
+                return Err(too_much(wait));
+            }
+            spare.wait(chore).await;
+            Ok(())
+        };
+        let Self::Client(share) = self else {
+            return patiently(wait_for(Chore::RelayedView, LONGEST_WAIT)).await;
+        };
+        let wait = async {
+            let mut has_view = share.has_view.lock().await;
+            let chore = if *has_view {
+                Chore::View
+            } else {
+                Chore::FirstView
+            };
+            wait_for(chore, LONGEST_VIEW_WAIT).await?;
+            *has_view = true;
+            Ok(())
+        };
+        within(LONGEST_VIEW_WAIT, wait).await
+    }
+
     /// Waits until the client may have one more call upstream.
     pub(super) async fn upstream(self) -> Result<Option<SemaphorePermit<'a>>, Problem> {
         patiently(self.share(1)).await
     }
 
     async fn share(self, parts: u32) -> Result<Option<SemaphorePermit<'a>>, Problem> {
-        let Self::Client(Share(share)) = self else {
+        let Self::Client(Share { calls: share, .. }) = self else {
             return Ok(None);
         };
         share.acquire_many(parts).await.map(Some).map_err(stopping)
@@ -68,7 +109,7 @@ impl<'a> Line<'a> {
 /// A node's lines. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Turns {
-    lines: [Arc<Semaphore>; 5],
+    lines: [Arc<Semaphore>; 6],
     threads: Handle,
     urgent_threads: Handle,
 }
@@ -94,6 +135,7 @@ impl Turns {
             Line::Feeds => (&self.lines[0], &self.threads),
             Line::Relays => (&self.lines[1], &self.threads),
             Line::Views | Line::Client(_) => (&self.lines[2], &self.threads),
+            Line::Bodies => (&self.lines[5], &self.threads),
             Line::Behind => (&self.lines[3], &self.threads),
             Line::ServerBehind => (&self.lines[4], &self.urgent_threads),
         };
@@ -114,11 +156,27 @@ impl Turns {
 pub(crate) async fn patiently<T>(
     wait: impl Future<Output = Result<T, Problem>>,
 ) -> Result<T, Problem> {
+    within(LONGEST_WAIT, wait).await
+}
+
+async fn within<T>(
+    most: Duration,
+    wait: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
     let busy = |_| {
         hearth_client::count!("reads_waited_too_long");
-        ProblemCode::Unavailable.because("this server has too much to read; try again in a while")
+        too_much(LONGEST_WAIT / 2)
     };
-    timeout(LONGEST_WAIT, wait).await.map_err(busy)?
+    timeout(most, wait).await.map_err(busy)?
+}
+
+/// Refuses a read, and says to ask again after `wait`.
+fn too_much(wait: Duration) -> Problem {
+    let retry_ms = wait.min(LONGEST_WAIT).as_millis() as u32;
+    Problem::busy(
+        "this server has too much to read; try again in a while",
+        retry_ms,
+    )
 }
 
 #[cfg(test)]

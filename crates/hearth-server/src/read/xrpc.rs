@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Caller, Origin, Reads};
 use crate::api::xrpc::{Failure, input};
+use crate::door::Cleared;
 
 type Output<M> = Result<Json<<M as Method>::Output>, Failure>;
 
@@ -64,8 +65,8 @@ async fn procedure<M: Method + DeserializeOwned>(
 
 async fn answer<M: Method>(reads: Arc<Reads>, headers: &HeaderMap, input: M) -> Output<M> {
     let caller = Caller::new(reads, Origin::Client);
-    let reply = caller.call(input.into_call(), pass_in(headers)?).await?;
-    Ok(Json(M::output(reply)?))
+    let reply: Cleared<_> = caller.call(input.into_call(), pass_in(headers)?).await?;
+    Ok(Json(M::output(reply.into_inner())?))
 }
 
 fn pass_in(headers: &HeaderMap) -> Result<Option<Pass>, Problem> {

@@ -21,7 +21,7 @@ use hearth_core::wire::{
     Answers, Beat, ClientMessage, Outcome, Problem, ProblemCode, ServerMessage, Submit,
 };
 use hearth_core::{Wait, limits};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep};
 use tokio_websockets::Message;
 
 use crate::api::xrpc::{Failure, input};
@@ -35,7 +35,7 @@ const UNSENT_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
 const SILENCE: Duration = Duration::from_secs(5);
 /// More passes than this take so long to check that other connections are moved off the thread.
 const QUICK_PASSES: usize = 16;
-/// How long a plain XRPC submission waits for its answers.
+/// How long a plain XRPC submission waits for its answers, once the upstream has it.
 const SUBMIT_WAIT: Duration = Duration::from_secs(30);
 
 type Upstreams = Arc<Routes>;
@@ -48,6 +48,7 @@ pub(super) struct Forwarder {
     unsent: Vec<Vec<u8>>,
     /// Bytes in `unsent`, or not yet flushed.
     unsent_bytes: usize,
+    unanswered_runs: usize,
 }
 
 enum Stage {
@@ -66,6 +67,7 @@ impl Forwarder {
             stage: Stage::Idle,
             unsent: Vec::new(),
             unsent_bytes: 0,
+            unanswered_runs: 0,
         }
     }
 
@@ -85,7 +87,12 @@ impl Forwarder {
                     if pipe.poll_flush(cx)?.is_ready() {
                         self.unsent_bytes = 0;
                     }
-                    return pipe.poll_next(cx).map_ok(|(bytes, _)| bytes);
+                    let (bytes, message) = ready!(pipe.poll_next(cx))?;
+                    if let ServerMessage::Answers(answers) = message {
+                        self.unanswered_runs =
+                            self.unanswered_runs.saturating_sub(answers.runs.len());
+                    }
+                    return Poll::Ready(Ok(bytes));
                 }
             }
         }
@@ -104,6 +111,11 @@ impl Part for Forwarder {
                     _ => tokio::task::block_in_place(check),
                 }
             }
+            // The node answers it with a word on the runs that wait there.
+            ClientMessage::Ping(_) if self.unanswered_runs > 0 && self.unsent.is_empty() => {
+                self.unsent.push(message.encode());
+                return Some(message);
+            }
             _ => return Some(message),
         };
         if let Err(problem) = checked {
@@ -112,6 +124,9 @@ impl Part for Forwarder {
         }
         if let Stage::Idle = self.stage {
             self.stage = Stage::Connecting(Pipe::open(self.upstreams.clone()).boxed());
+        }
+        if let ClientMessage::Submit(submit) = &message {
+            self.unanswered_runs += submit.runs.len();
         }
         let bytes = message.encode();
         self.unsent_bytes += bytes.len();
@@ -125,6 +140,7 @@ impl Part for Forwarder {
                 .map(Outgoing::from)
                 .unwrap_or_else(|problem| {
                     (self.stage, self.unsent, self.unsent_bytes) = (Stage::Idle, Vec::new(), 0);
+                    self.unanswered_runs = 0;
                     ServerMessage::Error(problem).encode().into()
                 }),
         )
@@ -139,7 +155,7 @@ impl Part for Forwarder {
 struct Pipe {
     upstream: Arc<Upstream>,
     socket: WebSocket,
-    /// Runs from when something is sent until anything is heard.
+    /// Runs from when something is sent until a message comes. A sign of life starts it again.
     silence: Option<Pin<Box<Sleep>>>,
 }
 
@@ -181,10 +197,13 @@ impl Pipe {
     fn poll_next(&mut self, cx: &mut Context) -> Poll<Result<(Bytes, ServerMessage), Problem>> {
         while let Poll::Ready(message) = self.socket.poll_next_unpin(cx) {
             let message = message.and_then(Result::ok).ok_or_else(|| self.lost())?;
-            self.silence = None;
             if !message.is_binary() {
+                if let Some(silence) = &mut self.silence {
+                    silence.as_mut().reset(Instant::now() + SILENCE);
+                }
                 continue;
             }
+            self.silence = None;
             let bytes = Bytes::from(message.into_payload());
             match ServerMessage::decode(&bytes)? {
                 None | Some(ServerMessage::Pong(_)) => {}
@@ -234,17 +253,22 @@ async fn submit(State(upstreams): State<Upstreams>, body: Body) -> Result<Json<A
         runs: Vec::new(),
         credit: super::FIRST_CREDIT,
     };
+    let mut wait = None;
     let gather = std::future::poll_fn(|cx| {
         while all.runs.len() < count {
             let _flushed = pipe.poll_flush(cx)?;
-            if let (_, ServerMessage::Answers(answers)) = ready!(pipe.poll_next(cx))? {
+            let next = pipe.poll_next(cx)?;
+            if next.is_pending() && pipe.silence.is_none() {
+                let wait = wait.get_or_insert_with(|| Box::pin(sleep(SUBMIT_WAIT)));
+                return wait.poll_unpin(cx).map(|()| Err(pipe.lost()));
+            }
+            if let (_, ServerMessage::Answers(answers)) = ready!(next) {
                 all.runs.extend(answers.runs);
                 all.credit = answers.credit;
             }
         }
         Poll::Ready(Ok::<_, Problem>(()))
     });
-    let gathered = timeout(SUBMIT_WAIT, gather).await;
-    gathered.map_err(|_| pipe.lost())??;
+    gather.await?;
     Ok(Json(all))
 }

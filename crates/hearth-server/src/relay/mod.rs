@@ -27,6 +27,7 @@ use crate::api::{Limits, Listener, Part, Service};
 use crate::feed::SendThreads;
 use crate::read::{self, Caller, Origin, Reads, Session, Source};
 use crate::rekeying::KeyWatch;
+use crate::spare::Spare;
 use crate::upstream::{Routes, Upstream};
 
 /// The backlog edits that a client may send before the node behind the relay has said how many.
@@ -85,12 +86,13 @@ impl Relay {
         // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
         let clients = relay.send_threads.handle().clone();
         let _entered = clients.enter();
-        let listener = Listener::bind(
+        let mut listener = Listener::bind(
             config.listen,
             config.tls.as_ref(),
             &config.limits,
             config.behind_proxy,
         )?;
+        listener.spare = Some(Spare::start());
         relay.address = listener.address()?;
         clients.spawn(listener.serve(Arc::new(Front {
             reads,

@@ -1,11 +1,13 @@
 //! One vouched connection to an upstream, shared by many feeds or many calls.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
+use hearth_client::silence::Ear;
 use hearth_client::{WebSocket, count};
 use hearth_core::wire::{
     Audience, Beat, Call, CatchUp, ClientMessage, Follow, Locate, Pass, Probe, Problem,
@@ -13,26 +15,36 @@ use hearth_core::wire::{
 };
 use hearth_core::{Frame, FrameHeader, GroupId, Seq, Signed};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval};
 use tokio_websockets::Message;
 
+use super::vigil::{BEAT, Vigil};
 use crate::read::{Asker, Confirmed};
 
 /// Messages that wait to be written.
 const QUEUED_MESSAGES: usize = 32 << 10;
 /// Messages that wait for one feed's pump. When there are more, the link waits.
 const SUBSCRIPTION_MESSAGES: usize = 64;
-const PING_EVERY: Duration = Duration::from_millis(500);
+/// A link on which nothing waits is pinged once in this many beats.
+const IDLE_BEATS: u32 = 5;
+/// How long an upstream is shunned when it says that it is slower than others.
+const SLOW: Duration = Duration::from_secs(6);
+/// How many times longer a probe may take if its upstream shows by frames that it has a majority.
+const BUSY_PROBE_WAITS: u32 = 3;
+/// The pause after a call that a talking upstream did not answer.
+const UNANSWERED_PAUSE_MS: u32 = 2_000;
 /// An upstream that says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How long a call may take. Fetching bodies from their owners is the slowest.
+/// How long a node may take to begin a reply. Fetching bodies from their owners is the slowest.
 const CALL_WAIT: Duration = Duration::from_secs(20);
 
 /// An open connection, or one that was.
 pub(crate) struct Link {
     outgoing: mpsc::Sender<ClientMessage>,
     operator: Pass,
+    ear: Ear,
+    is_relay: bool,
     next_token: AtomicU64,
     waiting: Arc<Mutex<Waiting>>,
 }
@@ -42,19 +54,29 @@ pub(crate) struct Link {
 struct Waiting {
     answers: HashMap<u64, oneshot::Sender<ServerMessage>>,
     groups: HashMap<GroupId, mpsc::Sender<ServerMessage>>,
+    /// How many frames have come.
+    frames: u64,
 }
 
 impl Link {
     /// Takes over `socket`, and vouches with `operator`.
-    pub(super) fn start(socket: WebSocket, operator: Pass) -> Arc<Self> {
+    pub(super) fn start(
+        socket: WebSocket,
+        operator: Pass,
+        is_relay: bool,
+        vigil: Arc<Vigil>,
+    ) -> Arc<Self> {
         let (outgoing, queue) = mpsc::channel(QUEUED_MESSAGES);
         let vouch = ClientMessage::Vouch(operator.clone().into());
         outgoing.try_send(vouch).expect("the queue is empty");
         let waiting = Arc::<Mutex<Waiting>>::default();
-        tokio::spawn(run(socket, queue, waiting.clone()));
+        let ear = socket.get_ref().ear().clone();
+        tokio::spawn(run(socket, queue, waiting.clone(), vigil));
         Arc::new(Self {
             outgoing,
             operator,
+            ear,
+            is_relay,
             next_token: AtomicU64::new(0),
             waiting,
         })
@@ -71,28 +93,37 @@ impl Link {
             Asker::Operator => Some(self.operator.clone()),
         };
         let request = |token| ClientMessage::Call(Request { token, call, pass }.into());
-        match self.ask(request, CALL_WAIT).await {
+        match self.ask(request, self.call_wait()).await {
             Some(ServerMessage::Reply(response)) => match response.reply {
                 Reply::Problem(problem) => Err(problem),
                 reply => Ok(reply),
             },
-            _ => Err(lost()),
+            _ => Err(self.unanswered()),
+        }
+    }
+
+    /// A link that is still open has answered its pings.
+    fn unanswered(&self) -> Problem {
+        let message = "the server that holds this group is busy; try again in a while";
+        match self.is_open() {
+            true => Problem::busy(message, UNANSWERED_PAUSE_MS),
+            false => lost(),
         }
     }
 
     /// A frame for a reader who is let in already.
     pub(crate) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Frame>, Problem> {
         let question = |token| ClientMessage::CatchUp(CatchUp { token, ..ask });
-        match self.ask(question, CALL_WAIT).await {
+        match self.ask(question, self.call_wait()).await {
             Some(ServerMessage::Range(range)) => range.problem.map_or(Ok(range.frame), Err),
-            _ => Err(lost()),
+            _ => Err(self.unanswered()),
         }
     }
 
     /// The numbers of the nodes that hold `group`, best first.
     pub(super) async fn locate(&self, group: GroupId) -> Option<Vec<u16>> {
         let question = |token| ClientMessage::Locate(Locate { token, group });
-        match self.ask(question, SILENCE).await? {
+        match self.ask(question, Some(SILENCE)).await? {
             ServerMessage::Replicas(located) => Some(located.nodes),
             _ => None,
         }
@@ -108,7 +139,13 @@ impl Link {
                 seq: None,
             })
         };
-        let answer = self.ask(probe, wait).await;
+        let frames = self.waiting.lock().frames;
+        let mut asked = pin!(self.ask(probe, Some(BUSY_PROBE_WAITS * wait)));
+        let answer = match self.ear.within(wait, &mut asked).await {
+            Ok(answer) => answer,
+            Err(_) if self.waiting.lock().frames > frames => asked.await,
+            Err(_) => None,
+        };
         let mut waiting = self.waiting.lock();
         let Some(ServerMessage::Head(head)) = answer else {
             count!("upstream_probes_given_up");
@@ -131,6 +168,7 @@ impl Link {
             after,
             channels: None,
             bodies: true,
+            compact: false,
             pass: Some(self.operator.clone().into()),
         }))?;
         waiting.groups.insert(group, sender);
@@ -154,17 +192,26 @@ impl Link {
         self.outgoing.try_send(message).map_err(|_| lost())
     }
 
+    /// A relay may be receiving the reply itself, and refuses the call once its own line is silent.
+    fn call_wait(&self) -> Option<Duration> {
+        (!self.is_relay).then_some(CALL_WAIT)
+    }
+
+    /// Without a `wait`, only the end of the connection ends it.
     async fn ask(
         &self,
         question: impl FnOnce(u64) -> ClientMessage,
-        wait: Duration,
+        wait: Option<Duration>,
     ) -> Option<ServerMessage> {
         let token = self.next_token.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
         self.waiting.lock().answers.insert(token, sender);
         let _asked = Asked(self, token);
         self.send(question(token)).ok()?;
-        timeout(wait, answer).await.ok()?.ok()
+        match wait {
+            Some(wait) => self.ear.within(wait, answer).await.ok()?.ok(),
+            None => answer.await.ok(),
+        }
     }
 }
 
@@ -211,16 +258,16 @@ async fn run(
     socket: WebSocket,
     mut queue: mpsc::Receiver<ClientMessage>,
     waiting: Arc<Mutex<Waiting>>,
+    vigil: Arc<Vigil>,
 ) {
+    let (ear, ping) = (socket.get_ref().ear().clone(), Notify::new());
     let (mut sink, mut stream) = socket.split();
     let write = async {
-        let mut pings = interval(PING_EVERY);
-        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut batch = Vec::new();
         loop {
             tokio::select! {
                 count = queue.recv_many(&mut batch, 256) => anyhow::ensure!(count > 0, "not needed"),
-                _ = pings.tick() => batch.push(ClientMessage::Ping(Beat { token: 0 })),
+                () = ping.notified() => batch.push(ClientMessage::Ping(Beat { token: 0 })),
             }
             for message in batch.drain(..) {
                 sink.feed(Message::binary(message.encode())).await?;
@@ -229,12 +276,13 @@ async fn run(
         }
     };
     let read = async {
-        while let Some(message) = timeout(SILENCE, stream.next()).await? {
+        while let Some(message) = ear.within(SILENCE, stream.next()).await? {
+            ear.rest();
             let message = message?;
             if message.is_binary()
                 && let Some(message) = ServerMessage::decode(message.as_payload())?
             {
-                deliver(message, &waiting).await?;
+                deliver(message, &waiting, &vigil).await?;
             }
         }
         anyhow::Ok(())
@@ -242,6 +290,7 @@ async fn run(
     let outcome = tokio::select! {
         outcome = write => outcome,
         outcome = read => outcome,
+        outcome = watch(&ear, &waiting, &vigil, &ping) => outcome,
     };
     count!("upstream_links_ended");
     tracing::debug!(?outcome, "an upstream connection ended");
@@ -250,7 +299,49 @@ async fn run(
     *waiting.lock() = Waiting::default();
 }
 
-async fn deliver(message: ServerMessage, waiting: &Mutex<Waiting>) -> anyhow::Result<()> {
+/// Has the upstream pinged, and shunned while it is silent. Silence is counted in beats, so a process
+/// that is held up itself blames nobody.
+async fn watch(
+    ear: &Ear,
+    waiting: &Mutex<Waiting>,
+    vigil: &Vigil,
+    ping: &Notify,
+) -> anyhow::Result<()> {
+    let (mut beats, mut silence, mut idle_beats) = (interval(BEAT), Duration::ZERO, 0);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut is_pinged = false;
+    loop {
+        beats.tick().await;
+        if ear.take_bytes() > 0 {
+            vigil.heard_after(std::mem::take(&mut silence));
+            is_pinged = false;
+        } else if is_pinged {
+            silence += BEAT;
+        }
+        if silence >= vigil.patience() {
+            vigil.shun(2 * BEAT);
+        }
+        let is_idle = {
+            let waiting = waiting.lock();
+            waiting.answers.is_empty() && waiting.groups.is_empty()
+        };
+        idle_beats = if is_idle {
+            (idle_beats + 1) % IDLE_BEATS
+        } else {
+            0
+        };
+        if idle_beats == 0 {
+            is_pinged = true;
+            ping.notify_one();
+        }
+    }
+}
+
+async fn deliver(
+    message: ServerMessage,
+    waiting: &Mutex<Waiting>,
+    vigil: &Vigil,
+) -> anyhow::Result<()> {
     let answer = |token, message| {
         if let Some(asker) = waiting.lock().answers.remove(&token) {
             asker.send(message).ok();
@@ -262,7 +353,14 @@ async fn deliver(message: ServerMessage, waiting: &Mutex<Waiting>) -> anyhow::Re
         ServerMessage::Head(head) => return answer(head.token, message),
         ServerMessage::Range(range) => return answer(range.token, message),
         ServerMessage::Replicas(located) => return answer(located.token, message),
-        ServerMessage::Frame(frame) => frame.header.unverified()?.group,
+        ServerMessage::Frame(frame) => {
+            waiting.lock().frames += 1;
+            frame.header.unverified()?.group
+        }
+        ServerMessage::Slow(_) => {
+            vigil.shun(SLOW);
+            return Ok(());
+        }
         ServerMessage::Checkpoint(signed) => signed.unverified()?.group,
         ServerMessage::Ended(ended) => ended.group,
         ServerMessage::Error(problem) => {
@@ -278,7 +376,7 @@ async fn deliver(message: ServerMessage, waiting: &Mutex<Waiting>) -> anyhow::Re
     Ok(())
 }
 
-fn lost() -> Problem {
+pub(super) fn lost() -> Problem {
     ProblemCode::Unavailable
         .because("the server that holds this group stopped answering; try again soon")
 }

@@ -6,9 +6,11 @@
 
 mod link;
 mod routes;
+mod vigil;
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::StreamExt;
@@ -16,16 +18,19 @@ use hearth_client::{Address, Network, WebSocket};
 use hearth_core::wire::{Call, Hello, Pass, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-pub(crate) use self::link::Link;
+pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;
+use self::vigil::Vigil;
 use crate::read::{Asker, Passes, patiently};
 
 /// How long connecting and the greeting may take.
 const DIAL_WAIT: Duration = Duration::from_secs(2);
 /// How long a failure to connect is given as the answer, without trying again.
 const REDIAL: Duration = Duration::from_millis(200);
+/// How long it is then no alternative to an upstream that is only slow.
+const UNREACHABLE: Duration = Duration::from_secs(1);
 /// A failure to connect is logged only after this long without any.
 const QUIET_LOG: Duration = Duration::from_secs(10);
 /// The first views that one upstream is asked for at once. The rest wait here, where they end with
@@ -34,13 +39,14 @@ const VIEWS_AT_ONCE: usize = 16;
 
 /// Frames and calls have a connection each, so that a long reply never delays a live frame. First
 /// views have a third, since they are long and come by the thousand. Readers who are behind have a
-/// fourth, so that nothing else can keep them there.
+/// fourth, so that nothing else can keep them there, and missing bodies a fifth.
 #[derive(Clone, Copy)]
 pub(crate) enum Lane {
     Frames,
     Calls,
     Views,
     Behind,
+    Bodies,
 }
 
 /// One server to read from. It is connected to when first needed.
@@ -50,10 +56,9 @@ pub(crate) struct Upstream {
     address: Address,
     network: Network,
     passes: Passes,
-    lanes: [tokio::sync::Mutex<Slot>; 4],
+    lanes: [tokio::sync::Mutex<Slot>; 5],
     views: Semaphore,
-    /// When it last failed, or answered that it could not confirm its state.
-    faulted: Mutex<Option<Instant>>,
+    vigil: Arc<Vigil>,
     /// If its last greeting came, the node that this named, or none if it is a relay.
     greeted: Mutex<Option<Option<u16>>>,
 }
@@ -80,7 +85,7 @@ impl Upstream {
             passes,
             lanes: Default::default(),
             views: Semaphore::new(VIEWS_AT_ONCE),
-            faulted: Mutex::new(None),
+            vigil: Arc::default(),
             greeted: Mutex::new(None),
         })
     }
@@ -88,12 +93,26 @@ impl Upstream {
     /// Sorts `upstreams` into the order to try them in: those that never failed as they are, then
     /// the others by how long ago they did.
     pub(crate) fn rank(upstreams: &mut [Arc<Self>]) {
-        upstreams.sort_by_cached_key(|upstream| *upstream.faulted.lock());
+        upstreams.sort_by_cached_key(|upstream| *upstream.vigil.faulted.lock());
     }
 
     /// Makes this the last to be tried.
     pub(crate) fn fault(&self) {
-        *self.faulted.lock() = Some(Instant::now());
+        *self.vigil.faulted.lock() = Some(Instant::now());
+    }
+
+    /// Does `work`, which waits on this upstream, unless that goes silent while one of `others` has not.
+    pub(crate) async fn unless_outdone<T, E: From<Problem>>(
+        &self,
+        others: &[Arc<Self>],
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let others: Vec<&Vigil> = others.iter().map(|it| &*it.vigil).collect();
+        tokio::select! {
+            biased;
+            done = work => done,
+            () = self.vigil.outdone_by(&others), if !others.is_empty() => Err(link::lost().into()),
+        }
     }
 
     /// Whether the last attempt to connect worked.
@@ -110,7 +129,16 @@ impl Upstream {
     /// A new connection, and the greeting that came on it.
     pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
         hearth_client::count!("upstream_dials");
-        let dialled = timeout(DIAL_WAIT, self.dial()).await;
+        let (mut dial, patience) = (pin!(timeout(DIAL_WAIT, self.dial())), self.vigil.patience());
+        let dialled = match timeout(patience, &mut dial).await {
+            Ok(dialled) => dialled,
+            Err(_) => {
+                // Its asker may now go elsewhere, so a far upstream has to be given longer next time.
+                self.vigil.heard_after(patience);
+                self.vigil.shun(REDIAL);
+                dial.await
+            }
+        };
         *self.greeted.lock() = match &dialled {
             Ok(Ok((_, hello))) => Some(hello.node),
             _ => None,
@@ -120,7 +148,8 @@ impl Upstream {
             Ok(Err(error)) => error.to_string(),
             Err(_) => "it did not answer in time".into(),
         };
-        let before = self.faulted.lock().replace(Instant::now());
+        let before = self.vigil.faulted.lock().replace(Instant::now());
+        self.vigil.shun(UNREACHABLE);
         if before.is_none_or(|at| at.elapsed() > QUIET_LOG) {
             tracing::warn!(upstream = %self.name, cause, "cannot read from a server");
         }
@@ -147,8 +176,11 @@ impl Upstream {
             Slot::Failed(at, problem) if at.elapsed() < REDIAL => return Err(problem.clone()),
             _ => {}
         }
-        let link = self.connect().await;
-        let link = link.map(|(socket, operator)| Link::start(socket, operator));
+        let link = self.greet().await.map(|(socket, hello)| {
+            let is_relay = hello.node.is_none();
+            let operator = self.passes.answer(hello.challenge);
+            Link::start(socket, operator, is_relay, self.vigil.clone())
+        });
         *slot = match &link {
             Ok(link) => Slot::Linked(link.clone()),
             Err(problem) => Slot::Failed(Instant::now(), problem.clone()),
@@ -163,6 +195,7 @@ impl Upstream {
                 let turn = async { Ok(self.views.acquire().await.ok()) };
                 (Lane::Views, patiently(turn).await?)
             }
+            Call::GetBodies(_) => (Lane::Bodies, None),
             _ => (Lane::Calls, None),
         };
         self.link(lane).await?.call(call, asker).await

@@ -56,7 +56,10 @@ impl Routes {
         upstreams.sort_by_cached_key(|upstream| match upstream.place_among(&nodes) {
             Some(place) if !upstream.has_lately_failed() => {
                 let is_other = !Arc::ptr_eq(upstream, &best);
-                (false, Some((is_other, *upstream.faulted.lock(), place)))
+                (
+                    false,
+                    Some((is_other, *upstream.vigil.faulted.lock(), place)),
+                )
             }
             _ => (true, None),
         });
@@ -102,6 +105,6 @@ impl Upstream {
     }
 
     fn has_lately_failed(&self) -> bool {
-        (self.faulted.lock()).is_some_and(|at| at.elapsed() < FAULT_LASTS)
+        (self.vigil.faulted.lock()).is_some_and(|at| at.elapsed() < FAULT_LASTS)
     }
 }

@@ -13,17 +13,17 @@ use crate::support::{Client, Cluster, Group, Member, eventually};
 
 pub(crate) const TEXT: &[u8] = b"the tide table is wrong for Thursday";
 const REVISED: &[u8] = b"the tide table is wrong for Friday";
-const FILE: &[u8] = b"a chart of the estuary";
+pub(crate) const FILE: &[u8] = b"a chart of the estuary";
 
 /// Three nodes, and a group with its owner connected to the first.
-async fn setting() -> (Cluster, Client, Member, Group) {
+pub(crate) async fn setting() -> (Cluster, Client, Member, Group) {
     let cluster = Cluster::start(3).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let group = client.found(&owner).await;
     (cluster, client, owner, group)
 }
 
-fn attach(mut run: Submission, body: &[u8], uncached: bool) -> Submission {
+pub(crate) fn attach(mut run: Submission, body: &[u8], uncached: bool) -> Submission {
     run.bodies.push(AttachedBody {
         edit: 0,
         bytes: body.to_vec().into(),
@@ -78,7 +78,7 @@ async fn call<M: Method + Clone>(cluster: &Cluster, node: usize, input: M) -> M:
 }
 
 /// What a node gives for a body, once it has reached entry `seq`.
-async fn body(
+pub(crate) async fn body(
     cluster: &Cluster,
     node: usize,
     group: Group,
@@ -100,7 +100,7 @@ async fn body(
 }
 
 /// How often `text` stands in the files under `path`.
-fn copies(path: &Path, text: &[u8]) -> usize {
+pub(crate) fn copies(path: &Path, text: &[u8]) -> usize {
     match std::fs::read_dir(path) {
         Ok(files) => files.flatten().map(|file| copies(&file.path(), text)).sum(),
         Err(_) => std::fs::read(path)
@@ -111,7 +111,7 @@ fn copies(path: &Path, text: &[u8]) -> usize {
     }
 }
 
-async fn until_copies(cluster: &Cluster, text: &[u8], count: usize) {
+pub(crate) async fn until_copies(cluster: &Cluster, text: &[u8], count: usize) {
     let found = async || (copies(cluster.folder.path(), text) == count).then_some(());
     eventually(&format!("the files hold {count} copies"), found).await;
 }
@@ -415,6 +415,93 @@ async fn uncached_and_rejected_bodies_never_reach_a_disk() {
 }
 
 #[tokio::test]
+async fn a_record_that_forbids_caching_is_not_cached_nor_its_parts_though_no_flag_says_so() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (attachment, parts) = Attachment::cut("chart".into(), "text/plain".into(), FILE);
+    let cids = attachment.parts.clone();
+    let record = Blob::of(&Record {
+        attachments: vec![attachment],
+        uncacheable: true,
+        ..Record::post(String::from_utf8(TEXT.into()).unwrap(), Salt([1; 16]))
+    });
+    let [(_, sent), (post, bare)] = [(); 2].map(|()| owner.edit(group.id, group.post(&record)));
+    client.save(&[attach(sent, &record, false), bare]).await;
+    let own_pass = pass(&client, &owner);
+    hold(&mut client, own_pass).await;
+    let uri = PostUri {
+        owner: owner.device.author,
+        post,
+    };
+    let warm = GetParts {
+        group: group.id,
+        post: BodyRef {
+            uri,
+            cid: Cid::of(&record),
+        },
+        parts: cids,
+        warm: true,
+    };
+    let (had, ()) = tokio::join!(call(&cluster, 2, warm), async {
+        for bytes in [&record, &parts[0]] {
+            let want = want(&mut client).await;
+            supply(&mut client, want, bytes, false).await;
+        }
+    });
+    assert_eq!(had.parts.len(), 1);
+    assert_never_cached(&cluster, &mut client, &owner, group).await;
+    assert_eq!(copies(cluster.folder.path(), FILE), 0);
+}
+
+#[tokio::test]
+async fn an_author_who_has_left_can_fill_every_replica_with_their_own_body_and_learns_no_more() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let author = client.join(group).await;
+    let (own, _) = post_and_hold(&mut client, &author, group).await;
+    client.close(&owner, group).await;
+    let (_, left) = client.act(&author, group, Action::Leave {}).await;
+    let (other, run) = post(&owner, group);
+    client.save(&[run]).await;
+    let get = |refs: &[BodyRef]| GetBodies {
+        group: group.id,
+        refs: refs.into(),
+    };
+    let mut caller = cluster.connect(1).await;
+    for (asker, refs) in [
+        (&author, &[own, other][..]),
+        (&author, &[]),
+        (&Member::new(), &[own]),
+    ] {
+        let refused = caller.call(get(refs), Some(asker)).await.unwrap_err();
+        assert_eq!(refused.error, ProblemCode::Forbidden);
+    }
+    let (reply, ()) = tokio::join!(caller.call(get(&[own]), Some(&author)), async {
+        let want = want(&mut client).await;
+        supply(&mut client, want, TEXT, false).await;
+    });
+    let reply = reply.unwrap();
+    assert_eq!((reply.seq, reply.bodies.len()), (left, 1));
+    until_copies(&cluster, TEXT, 3).await;
+
+    for post in [own.uri.post, other.uri.post] {
+        client
+            .act(&owner, group, Action::Hide { post, on: true })
+            .await;
+    }
+    let mut borrowed = other;
+    borrowed.uri.owner = own.uri.owner;
+    for (asker, absent) in [(&author, vec![]), (&owner, vec![own])] {
+        let reply = caller
+            .call(get(&[own, borrowed]), Some(asker))
+            .await
+            .unwrap();
+        assert_eq!(
+            Vec::from_iter(reply.absent.iter().map(|it| it.body)),
+            absent
+        );
+    }
+}
+
+#[tokio::test]
 async fn many_misses_make_one_fetch_from_an_owner_on_another_node() {
     let (cluster, mut client, owner, group) = setting().await;
     let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
@@ -522,7 +609,12 @@ async fn a_wrapper_cannot_borrow_another_members_text() {
 }
 
 /// Saves a post with [`FILE`] attached, and has every replica cache that.
-async fn post_with_file(cluster: &Cluster, client: &mut Client, owner: &Member, group: Group) {
+pub(crate) async fn post_with_file(
+    cluster: &Cluster,
+    client: &mut Client,
+    owner: &Member,
+    group: Group,
+) {
     let (attachment, parts) = Attachment::cut("chart".into(), "text/plain".into(), FILE);
     let cids = attachment.parts.clone();
     let record = Blob::of(&Record {

@@ -3,11 +3,15 @@
 use std::fs;
 use std::path::Path;
 
-use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage};
-use hearth_core::{FrameHeader, SecretKey, Signed, SigningKey, Wait};
+use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage, Submission};
+use hearth_core::{
+    Action, Answer, Attestation, Attested, Closes, Closings, EditId, FORMAT_VERSION, FrameHeader,
+    Grounds, Hash, NamedClosing, SecretKey, Signed, SigningKey, Verdict, Wait,
+};
+use serde_json::{Value, json};
 
 use crate::reader::{Reader, after, connect};
-use crate::support::{Cluster, Group, Member, eventually};
+use crate::support::{Cluster, Group, Member, eventually, verdicts};
 
 fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
@@ -33,6 +37,7 @@ async fn header_after(cluster: &Cluster, group: Group, after: u64) -> Signed<Fra
         after,
         channels: None,
         bodies: false,
+        compact: false,
         pass: None,
     };
     client.send(ClientMessage::Follow(follow)).await;
@@ -54,9 +59,17 @@ async fn assert_refused(cluster: &Cluster, node: usize, owner: &Member, group: G
 
 async fn start_epoch(cluster: &Cluster, node: usize) {
     let admin = cluster.admin_client(node);
-    let answer: serde_json::Value = admin.post("/epoch", &()).unwrap();
+    let answer: Value = admin.post("/epoch", &()).unwrap();
     assert!(answer["epoch"].as_u64() > Some(1), "{answer}");
     cluster.ready().await;
+}
+
+/// Has the owner end the seal, which takes the number before their report's.
+async fn report(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
+    let mut client = cluster.connect(1).await;
+    let (epoch, devices) = (client.hello.epoch.unwrap(), Vec::new());
+    let (_, report) = owner.edit(group.id, Action::Report { epoch, devices });
+    client.save(&[report]).await[0]
 }
 
 fn back_up(cluster: &mut Cluster) {
@@ -71,6 +84,60 @@ async fn restore(cluster: &mut Cluster) {
         fs::rename(data.with_file_name("backup"), data).unwrap();
     });
     cluster.ready().await;
+}
+
+/// A key that the host has warranted.
+fn key_with_serial(cluster: &Cluster, serial: u32) -> SigningKey {
+    let host = fs::read_to_string(cluster.folder.path().join("authority/host.key")).unwrap();
+    let host = data_encoding::HEXLOWER.decode(host.trim().as_bytes());
+    let host = SecretKey::from_seed(&host.unwrap().try_into().unwrap());
+    SigningKey::issue(&host, serial, SecretKey::from_seed(&[1; 32]))
+}
+
+/// Gives node 1 the next signing key and no order, as a `replace-key` that is then killed would.
+async fn replace_key(cluster: &Cluster) -> SigningKey {
+    let hello = cluster.connect(1).await.hello;
+    let key = key_with_serial(cluster, hello.warrant.unwrap().serial + 1);
+    let file = json!({"host": hello.host, "seed": Hash([1; 32]), "warrant": key.warrant()});
+    (cluster.admin_client(1).post::<Value>("/signing-key", &file)).unwrap();
+    key
+}
+
+/// A member's ban of another, which they have no right to, with `key`'s word that it was saved.
+fn attested_ban(member: &Member, group: Group, epoch: u32, key: &SigningKey) -> Submission {
+    let ban = Action::Ban {
+        member: Member::new().device.author,
+        on: true,
+    };
+    let (id, mut submission) = member.edit(group.id, ban);
+    let attestation = Attestation {
+        base: None,
+        v: FORMAT_VERSION,
+        group: group.id,
+        epoch,
+        edits: vec![Attested {
+            id,
+            verdict: Verdict::Saved(9),
+            time_ms: 1,
+        }],
+    };
+    submission.grounds = Some(Grounds::Attested(vec![Signed::new(&attestation, key)]).into());
+    submission
+}
+
+/// Whether a node saves an edit, once it is ready to answer.
+async fn admits(cluster: &Cluster, node: usize, submission: Submission) -> bool {
+    let is_sealed = |it: &Answer| matches!(it, Answer::Retry(it) if it.why == Wait::Sealed);
+    let answer = async || {
+        let mut client = cluster.connect(node).await;
+        let outcomes = client.submit(std::slice::from_ref(&submission)).await;
+        match outcomes[0] {
+            Outcome::Refused(_) => Some(false),
+            Outcome::Answers(ref all) if is_sealed(&all[0]) => Some(false),
+            _ => verdicts(&outcomes).map(|it| matches!(it[0], Verdict::Saved(_))),
+        }
+    };
+    eventually("the edit is decided or refused", answer).await
 }
 
 async fn until_halted(cluster: &Cluster, node: usize, groups: &[Group]) {
@@ -147,12 +214,7 @@ async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new
         ..genuine.unverified().unwrap()
     };
     let forged = Signed::new(&claim, &SecretKey::from_seed(&[1; 32]));
-    let host = fs::read_to_string(cluster.folder.path().join("authority/host.key")).unwrap();
-    let host = data_encoding::HEXLOWER
-        .decode(host.trim().as_bytes())
-        .unwrap();
-    let host = SecretKey::from_seed(&host.try_into().unwrap());
-    let replaced = SigningKey::issue(&host, genuine.serial() - 1, SecretKey::from_seed(&[1; 32]));
+    let replaced = key_with_serial(&cluster, genuine.serial() - 1);
     let replaced = Signed::new(&claim, &replaced);
     let mut reader = cluster.connect(2).await;
     for header in [
@@ -173,9 +235,10 @@ async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new
     );
 
     start_epoch(&cluster, 1).await;
+    assert_eq!(report(&cluster, &owner, group).await, 4);
     assert_eq!(
         cluster.connect(1).await.save(&owner.posts(group, 1)).await,
-        [3]
+        [5]
     );
     assert!(
         header_after(&cluster, group, 2)
@@ -201,9 +264,10 @@ async fn after_two_of_three_disks_are_lost_writes_wait_for_a_new_epoch() {
     });
     assert_refused(&cluster, 1, &owner, group).await;
     start_epoch(&cluster, 2).await;
+    assert_eq!(report(&cluster, &owner, group).await, 4);
     assert_eq!(
         cluster.connect(3).await.save(&owner.posts(group, 1)).await,
-        [3]
+        [5]
     );
 }
 
@@ -226,4 +290,114 @@ async fn a_new_epoch_resumes_shards_that_the_asked_node_has_no_part_in() {
     };
     eventually("all are linked", is_linked).await;
     start_epoch(&cluster, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_key_in_use_attests_and_only_an_epoch_that_there_was() {
+    let mut cluster = Cluster::start(3).await;
+    let group = cluster.connect(1).await.found(&Member::new()).await;
+    let member = cluster.connect(1).await.join(group).await;
+    let ban = |epoch, key: &SigningKey| attested_ban(&member, group, epoch, key);
+    let serial = cluster.connect(1).await.hello.warrant.unwrap().serial;
+    let first = key_with_serial(&cluster, serial);
+    assert!(!admits(&cluster, 2, ban(0, &first)).await);
+
+    // 0.1.0 replaced keys with no order, so the catalog does not know of this one.
+    let forgotten = key_with_serial(&cluster, serial - 1);
+    start_epoch(&cluster, 1).await;
+    assert!(admits(&cluster, 2, ban(1, &first)).await);
+    assert!(!admits(&cluster, 2, ban(0, &first)).await);
+    assert!(!admits(&cluster, 2, ban(1, &forgotten)).await);
+
+    cluster.kill(3);
+    let is_led = async || {
+        let status = cluster.admin(1, "/status").await;
+        let mut shards = status["shards"].as_array()?.iter();
+        (shards.all(|it| it["leader"] == 1 || it["leader"] == 2)).then_some(())
+    };
+    eventually("the other two lead", is_led).await;
+    let second = replace_key(&cluster).await;
+    for node in [1, 2] {
+        assert!(!admits(&cluster, node, ban(1, &first)).await);
+        assert!(admits(&cluster, node, ban(1, &second)).await);
+    }
+
+    // The node that was away is asked before it can hear of that, and answers once it has.
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    cluster.start_node(3);
+    let mut early = cluster.connect(3).await;
+    let outcomes = early.submit(&[ban(1, &first)]).await;
+    assert!(matches!(outcomes[0], Outcome::Retry(retry) if retry.why == Wait::Busy));
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    assert!(!admits(&cluster, 3, ban(1, &first)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_key_in_use_proves_a_closing_of_this_group_or_ends_a_seal() {
+    let cluster = Cluster::start(3).await;
+    let group = cluster.connect(1).await.found(&Member::new()).await;
+    let other = cluster.connect(1).await.found(&Member::new()).await;
+    let recall = |of: Group, key: &SigningKey| {
+        let (id, closes) = (EditId(rand::random()), Closes::Door {});
+        let word = Closings {
+            v: FORMAT_VERSION,
+            group: of.id,
+            epoch: 1,
+            closings: vec![NamedClosing { id, closes }],
+        };
+        let closings = Signed::new(&word, key).into();
+        Member::new().edit(group.id, Action::Recall { closings }).1
+    };
+    start_epoch(&cluster, 1).await;
+    let hello = cluster.connect(1).await.hello;
+    let old = key_with_serial(&cluster, hello.warrant.unwrap().serial);
+    let new = replace_key(&cluster).await;
+    let stranger = SecretKey::from_seed(&[2; 32]);
+    let forged = SigningKey::issue(&stranger, u32::MAX, stranger.clone());
+    for unproved in [
+        recall(group, &old),
+        recall(group, &forged),
+        recall(other, &new),
+    ] {
+        assert!(!admits(&cluster, 2, unproved).await);
+    }
+    assert!(admits(&cluster, 2, recall(group, &new)).await);
+
+    for (key, counts) in [(old, false), (forged, false), (new, true)] {
+        let end = Action::EndSeal {
+            epoch: hello.epoch.unwrap(),
+            waive: Default::default(),
+            by: Some(key.warrant().into()),
+        };
+        let mut operator = Member::new();
+        operator.device = key.device();
+        assert_eq!(
+            admits(&cluster, 2, operator.edit(group.id, end).1).await,
+            counts
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_empty_node_starts_an_epoch_above_one_that_is_ahead_of_its_clock() {
+    let mut cluster = Cluster::start(3).await;
+    let start = |cluster: &Cluster, node, path: &str| {
+        let started: Value = cluster.admin_client(node).post(path, &()).unwrap();
+        started["epoch"].as_u64().unwrap()
+    };
+    assert_eq!(start(&cluster, 1, "/epoch?above=4000000000"), 4_000_000_001);
+    cluster.ready().await;
+    // The survivor has the epoch on its disk once it has checkpointed, as it does when it stops.
+    cluster.stop(1);
+    for node in [2, 3] {
+        cluster.kill(node);
+        fs::remove_dir_all(&cluster.configs[&node].data).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    let is_linked = async || {
+        let status = cluster.admin(2, "/status").await;
+        (status["linked"].as_array()?.len() == 2).then_some(())
+    };
+    eventually("all are linked", is_linked).await;
+    assert_eq!(start(&cluster, 2, "/epoch"), 4_000_000_002);
 }

@@ -93,14 +93,15 @@ async fn senders_who_keep_to_their_credit_are_never_refused() {
         let backlog = first.join(group).await.backlog(group, 16, 64);
         returning.push((cluster.connect(1).await, backlog));
     }
+    let idle_credit = cluster.admin(1, "/status").await["admission"]["credit"].take();
     let mut senders = tokio::task::JoinSet::new();
     for (mut client, backlog) in returning {
         senders.spawn(async move {
-            let (mut rest, mut least_credit) = (&backlog[..], client.credit);
+            let (mut rest, mut least_credit) = (&backlog[..], u32::MAX);
             while !rest.is_empty() {
-                let runs = rest
-                    .split_off(..rest.len().min(client.credit as usize / 64))
-                    .unwrap();
+                // One run is always allowed.
+                let count = (client.credit as usize / 64).clamp(1, rest.len());
+                let runs = rest.split_off(..count).unwrap();
                 assert!(!client.submit(runs).await.iter().any(is_busy));
                 least_credit = least_credit.min(client.credit);
             }
@@ -109,13 +110,13 @@ async fn senders_who_keep_to_their_credit_are_never_refused() {
     }
     let least_credit = senders.join_all().await.into_iter().min().unwrap();
     assert!(
-        least_credit < first.hello.credit,
+        Some(least_credit.into()) < idle_credit.as_u64(),
         "credit falls while many drain"
     );
 
     let load = cluster.admin(1, "/status").await["admission"].take();
     assert_eq!(load["unansweredBytes"], 0);
-    assert_eq!(load["credit"], first.hello.credit);
+    assert_eq!(load["credit"], idle_credit);
 }
 
 #[tokio::test]
@@ -156,20 +157,36 @@ async fn a_crowd_on_one_node_slows_its_groups_backlog_on_another() {
             after: 0,
             channels: Some(Vec::new()),
             bodies: false,
+            compact: false,
             pass: None,
         };
         reader.send(ClientMessage::Follow(follow)).await;
         crowd.push(reader);
     }
 
-    let mut is_slowed =
-        async |runs: Vec<Submission>| client.submit(&runs).await.iter().any(is_busy);
-    let is_paced = async || {
-        is_slowed(owner.backlog(crowded, 16, 100))
-            .await
-            .then_some(())
+    // Groups take turns, so the longer backlog ends first only if the other is held back.
+    let is_overtaken = async || {
+        let runs = [
+            owner.backlog(crowded, 16, 100),
+            owner.backlog(quiet, 32, 100),
+        ]
+        .concat();
+        client.send_runs(&runs).await;
+        let mut tokens = Vec::new();
+        while tokens.len() < runs.len() {
+            if let Some(ServerMessage::Answers(answers)) = client.receive().await {
+                let is_refused = answers.runs.iter().any(|run| is_busy(&run.outcome));
+                assert!(!is_refused, "what waits for its pace is not uploaded again");
+                tokens.extend(answers.runs.iter().map(|run| run.token));
+            }
+        }
+        tokens[44..].iter().all(|token| *token < 16).then_some(())
     };
-    eventually("the backlog is paced", is_paced).await;
-    assert!(!is_slowed(owner.backlog(quiet, 16, 100)).await);
-    assert!(!is_slowed(owner.posts(crowded, 1600)).await);
+    eventually("the backlog is paced", is_overtaken).await;
+
+    let runs = [owner.backlog(crowded, 16, 100), owner.posts(crowded, 100)].concat();
+    let numbers = client.save(&runs).await;
+    assert!(numbers[1699] < numbers[1599], "live edits are not paced");
+    let outcomes = client.submit(&owner.posts(crowded, 1600)).await;
+    assert!(!outcomes.iter().any(is_busy), "nor are they refused");
 }

@@ -108,6 +108,7 @@ pub(crate) fn after(group: Group, after: Seq) -> Follow {
         after,
         channels: None,
         bodies: true,
+        compact: false,
         pass: None,
     }
 }

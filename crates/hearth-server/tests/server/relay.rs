@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use futures_util::future::join_all;
 use hearth_client::{Config, Connection, Event, Following, Network};
-use hearth_core::wire::call::Body;
+use hearth_core::wire::call::{Absent, Bodies, Body, BodyRef, GetBodies};
 use hearth_core::wire::{
     CatchUp, ClientMessage, Hold, Locate, ProblemCode, ServerMessage, Submit, Supply,
 };
-use hearth_core::{Action, Device, Did, Hash, PostUri, SecretKey};
+use hearth_core::{Action, Cid, Device, Did, Hash, PostUri, SecretKey};
 use hearth_server::relay::{Relay, RelayConfig, RelayCredentials};
 use serde_json::from_value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -22,7 +23,7 @@ use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
 use crate::support::{Client, Cluster, DEADLINE, eventually, http};
 
-fn network(addresses: &[SocketAddr]) -> Network {
+pub(crate) fn network(addresses: &[SocketAddr]) -> Network {
     let addresses = addresses.iter().map(|it| it.to_string().parse().unwrap());
     Network::new(addresses.collect())
 }
@@ -236,6 +237,45 @@ async fn many_readers_cost_the_node_one_copy_and_few_probes() {
     }
     // Unmerged, the bodies would take 1,200 KB, and the heads 700 KB.
     assert!(wire.down_bytes.load(Relaxed) - before_bytes < 300_000);
+}
+
+#[tokio::test]
+async fn a_crowd_shares_its_calls_for_bodies_and_each_gets_only_its_own_with_the_reasons() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let wire = Wire::to(cluster.address(1)).await;
+    let relay = cluster.relay(&[wire.address]);
+    let mut refs = Vec::new();
+    for body in [&[7; 60_000][..], b"short", b"regret"] {
+        let (owner, (post, _)) = (owner.device.author, writer.post(&owner, group, body).await);
+        let (uri, cid) = (PostUri { owner, post }, Cid::of(body));
+        refs.push(BodyRef { uri, cid });
+    }
+    let post = refs[2].uri.post;
+    let (_, seq) = writer.act(&owner, group, Action::Retract { post }).await;
+    let mut readers = Vec::new();
+    for _ in 0..40 {
+        readers.push(Reader::start(relay.address(), after(group, seq)).await);
+        readers.last_mut().unwrap().head().await;
+    }
+
+    let before_bytes = wire.down_bytes.load(Relaxed);
+    let calls = readers.iter_mut().enumerate().map(|(place, reader)| {
+        let (group, refs) = (group.id, vec![refs[0], refs[1 + place % 2]]);
+        reader.client.call(GetBodies { group, refs }, None)
+    });
+    for (place, reply) in join_all(calls).await.into_iter().enumerate() {
+        let Bodies { bodies, absent, .. } = reply.unwrap();
+        let absent = Vec::from_iter(absent.iter().map(|it| (it.body, it.why)));
+        match place % 2 {
+            0 => assert_eq!((bodies.len(), absent), (2, vec![])),
+            _ => assert_eq!(
+                (bodies.len(), absent),
+                (1, vec![(refs[2], Absent::Withdrawn)])
+            ),
+        }
+    }
+    // Apart, they would take 2,400 KB.
+    assert!(wire.down_bytes.load(Relaxed) - before_bytes < 1_200_000);
 }
 
 #[tokio::test]

@@ -6,12 +6,10 @@ use std::collections::BTreeMap;
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{Log, Pages};
 use hearth_core::wire::{
-    Answered, Answers, Call, ClientMessage, Follow, Head, Hello, Outcome, Probe, ProblemCode,
-    Reply, Response, ServerMessage, Submission,
+    Call, ClientMessage, Follow, Head, Outcome, Probe, ProblemCode, Reply, Response, ServerMessage,
+    Submission,
 };
-use hearth_core::{
-    Answer, Blob, FORMAT_VERSION, Frame, GroupId, Retry, Run, SecretKey, Seq, Signed, Wait,
-};
+use hearth_core::{Answer, Frame, GroupId, Retry, Run, SecretKey, Seq, Signed, Wait};
 use hearth_replica::catalog::Change;
 use hearth_replica::consensus::{Refusal, Token};
 use hearth_replica::machine::{Command, GroupReader};
@@ -19,9 +17,8 @@ use hearth_replica::{NodeId, ShardId};
 
 use super::Server;
 use crate::Cluster;
+use crate::words::{EPOCH, answered, hello};
 
-const EPOCH: u32 = 1;
-const CREDIT: u32 = 64;
 const FRAME_ENTRIES: usize = 16;
 /// Followers get frames this often.
 const FRAME_MS: u64 = 25;
@@ -49,20 +46,9 @@ pub(super) struct Front {
 
 impl Front {
     pub(super) fn new(node: NodeId, host: &Host) -> Self {
-        let hello = Hello {
-            v: FORMAT_VERSION,
-            host: host.key.public(),
-            challenge: Blob::default(),
-            credit: CREDIT,
-            epoch: None,
-            warrant: None,
-            revoked: Vec::new(),
-            node: None,
-            pieces: false,
-        };
         Self {
             node,
-            replies: vec![ServerMessage::Hello(hello)],
+            replies: vec![hello(&host.key)],
             follows: BTreeMap::new(),
             proposals: BTreeMap::new(),
             probes: BTreeMap::new(),
@@ -141,15 +127,7 @@ impl Front {
             edit: None,
         };
         let outcome = answers.map_or(Outcome::Retry(retry), Outcome::Answers);
-        let runs = vec![Answered {
-            token,
-            outcome,
-            proof: None,
-        }];
-        self.replies.push(ServerMessage::Answers(Answers {
-            runs,
-            credit: CREDIT,
-        }));
+        self.replies.push(answered(token, outcome));
     }
 
     /// The node that this one reads `group` from, which is itself if it can be, and the shard.

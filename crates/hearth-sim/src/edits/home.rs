@@ -11,8 +11,8 @@ use rand::rngs::StdRng;
 
 use super::Server;
 use super::front::{Front, Host};
-use super::ledger::Ledger;
 use crate::Cluster;
+use crate::ledger::Ledger;
 
 pub(super) struct Home {
     pub(super) client: Client,

@@ -2,7 +2,6 @@
 
 mod front;
 mod home;
-mod ledger;
 mod server;
 
 use std::collections::BTreeMap;
@@ -12,12 +11,12 @@ use hearth_client::{Following, Start, Writing};
 use hearth_core::wire::PostStatus;
 use hearth_core::{Action, Content, EditId, GroupId, Profile, SecretKey};
 use home::Home;
-use ledger::Ledger;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 pub use server::Server;
 
+use crate::ledger::Ledger;
 use crate::{Cluster, Workload};
 
 const HOMES: usize = 4;

@@ -32,10 +32,10 @@ fn a_killed_leader_is_replaced_at_once() {
 }
 
 #[test]
-fn a_silent_leader_is_replaced_after_about_a_second() {
-    assert!(longest_wait_ms(|cluster| cluster.pause(A, 60_000)) <= 1_400);
-    assert!(longest_wait_ms(|cluster| cluster.isolate(A)) <= 1_400);
-    assert!(longest_wait_ms(|cluster| cluster.cut_power(A)) <= 1_400);
+fn a_silent_leader_is_replaced_within_half_a_second() {
+    assert!(longest_wait_ms(|cluster| cluster.pause(A, 60_000)) <= 500);
+    assert!(longest_wait_ms(|cluster| cluster.isolate(A)) <= 500);
+    assert!(longest_wait_ms(|cluster| cluster.cut_power(A)) <= 500);
 }
 
 #[test]
@@ -127,5 +127,35 @@ fn load_slow_disks_clock_jumps_and_one_followers_troubles_cause_no_election() {
             (leader(cluster, B, SHARD), status(cluster, B).term),
             (Some(A), term)
         );
+    });
+}
+
+#[test]
+fn a_node_that_keeps_freezing_leads_nothing_until_it_has_stopped() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        let own = led_by(cluster, A);
+        for round in 0..40 {
+            cluster.pause(A, 400);
+            cluster.wait(499);
+            let is_slow = |id| cluster.view(id).unwrap().is_slower_than_others();
+            assert!(round < 5 || led_by(cluster, A) == 0 && is_slow(A) && !is_slow(B));
+        }
+        cluster.wait(6_000);
+        assert_eq!(led_by(cluster, A), own);
+    });
+}
+
+#[test]
+fn a_far_and_jittery_link_causes_no_election() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        let term = status(cluster, A).term;
+        cluster.set_weather(Weather {
+            delay_ms: 140,
+            ..Weather::FAIR
+        });
+        cluster.wait(120_000);
+        assert_eq!(status(cluster, B).term, term);
     });
 }

@@ -9,7 +9,7 @@ mod replication;
 
 use hearth_replica::consensus::{Refusal, ReplicaStatus};
 use hearth_replica::{NodeId, ShardId};
-use hearth_sim::{Outcome, Settings, Tally};
+use hearth_sim::{Outcome, Settings, Tally, Weather};
 
 type Cluster = hearth_sim::Cluster<Tally>;
 

@@ -79,6 +79,22 @@ impl BodyCache {
         Ok(has_more)
     }
 
+    /// [Discards](Shelf::discard) every shelf, also those that nobody has asked for since the start.
+    pub fn discard(&self) -> io::Result<()> {
+        self.all()?.iter().try_for_each(|shelf| shelf.discard())
+    }
+
+    /// [Settles](Shelf::settle) every shelf.
+    pub fn settle(&self) -> io::Result<()> {
+        self.all()?.iter().try_for_each(|shelf| shelf.settle())
+    }
+
+    fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
+        let names = self.disk.folders()?;
+        let shards = names.iter().filter_map(|name| name.parse().ok());
+        shards.map(|shard| self.shelf(ShardId(shard))).collect()
+    }
+
     /// A shard may have left the node just before it stopped, and then nobody asks for its shelf.
     fn open_spent_shelves(&self) -> io::Result<()> {
         for name in self.disk.folders()? {

@@ -189,6 +189,11 @@ impl Shelf {
         state.erasures += 1;
     }
 
+    /// Whether a post seems to have a body here. This reads no disk.
+    pub fn has(&self, post: &EditId) -> bool {
+        self.state.lock().index.get(key(post)).is_some()
+    }
+
     /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
     pub fn get(&self, post: &EditId) -> Option<Bytes> {
         let state = self.state.lock();

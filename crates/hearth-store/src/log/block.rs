@@ -77,8 +77,8 @@ impl OpenBlock {
         assert!(entries.next().is_none(), "entries follow their run's order");
     }
 
-    /// Adds the entries of a reset, as a run of the host's that has no edits and no signature.
-    pub(crate) fn push_reset(&mut self, host: DeviceNo, entries: &[Entry]) {
+    /// Adds entries in the host's name, as a run that has no edits and no signature.
+    pub(crate) fn push_hosts(&mut self, host: DeviceNo, entries: &[Entry]) {
         self.begin_run(host, &[0; 64], entries);
         self.bytes.put_number(entries.len() as u64);
         for entry in entries {

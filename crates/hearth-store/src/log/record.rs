@@ -125,11 +125,12 @@ impl Context {
         let now_us = edit.created_us;
         let mut tag = match (&edit.action, effect) {
             (
+                // A reply that returns after a loss may have lost its parent, which its edit still names.
                 Action::Post {
                     channel, parent, ..
                 },
                 Effect::Post(post),
-            ) => {
+            ) if parent.is_some() == post.parent.is_some() => {
                 let mut tag = POST;
                 put_at(out, post.at);
                 if self.channel(post.at.channel).is_none() {

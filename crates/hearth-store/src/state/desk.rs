@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, Member, Reactor, Wrapper};
-use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset};
+use hearth_core::page::{Mark, Member, Reactor, SealStep, Wrapper};
+use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset, seal};
 use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, PublicKey, Seq, Signature};
 
 use super::cache::Cache;
@@ -53,10 +53,21 @@ impl Desk<'_> {
     /// Takes the group back to `now_ms`, which is before its last entry.
     pub(super) fn reset_time(&mut self, now_ms: u64) -> Result<(), Error> {
         let entries = reset::plan(self, self.group.time_ms, now_ms)?;
+        self.enter_as_host(entries)
+    }
+
+    /// Takes the step, if there is one, that the host's part in a seal calls for.
+    pub(super) fn take_step(&mut self, step: Option<SealStep>, now_ms: u64) -> Result<(), Error> {
+        let Some(step) = step else { return Ok(()) };
+        let entry = seal::entry_for(self, step, now_ms)?;
+        self.enter_as_host(vec![entry])
+    }
+
+    fn enter_as_host(&mut self, entries: Vec<Entry>) -> Result<(), Error> {
         let host = self.page(PageKey::Core)?.core().and_then(|core| core.host);
         let host = host.expect("a group with an entry has a host");
         let device = self.device(entries[0].author, host, None)?;
-        self.group.open.push_reset(device, &entries);
+        self.group.open.push_hosts(device, &entries);
         (entries.into_iter()).try_for_each(|entry| reset::enter(self, entry))
     }
 
@@ -195,6 +206,11 @@ impl Ledger for Desk<'_> {
             Some(row) => Ok(Some(row.clone())),
             None => self.space.stored(self.group.number).memo(key),
         }
+    }
+
+    fn devices(&mut self, did: &Did) -> Result<Vec<PublicKey>, Error> {
+        let known = &self.author_slot(*did)?.row.devices;
+        Ok(known.iter().map(|(key, _)| *key).collect())
     }
 
     fn has_room_for_stranger(&mut self) -> bool {

@@ -187,7 +187,7 @@ impl Group {
     }
 
     /// Whether anything has changed since the last checkpoint. Every change comes with a verdict,
-    /// but for a reset, which changes the core.
+    /// but for an entry in the host's name, which changes the core.
     pub(super) fn has_changes(&self) -> bool {
         self.verdicts.has_new() || !self.dirty_pages.is_empty()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
-use hearth_core::rules::{self, Terms};
+use hearth_core::rules::{self, Terms, seal};
 use hearth_core::{Answer, GroupId, OpenRun};
 use parking_lot::Mutex;
 
@@ -49,6 +49,8 @@ pub struct Admission {
     pub stamp: Stamp,
     /// The leader's version of the rules.
     pub rules: u16,
+    /// The host's epoch, as the leader knew it. It is 1 under rules that have no seals.
+    pub epoch: u32,
     /// How many more rejections of people who never joined may be stored.
     pub strangers: u16,
 }
@@ -187,11 +189,16 @@ impl Live {
         if now_ms < desk.group.time_ms {
             desk.reset_time(now_ms)?;
         }
+        let epoch = desk.admission.epoch;
+        let step = seal::before_run(&mut desk, run, epoch)?;
+        desk.take_step(step, now_ms)?;
         let first = desk.entries.entries().len();
         let answers = rules::admit(&mut desk, run, terms)?;
         if desk.entries.entries().len() > first {
             desk.keep_evidence(run, first)?;
         }
+        let step = seal::after_run(&mut desk, run, epoch, head == 0)?;
+        desk.take_step(step, now_ms)?;
         if group.log.seq() > head {
             group.upgrades.note(head + 1, terms.rules);
         }

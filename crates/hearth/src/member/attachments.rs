@@ -16,6 +16,9 @@ use super::{Session, show_currency};
 use crate::new_file::new_file;
 use crate::output;
 
+/// The largest file that is read to see how much of it is left once it is cleaned.
+const UNCLEANED_BYTES: usize = 32 << 20;
+
 #[derive(Args)]
 pub(crate) struct Save {
     #[command(flatten)]
@@ -54,7 +57,8 @@ impl Save {
     }
 }
 
-/// Reads files for one post, and stops at the first byte past the limit.
+/// Reads files for one post. They are cleaned here, since what that removes may be more than a
+/// request can carry, and does not count towards the limit.
 pub(super) fn read_all(paths: &[PathBuf], keep_metadata: bool) -> Result<Vec<File>> {
     Invalid::within(
         "the number of attachments",
@@ -63,16 +67,17 @@ pub(super) fn read_all(paths: &[PathBuf], keep_metadata: bool) -> Result<Vec<Fil
     )?;
     let mut room = limits::ATTACHED_BYTES;
     let read = |path: &PathBuf| {
-        let bytes = read_up_to(path, room + 1)
+        let too_large = || {
+            format!(
+                "{} is too large: a post's attachments hold at most {} bytes together",
+                path.display(),
+                limits::ATTACHED_BYTES
+            )
+        };
+        let bytes = read_up_to(path, UNCLEANED_BYTES + 1)
             .with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(
-            bytes.len() <= room,
-            "{} is too large: a post's attachments hold at most {} bytes together",
-            path.display(),
-            limits::ATTACHED_BYTES
-        );
-        room -= bytes.len();
-        Ok(File {
+        ensure!(bytes.len() <= UNCLEANED_BYTES, too_large());
+        let file = File {
             name: path
                 .file_name()
                 .unwrap_or_default()
@@ -83,7 +88,10 @@ pub(super) fn read_all(paths: &[PathBuf], keep_metadata: bool) -> Result<Vec<Fil
                 .to_string(),
             bytes: bytes.into(),
             keep_metadata,
-        })
+        };
+        let file = file.cleaned()?;
+        room = room.checked_sub(file.bytes.len()).with_context(too_large)?;
+        Ok(file)
     };
     paths.iter().map(read).collect()
 }

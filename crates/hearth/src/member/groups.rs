@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
+use hearth_core::page::Waiver;
 use hearth_core::wire::call;
 use hearth_core::{Did, Profile};
 use hearth_home::api::{
-    Change, FindGroups, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup,
+    Change, FindGroups, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup, Wanted,
 };
 
 use super::{Session, show_currency};
@@ -100,6 +101,13 @@ pub(crate) enum Group {
     },
     /// Make another member the owner
     HandOver { group: String, member: Did },
+    /// Reopen a group that is sealed since its host lost data. That shows no withheld post
+    Unseal {
+        group: String,
+        /// Stop waiting for a member or a closing, by the name that `group show` gives. That may show posts to someone who was shut out
+        #[arg(long, value_name = "NAME")]
+        waive: Vec<Waiver>,
+    },
     /// Stop following a group that you never joined
     Forget { group: String },
 }
@@ -180,6 +188,7 @@ impl Group {
                 },
             ),
             Self::HandOver { group, member } => session.write(group, Change::HandOver { member }),
+            Self::Unseal { group, waive } => session.write(group, Change::EndSeal { waive }),
             Self::Forget { group } => {
                 let left = session.home.call(&ForgetGroup { group })?;
                 session.show(&left, |_| output::line("forgotten"))
@@ -248,6 +257,12 @@ fn show_profile(info: &GroupInfo) -> io::Result<()> {
     }
     if info.requests > 0 {
         output::line(format!("requests to join: {}", info.requests))?;
+    }
+    if let Some(seal) = &info.seal {
+        output::line(format!("{} It waits for:", seal.sentence()))?;
+        for Wanted { name, what } in &seal.waits_for {
+            output::line(format!("  {name}  {what}"))?;
+        }
     }
     show_currency(info.as_of)
 }

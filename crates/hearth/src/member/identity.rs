@@ -8,10 +8,11 @@ use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::PublicKey;
 use hearth_home::api::{
-    AddMember, DecideRetractions, Devices, FindDevices, GrantDevice, Identity, ListDevices,
-    ListResidents, ListRetractions, Origin, RemoveRootKey, RequestDevice, RevokeDevice, ShowPhrase,
-    WhoAmI,
+    AddMember, DecideRetractions, Devices, EditState, FindDevices, GetStatus, GrantDevice,
+    Identity, ListDevices, ListResidents, ListRetractions, Origin, RemoveRootKey, RequestDevice,
+    RevokeDevice, ServerStatus, ShowPhrase, WhoAmI,
 };
+use serde::Serialize;
 
 use super::Session;
 use crate::output;
@@ -74,7 +75,7 @@ pub(crate) enum Device {
     List,
     /// Search your groups for devices that signed for you, such as a lost one
     Find,
-    /// Revoke a device in all your groups, for good
+    /// Revoke a device for good, in all your groups on this server's host
     Revoke { key: PublicKey },
     /// List the retractions that a revoked device could not make
     Retractions {
@@ -127,14 +128,27 @@ impl Command {
                 })
             }
             Self::Device(Device::Accept { grant, name }) => add(name, Origin::Grant(grant)),
-            Self::Device(Device::List) => session.show(&home.call(&ListDevices {})?, show_devices),
-            Self::Device(Device::Find) => session.show(&home.call(&FindDevices {})?, show_devices),
-            Self::Device(Device::Retractions { sign: true, .. }) => {
-                session.report_all(home.call(&DecideRetractions { sign: true })?.edits)
+            Self::Device(Device::List) => {
+                let all = home.call(&ListDevices {})?;
+                if !session.json && all.devices.iter().any(|it| it.revoked) {
+                    output::note(unreached(&home.call(&GetStatus {})?, "KEY"));
+                }
+                session.show(&all, show_devices)
             }
+            Self::Device(Device::Find) => session.show(&home.call(&FindDevices {})?, show_devices),
+            Self::Device(Device::Retractions { sign: true, .. }) => session.report_all(
+                home.call(&DecideRetractions {
+                    sign: true,
+                    only: None,
+                })?
+                .edits,
+            ),
             Self::Device(Device::Retractions { dismiss, .. }) => {
                 let offered = match dismiss {
-                    true => home.call(&DecideRetractions { sign: false })?,
+                    true => home.call(&DecideRetractions {
+                        sign: false,
+                        only: None,
+                    })?,
                     false => home.call(&ListRetractions {})?,
                 };
                 session.show(&offered, |offered| {
@@ -152,10 +166,44 @@ impl Command {
             }
             Self::Device(Device::Revoke { key }) => {
                 let phrase = phrase_if_needed(session)?;
-                session.report_all(home.call(&RevokeDevice { key, phrase })?.edits)
+                let edits = home.call(&RevokeDevice { key, phrase })?.edits;
+                let status = home.call(&GetStatus {})?;
+                let (host, unreached) = (status.host, unreached(&status, &key.to_string()));
+                output::note(&unreached);
+                session.report_all_as(edits, |edits| Revoked {
+                    edits,
+                    host,
+                    unreached,
+                })
             }
         }
     }
+}
+
+/// What `device revoke` prints.
+#[derive(Serialize)]
+struct Revoked {
+    edits: Vec<EditState>,
+    /// The only host that they go to.
+    host: Option<PublicKey>,
+    unreached: String,
+}
+
+/// Where a revocation from this server does not go, and how to send it there.
+fn unreached(status: &ServerStatus, key: &str) -> String {
+    let (groups, servers) = (status.groups.len(), status.servers.join(", "));
+    let reach = match status.host {
+        Some(host) => format!(
+            "only the host {host} ({servers}), in the groups that this server knows ({groups})"
+        ),
+        None => "no host, since this server has never met one".into(),
+    };
+    format!(
+        "A revocation from here reaches {reach}. On every other host the device can still act as you. \
+         For each one that you use, run `hearth --home FOLDER device revoke {key}` on your personal \
+         server for that host. If you have none, start one with `hearth --home FOLDER home --server \
+         ADDRESS`, and before revoking run `account recover` there, and `read` each of your groups by its id."
+    )
 }
 
 pub(super) fn phrase_if_needed(session: &Session) -> Result<Option<String>> {

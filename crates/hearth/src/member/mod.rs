@@ -161,7 +161,7 @@ impl Session {
     }
 }
 
-fn show_currency(AsOf { seq, stale }: AsOf) -> io::Result<()> {
+fn show_currency(AsOf { seq, stale, .. }: AsOf) -> io::Result<()> {
     output::line(if stale {
         format!("-- STALE: as of entry {seq}; the group may have moved on")
     } else {

@@ -124,6 +124,7 @@ impl Session {
         }
         let exit = match edit.why.as_deref() {
             Some("no_such_post") => ExitCode::FAILURE,
+            Some("done") => ExitCode::SUCCESS,
             _ => exit_code(edit.status),
         };
         self.show(
@@ -240,12 +241,16 @@ fn show_edits<'a>(edits: impl IntoIterator<Item = &'a EditState>) -> io::Result<
             edit.id,
             edit.action,
             describe(edit)
-        ))
+        ))?;
+        edit.summary.as_deref().map_or(Ok(()), output::quote)
     })
 }
 
 /// Where an edit stands, and why.
 pub(super) fn describe(edit: &EditState) -> String {
+    if let (Some("done"), Some(message)) = (edit.why.as_deref(), &edit.message) {
+        return format!("done: {message}");
+    }
     let mut text = output::word(&edit.status);
     if let Some(seq) = edit.seq {
         text += &format!(" as entry {seq}");

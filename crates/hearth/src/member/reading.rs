@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use hearth_home::api::{
-    Follow, GetStatus, ListMembers, ListPins, Members, Pins, Post, Read, ServerStatus, Timeline,
-    Update,
+    AsOf, Follow, GetStatus, ListMembers, ListPins, Members, Pins, Post, Read, ServerStatus,
+    Timeline, Update,
 };
 
 use super::{Session, attachments, groups, outbox, show_currency};
@@ -84,10 +84,11 @@ impl Command {
                     channel,
                     beats,
                 })? {
-                    match update? {
-                        Update::Ended { message } => bail!(message),
-                        update => session.show(&update, show_update)?,
-                    };
+                    let dated = update?;
+                    if let Update::Ended { message } = dated.update {
+                        bail!(message);
+                    }
+                    session.show(&dated, |it| show_update(&it.update))?;
                 }
                 bail!("the personal server stopped; start it and follow again")
             }
@@ -136,6 +137,7 @@ fn show_post(post: &Post) -> io::Result<()> {
     ))?;
     match &post.text {
         Some(text) => output::quote(text)?,
+        None if post.withheld => output::line("  (withheld, since the group is sealed)")?,
         None => output::line(format!("  ({})", output::word(&post.status)))?,
     }
     attachments::show(&post.attachments)?;
@@ -200,7 +202,11 @@ fn show_status(status: &ServerStatus) -> io::Result<()> {
 
 fn show_update(update: &Update) -> io::Result<()> {
     match update {
-        Update::View(as_of) => show_currency(*as_of),
+        &Update::View { seq, stale } => show_currency(AsOf {
+            seq,
+            stale,
+            epoch: None,
+        }),
         Update::Skipped { seq } => output::line(format!("-- skipped ahead to entry {seq}")),
         Update::Rewound { seq } => output::line(format!(
             "-- the host began a new epoch, and may have lost entries; going on from entry {seq}"

@@ -165,6 +165,9 @@ fn a_photo_loses_its_position_whatever_its_name_unless_its_owner_keeps_it() {
     let photos = concat!(env!("CARGO_MANIFEST_DIR"), "/../hearth-home/tests/photos");
     let named = folder.path().join(format!("{}.txt", "Смета".repeat(24)));
     fs::copy(format!("{photos}/porch.jpg"), &named).unwrap();
+    let motion = folder.path().join("motion.jpg");
+    let video = vec![0; 2 * limits::ATTACHED_BYTES];
+    fs::write(&motion, [fs::read(&named).unwrap(), video].concat()).unwrap();
     let (photo, raw) = (named.to_str().unwrap(), &*format!("{photos}/porch.tiff"));
     let post = ["post", group, "general", "", "--attach"];
 
@@ -173,6 +176,7 @@ fn a_photo_loses_its_position_whatever_its_name_unless_its_owner_keeps_it() {
     let saved = b.ok(&["save", uri, copy.to_str().unwrap(), "--group", group]);
     assert!(saved.text("name").ends_with("….txt"), "{saved}");
     assert!(fs::read(copy).unwrap().ends_with(b"\xff\xd9"));
+    a.ok(&[&post[..], &[motion.to_str().unwrap()]].concat());
     let refusal = a.fails(&[&post[..], &[raw]].concat());
     assert!(refusal.contains("porch.tiff"), "{refusal}");
     assert!(dev.files_holding("", "Tidewell").is_empty());

@@ -39,7 +39,7 @@ macro_rules! stories {
     };
 }
 
-stories! { buttons chat forms moderation own_data promises reading safety sessions tour writing }
+stories! { buttons chat forms moderation outage own_data promises reading rejections safety sessions tour unread writing }
 
 #[tokio::test]
 #[ignore = "a benchmark"]

@@ -192,6 +192,24 @@ fn an_old_backup_is_restored_above_a_serial_and_an_epoch_that_fast_clocks_made()
 }
 
 #[test]
+fn restores_get_rising_epochs_whatever_the_clocks_of_their_nodes_say() {
+    let mut dev = Dev::start();
+    let backup = dev.dir().join("backup");
+    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
+    let address = &dev.process("node-1").address.clone();
+    dev.fit_clock("node-1", 0);
+    let mut epochs = Vec::new();
+    for operators_shift_s in [0, -YEAR_S, 0] {
+        restore_again(&mut dev, &backup, operators_shift_s);
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        epochs.push(greeting(address).epoch.unwrap());
+    }
+    // With the operator's clock a year behind, only the note of the first can have placed the second.
+    assert_eq!(epochs[1], epochs[0] + 1);
+    assert!(epochs[2] > epochs[1]);
+}
+
+#[test]
 fn a_relay_with_a_wrong_clock_tells_the_hosts_time() {
     let mut dev = Dev::start();
     dev.fit_clock("node-1", YEAR_S);

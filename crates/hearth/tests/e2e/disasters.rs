@@ -80,6 +80,13 @@ pub(crate) fn start_restored(dev: &mut Dev, node: &str) {
     dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
 }
 
+/// Makes two edits, as many as a seal and its owner's report will take the numbers of.
+fn outnumber_the_seal(member: &Cli, group: &str) {
+    for name in ["Bo", "Bob"] {
+        member.ok(&["name", group, name]);
+    }
+}
+
 /// One that was replaced must not come back with new credentials.
 fn token(dev: &Dev, node: &str) -> String {
     fs::read_to_string(dev.dir().join(node).join("credentials/admin.token")).unwrap()
@@ -107,6 +114,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
 
     let follower = Follower::start(&a, group);
     b.ok(&["retract", &regretted]);
+    outnumber_the_seal(&b, group);
     b.post(group, "after the backup");
     let ahead = follower.until("text", "after the backup")["seq"].as_u64();
     let cold = dev.add_home("home-c");
@@ -119,7 +127,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     fs::write(&other, "1".repeat(64)).unwrap();
     assert!(restore(&dev, &backup, &other).contains("another cluster's key"));
     assert!(restore(&dev, &other, &key).contains("not a backup"));
-    fs::write(&other, "hearth backup 3\n").unwrap();
+    fs::write(&other, "hearth backup 4\n").unwrap();
     assert!(restore(&dev, &other, &key).contains("a newer version"));
     fs::write(&other, &bytes[..bytes.len() - 1]).unwrap();
     assert!(restore(&dev, &other, &key).contains("cut short"));
@@ -139,7 +147,14 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     assert!(follower.until("event", "rewound")["seq"].as_u64() < ahead);
     dev.kill("node-1");
     a.post(group, "in the new epoch");
-    assert!(follower.until("text", "in the new epoch")["seq"].as_u64() < ahead);
+    let entry = follower.until("text", "in the new epoch");
+    assert!(entry["seq"].as_u64() < ahead);
+    // Whoever was not following then can still tell that the numbers are another log's.
+    assert!(entry["epoch"].as_u64() > Some(1));
+    let status = a.ok(&["status"]);
+    for said in [&a.fresh(&["read", group]), &status, &status["groups"][0]] {
+        assert_eq!(said["epoch"], entry["epoch"]);
+    }
     let (gone, away) = ("(retracted)", "(unavailable)");
     eventually("the text that is left comes back", || {
         cold.texts(group) == ["kept", gone, away, away, "in the new epoch"]
@@ -176,6 +191,7 @@ fn one_node_of_three_is_enough_to_recover_from() {
     dev.kill("node-1");
     let follower = Follower::start(&a, group);
     b.ok(&["retract", &regretted]);
+    outnumber_the_seal(&b, group);
     b.post(group, "on the lost disks");
     let ahead = follower.until("text", "on the lost disks")["seq"].as_u64();
     dev.kill("home-b");
@@ -270,6 +286,11 @@ fn lost_edits_come_back_from_an_export_and_so_do_revocations_that_took_no_number
         server.texts(group);
         server.ok(&["import-records", export]);
     }
+    // The owner's first device is gone, and so will never report.
+    eventually("the retraction is back", || {
+        laptop.texts(group) == ["(retracted)"]
+    });
+    dev.waive_seal(group);
     eventually("both are sent again", || {
         laptop.texts(group) == ["(retracted)", "on the lost disks"]
     });

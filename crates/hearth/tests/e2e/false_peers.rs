@@ -162,6 +162,45 @@ impl Lies {
 }
 
 #[test]
+fn a_carrier_keeps_no_record_that_forbids_caching_though_no_flag_says_so() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let name = &a.found_with(&[&b]);
+    let (group, giver): (GroupId, _) = (name.parse().unwrap(), b.root());
+    a.fresh(&["members", name]);
+    dev.go_offline("home-a");
+    let item = |(text, uncacheable): (&str, _)| {
+        let body = Blob::of(&Record {
+            uncacheable,
+            ..Record::post(text.into(), Salt([0; 16]))
+        });
+        let post = Action::Post {
+            channel: EditId([0; 28]),
+            content: Content::of(&body),
+            parent: None,
+        };
+        Item {
+            run: seal(&giver, group, post),
+            body: Some(body),
+            ..Item::default()
+        }
+    };
+    let items = [("not to be kept", true), ("fit to be kept", false)]
+        .map(item)
+        .into();
+    assert!(
+        Lies {
+            items,
+            ..Lies::default()
+        }
+        .tell(&a, &giver, group)
+    );
+    assert_eq!(a.carrying(), 2);
+    assert!(!dev.files_holding("home-a", "fit to be kept").is_empty());
+    assert!(dev.files_holding("home-a", "not to be kept").is_empty());
+}
+
+#[test]
 fn a_lying_peer_forges_no_verdict_entry_edit_or_text() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

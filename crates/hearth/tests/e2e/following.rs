@@ -3,28 +3,43 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::process::Child;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::disasters::{restore, start_restored};
-use crate::harness::{Cli, Dev, NODES, eventually};
+use crate::harness::{Cli, Dev, NODES, eventually, thin_link};
 
 /// A running `hearth cluster follow`. Dropping it is a `kill -9`.
-struct Backup(Child);
+pub(crate) struct Backup(Child);
 
 impl Backup {
     /// Follows into the folder `backup`, through the nodes in the folder `cluster`.
     fn start(dev: &Dev, cluster: &str) -> Self {
+        Self::of_nodes(dev, cluster, &NODES)
+    }
+
+    pub(crate) fn of_nodes(dev: &Dev, cluster: &str, nodes: &[&str]) -> Self {
+        let config = |node| dev.dir().join(cluster).join(node).join("config.toml");
+        let option = |node| format!("--config={}", config(node).display());
+        Self::with(dev, &Vec::from_iter(nodes.iter().map(option)))
+    }
+
+    /// The same, through one admin port. Tokens in the folder `copies` pass for systemd's.
+    fn through(dev: &Dev, admin: SocketAddr, token: &Path) -> Self {
+        let token = format!("--token-file={}", token.display());
+        Self::with(dev, &[format!("--admin=http://{admin}"), token])
+    }
+
+    fn with(dev: &Dev, options: &[String]) -> Self {
         let mut command = Cli::new(dev.dir()).command(&["cluster", "follow"]);
-        command.arg(folder(dev));
-        for node in NODES {
-            let config = dev.dir().join(cluster).join(node).join("config.toml");
-            command.arg("--config").arg(config);
-        }
+        command.arg(folder(dev)).args(options);
+        command.env("CREDENTIALS_DIRECTORY", dev.dir().join("copies"));
         let log = File::create(dev.dir().join("logs/backup.log")).unwrap();
         Self(command.stderr(log).spawn().unwrap())
     }
@@ -40,6 +55,23 @@ fn folder(dev: &Dev) -> PathBuf {
     dev.dir().join("backup")
 }
 
+fn log(dev: &Dev) -> String {
+    fs::read_to_string(dev.dir().join("logs/backup.log")).unwrap()
+}
+
+fn admin_address(dev: &Dev) -> SocketAddr {
+    dev.process("node-1")
+        .admin
+        .as_ref()
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+fn token_file(dev: &Dev) -> PathBuf {
+    dev.process("node-1").dir.join("credentials/admin.token")
+}
+
 fn lag_s(dev: &Dev, node: &str) -> Option<f64> {
     let metrics = dev.look(node, "/metrics")?;
     let mut lines = metrics.lines();
@@ -48,7 +80,7 @@ fn lag_s(dev: &Dev, node: &str) -> Option<f64> {
 }
 
 /// Waits until the metric says that the backup holds all that is saved now.
-fn until_caught_up(dev: &Dev, node: &str) {
+pub(crate) fn until_caught_up(dev: &Dev, node: &str) {
     let since = Instant::now();
     eventually("the backup catches up", || {
         let waited_s = since.elapsed().as_secs_f64();
@@ -71,7 +103,11 @@ fn restore_from_the_backup_alone(dev: &mut Dev) {
     for lost in ["authority", "orders"] {
         fs::remove_dir_all(dev.dir().join(lost)).ok();
     }
-    assert_eq!(restore(dev, &folder(dev), &key), "");
+    restore_from(dev, &folder(dev));
+}
+
+fn restore_from(dev: &mut Dev, backup: &Path) {
+    assert_eq!(restore(dev, backup, &dev.dir().join("host.key")), "");
     NODES.iter().for_each(|node| start_restored(dev, node));
     NODES.iter().for_each(|node| dev.until_ready(node));
 }
@@ -162,6 +198,7 @@ fn it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch() {
     eventually("a new epoch begins", || {
         dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
     });
+    dev.waive_seal(group);
     let (_, b) = dev.members();
     b.ok(&["join", group]);
     b.post(group, "in the new epoch");
@@ -173,12 +210,139 @@ fn it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch() {
     };
     let (old, new) = (shards_with("log-0"), shards_with("log-1"));
     assert!(!new.is_empty() && old.is_disjoint(&new), "{files:?}");
+    let mut names = fs::read_dir(folder(&dev)).unwrap().flatten();
+    let aside = names.find(|it| it.file_name().to_string_lossy().starts_with("epoch-"));
+    let aside = aside.expect("the lost posts are set aside").path();
 
     for name in NODES.into_iter().chain(["home-b"]) {
         dev.kill(name);
     }
     restore_from_the_backup_alone(&mut dev);
     assert_eq!(posts_in(&mut dev, &[group]), [2]);
+
+    for name in NODES.into_iter().chain(["cold"]) {
+        dev.kill(name);
+    }
+    fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+    restore_from(&mut dev, &aside);
+    assert_eq!(dev.add_home("colder").texts(group).len(), 4);
+}
+
+#[test]
+fn it_keeps_its_posts_when_the_cluster_comes_back_from_old_disks_and_overtakes_it() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    a.ok(&["post", group, "general", "before the image"]);
+    for node in NODES {
+        dev.kill(node);
+        dev.back_up(node);
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    let _backup = Backup::start(&dev, "");
+    a.post(group, "lost");
+    until_caught_up(&dev, "node-1");
+
+    dev.kill("home-a");
+    dev.kill("home-b");
+    for node in NODES {
+        dev.kill(node);
+        dev.restore(node);
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    dev.restart("home-b");
+    let since = Instant::now();
+    b.ok(&["join", group]);
+    for _ in 0..8 {
+        b.post(group, "in another history");
+    }
+    eventually("it has fetched the other log, and refused it", || {
+        let has_fetched = files(&dev)
+            .iter()
+            .any(|(path, size)| path.ends_with("log-1") && *size > 0);
+        has_fetched && log(&dev).contains("the backup keeps what it has")
+    });
+    // A copy would enter the index with the next look.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let waited_s = since.elapsed().as_secs_f64();
+    assert!(lag_s(&dev, "node-1") > Some(waited_s));
+    for name in NODES.into_iter().chain(["home-b"]) {
+        dev.kill(name);
+    }
+    restore_from_the_backup_alone(&mut dev);
+    assert_eq!(posts_in(&mut dev, &[group]), [2]);
+}
+
+#[test]
+fn whatever_is_done_to_its_files_while_it_runs_is_reported_and_mended() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.post(group, "kept");
+    let mut backup = Backup::start(&dev, "");
+    until_caught_up(&dev, "node-1");
+    let harms: [fn(&Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| {
+            let mut bytes = fs::read(path).unwrap();
+            bytes[20] ^= 1;
+            fs::write(path, bytes).unwrap();
+        },
+    ];
+    let key = dev.dir().join("authority/host.key");
+    for harm in harms {
+        let small = fs::read_dir(folder(&dev)).unwrap().flatten();
+        let small = small.map(|it| it.path()).filter(|it| it.is_file());
+        let paths = small.chain(files(&dev).into_iter().map(|(path, _)| path));
+        let is_draft = |path: &PathBuf| path.to_string_lossy().contains("unfinished-");
+        (Vec::from_iter(paths.filter(|it| !is_draft(it))).iter()).for_each(|path| harm(path));
+        until_caught_up(&dev, "node-1");
+        assert_eq!(restore(&dev, &folder(&dev), &key), "");
+        fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+    }
+
+    // Nothing can be mended while a file stands in the place of a shard's folder.
+    let shard = files(&dev)[0].0.parent().unwrap().to_owned();
+    let blocker = dev.dir().join("blocker");
+    fs::write(&blocker, "").unwrap();
+    let (cwd, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(cwd, &blocker, cwd, &shard, exchange).unwrap();
+    eventually("it says so", || lag_s(&dev, "node-1").is_none());
+    fs::remove_file(shard).unwrap();
+    until_caught_up(&dev, "node-1");
+
+    fs::rename(folder(&dev), dev.dir().join("elsewhere")).unwrap();
+    assert_eq!(backup.0.wait().unwrap().code(), Some(1));
+    assert_eq!(lag_s(&dev, "node-1"), None);
+}
+
+#[test]
+fn it_becomes_whole_over_a_line_on_which_a_chunk_takes_long() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.queue_posts(group, 500);
+    a.post(group, "the last");
+    let taken = dev.dir().join("taken");
+    dev.order("node-1", &["backup", taken.to_str().unwrap()]);
+    let (address, [_, down]) = thin_link(admin_address(&dev));
+    let bytes_s = fs::metadata(taken).unwrap().len() / 30;
+    down.bytes_s.store(bytes_s as u32, Relaxed);
+    let _backup = Backup::through(&dev, address, &token_file(&dev));
+    eventually("it is whole", || lag_s(&dev, "node-1").is_some());
+}
+
+#[test]
+fn with_a_token_that_systemd_copied_it_exits_when_that_is_refused() {
+    let dev = Dev::start();
+    let copy = dev.dir().join("copies/admin.token");
+    fs::create_dir(dev.dir().join("copies")).unwrap();
+    fs::write(&copy, "the-token-of-a-cluster-that-is-gone").unwrap();
+    let mut backup = Backup::through(&dev, admin_address(&dev), &copy);
+    eventually("it exits", || backup.0.try_wait().unwrap().is_some());
+    assert_eq!(backup.0.wait().unwrap().code(), Some(1));
+    assert!(log(&dev).contains("loads the token again"));
 }
 
 #[test]

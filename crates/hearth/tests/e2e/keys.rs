@@ -313,3 +313,51 @@ fn the_certificates_to_trust_outlast_a_restart_and_pass_to_a_paired_server() {
             .contains("private key")
     );
 }
+
+#[test]
+fn a_revocation_says_that_it_misses_other_hosts_and_its_advice_reaches_one() {
+    let (mut first, mut second) = (Dev::start(), Dev::start());
+    let ((member, _), (owner, _)) = (first.members(), second.members());
+    member.found_with(&[]);
+    let lost = second.add_home("lost");
+    let key = &add_device(&member, &lost);
+    let groups = [
+        owner.found_with(&[&lost]),
+        owner.found_private_with(&[&lost]),
+    ];
+
+    let revoked = member.ok(&["device", "revoke", key]);
+    assert_eq!(revoked["host"], member.ok(&["status"])["host"]);
+    let advice = revoked.text("unreached");
+    for part in [
+        &revoked.text("host"),
+        "every other host",
+        &format!("device revoke {key}"),
+    ] {
+        assert!(advice.contains(part), "{advice}");
+    }
+    assert!(
+        member
+            .run(&["device", "list"])
+            .err
+            .contains("every other host")
+    );
+
+    let (phrase, new) = (
+        member.ok(&["key", "phrase"]).text("phrase"),
+        second.add_home("new"),
+    );
+    first.kill("home-a");
+    let new = new.typing(&phrase);
+    new.ok(&["account", "recover"]);
+    for group in &groups {
+        new.fresh(&["read", group]);
+    }
+    new.ok(&["device", "revoke", key]);
+    for group in &groups {
+        assert_eq!(
+            lost.rejected(&["post", group, "general", "stolen"]),
+            "key_revoked"
+        );
+    }
+}

@@ -58,6 +58,7 @@ fn overheard(server: &str, group: &str, after: u64) -> Vec<u8> {
         after,
         channels: None,
         bodies: true,
+        compact: false,
         pass: None,
     });
     let listen = async {
@@ -134,7 +135,9 @@ fn a_carrier_takes_no_text_from_an_author_who_has_yet_to_hear_of_the_loss() {
     owner.queue(&["post", group, "general", "between us"]);
     dev.lose_all_since_the_backup();
     dev.until_noticed("home-b");
+    carrier.fresh(&["members", group]);
     assert_eq!(owner.add_peer(&carrier)["given"], 1);
+    dev.waive_seal(group);
     eventually("it is saved", || carrier.texts(group) == ["(unavailable)"]);
     assert!(dev.files_holding("home-b", "between us").is_empty());
     dev.go_online("home-a");
@@ -270,5 +273,10 @@ fn an_edit_that_only_a_carrier_reported_saved_comes_back() {
     dev.restart_offline("author");
     dev.go_online("author");
     dev.until_noticed("author");
-    eventually("it has its new number", || author.edit(&ban)["seq"] == 5);
+    eventually("it is back", || {
+        author.run(&["audit-log", group]).out.contains("banned")
+    });
+    let seq = author.fresh(&["audit-log", group])["entries"][0]["seq"].take();
+    assert!(seq.is_u64());
+    eventually("it has its new number", || author.edit(&ban)["seq"] == seq);
 }

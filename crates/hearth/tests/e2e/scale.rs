@@ -66,8 +66,6 @@ impl History {
                 saved.then_some(Verdict::Saved(number + 3)),
             );
             Item::Edit {
-                private: false,
-                withheld: false,
                 parts: Vec::new(),
                 run,
                 verdict,

@@ -50,6 +50,32 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
 }
 
 #[test]
+fn a_reply_whose_parent_returns_void_is_stored_as_it_was_signed() {
+    let mut dev = Dev::start();
+    let (owner, author) = dev.members();
+    let replier = author.housemate("replier");
+    let group = &owner.found_with(&[&author, &replier]);
+    dev.back_up_host();
+    owner.ok(&["channel", "create", group, "side"]);
+    author.fresh(&["channel", "list", group]);
+    let post = author.ok(&["post", group, "side", "who?"]).text("uri");
+    let reply = replier.ok(&["post", group, "side", "me", "--reply-to", &post]);
+    let retraction = author.ok(&["retract", &post]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    // The post waits for its channel, and its retraction does not.
+    eventually("only the retraction is back", || {
+        replier.edit(&reply)["status"] != "saved" && author.edit(&retraction)["status"] == "saved"
+    });
+    dev.restart("home-a");
+    eventually("it is back", || replier.edit(&reply)["status"] == "saved");
+    let side = owner.fresh(&["read", group, "side"]);
+    assert_eq!(side.column("posts", "parent"), [serde_json::Value::Null]);
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
 fn a_carried_post_does_not_return_ahead_of_a_ban_that_its_author_never_saw() {
     let mut dev = Dev::start();
     let (owner, carrier) = dev.members();

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{BodyRef, GetVerdicts};
 use hearth_core::wire::{AttachedBody, Call, Reply, Submission};
 use hearth_core::{Answer, EditId, GroupId, Wait};
@@ -18,8 +19,7 @@ const WINDOW: usize = 512;
 /// How long a parcel may wait in the outbox for an edit that has not come.
 const WAIT_MS: u64 = 30_000;
 /// How long it is then put off. That doubles each time, up to an hour.
-const REST_MS: u64 = 15_000;
-const REST_DOUBLINGS: u8 = 8;
+const REST: Backoff = Backoff::new(15_000, 15_000 << 8);
 /// How often a receipt is asked for in vain.
 const RECEIPT_TRIES: u8 = 3;
 
@@ -222,7 +222,7 @@ impl Hold {
 
     fn rest(&mut self, client: &Client, id: EditId) {
         let held = self.parcels.get_mut(&id).expect("a parcel that is held");
-        let rest_ms = REST_MS << held.rests.min(REST_DOUBLINGS);
+        let rest_ms = REST.ms(held.rests.into());
         held.rests = held.rests.saturating_add(1);
         self.trips.plan(id, held, client.now_ms() + rest_ms);
     }

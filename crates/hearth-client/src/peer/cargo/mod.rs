@@ -7,7 +7,7 @@
 //!
 //! A body is kept only while this server would see its retraction. So it goes when the edit is
 //! rejected, when the view skips entries, and when the edit turns out to be older than the view was
-//! as it was taken.
+//! as it was taken. One that its owner forbids to cache is never kept.
 
 mod carrying;
 mod quota;
@@ -18,7 +18,7 @@ use foldhash::HashSet;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
     Action, Blob, Cid, Class, Did, EditId, Effect, Entry, GroupId, Invalid, Page, PageKey, PostAt,
-    PostUri, Receipt, Seq, Signed, Verdict,
+    PostUri, Receipt, Record, Seq, Signed, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,9 @@ struct Held {
 }
 
 impl Held {
-    fn new(edit: &Genuine, parcel: Parcel) -> Self {
+    fn new(edit: &Genuine, mut parcel: Parcel) -> Self {
+        let is_uncached = |body: &mut Blob| edit.item.uncached || Record::forbids_caching(body);
+        parcel.body.take_if(is_uncached);
         Self {
             parcel,
             author: edit.author,
@@ -119,8 +121,12 @@ impl Cargo {
         )?;
         self.serial = self.serial.max(parcel.serial);
         let hold = self.holds.entry(edit.group).or_default();
-        hold.insert(edit.id, Held::new(&edit, parcel));
-        hold.changed.remove(&edit.id);
+        let held = Held::new(&edit, parcel);
+        let is_as_stored = held.parcel.body == edit.item.body;
+        hold.insert(edit.id, held);
+        if is_as_stored {
+            hold.changed.remove(&edit.id);
+        }
         Ok(())
     }
 

@@ -22,6 +22,10 @@ impl<L: Ledger> Case<'_, L> {
             Action::Retract { post } => return self.retract(post),
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
+            // What was asked of one seal means nothing to the next.
+            Action::Recall { .. } | Action::Report { .. } | Action::EndSeal { .. } => {
+                return Err(Reason::NoChange.into());
+            }
             Action::Join { ref invitation } => {
                 return self.join_again(invitation.as_ref().map(|it| it.invite), rank);
             }
@@ -70,7 +74,7 @@ impl<L: Ledger> Case<'_, L> {
                 on,
             } => {
                 let names = self.needs_post(post)?;
-                let key = text::key(emoji).into_owned();
+                let key = text::key_2(emoji).into_owned();
                 let cleared = self.trail(&Subject::Clearing(post, key.clone()))?;
                 ensure(cleared.place_of(rank) == Place::After, Reason::Conflict)?;
                 self.must_prevail(Subject::Reaction(post, author, key), rank, Equal)?;
@@ -78,7 +82,7 @@ impl<L: Ledger> Case<'_, L> {
             }
             Action::ClearReaction { post, ref emoji } => {
                 let names = self.needs_post(post)?;
-                let subject = Subject::Clearing(post, text::key(emoji).into());
+                let subject = Subject::Clearing(post, text::key_2(emoji).into());
                 self.must_prevail(subject, rank, Ordering::Greater)?;
                 self.clear_reaction(actor, post, emoji, names)
             }
@@ -179,6 +183,7 @@ impl<L: Ledger> Case<'_, L> {
             } => {
                 ensure(self.spent(self.id)? < uses, Reason::InviteInvalid)?;
                 self.still_invites(actor, rank)?;
+                self.must_prevail(Subject::Version(self.id), rank, Equal)?;
                 self.create_invite(actor, key, uses, self.end(expires, lasts))
             }
             Action::RevokeInvite { invite } => {
@@ -236,6 +241,9 @@ impl<L: Ledger> Case<'_, L> {
             Action::Retract { .. }
             | Action::Abandon { .. }
             | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::EndSeal { .. }
             | Action::Join { .. }
             | Action::RequestJoin {}
             | Action::Leave {}

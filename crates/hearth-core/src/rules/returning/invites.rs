@@ -5,12 +5,12 @@ use serde::Serialize;
 use super::trail::{Place, Rank, Subject};
 use super::wait;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
-use crate::rules::{Ledger, Memo};
+use crate::rules::{Ledger, Memo, seal};
 use crate::{EditId, Effect, MemberNo, Permission, Reason, Standing};
 
 /// Names the uses of an invite that returning edits have shown, and that the core does not count.
 #[derive(Serialize)]
-struct Spent(EditId);
+pub(super) struct Spent(pub(super) EditId);
 
 impl Memo for Spent {
     const KIND: &str = "spent";
@@ -91,9 +91,14 @@ impl<L: Ledger> Case<'_, L> {
         let spent = self.spent(id)?;
         let mut invites = self.core()?.invites.iter();
         let has_uses = invites.any(|held| held.id == id && held.uses > spent);
+        let removal = self.trail(&Subject::Standing(did))?;
         let predates = from == Some(Standing::Removed)
-            && self.trail(&Subject::Standing(did))?.returned_from_ms()
-                > Some(id.created_us() / 1000);
+            && match self.rules >= seal::SINCE_RULES {
+                true => {
+                    removal.may_follow(&self.trail(&Subject::Version(id))?, self.needs(id)?.seq)
+                }
+                false => removal.returned_from_ms() > Some(id.created_us() / 1000),
+            };
         Ok(ensure(has_uses && !predates, Reason::InviteInvalid)?)
     }
 }

@@ -8,12 +8,14 @@
 
 mod effects;
 mod invites;
+mod met;
 mod standing;
 mod trail;
 
-use self::trail::Rank;
+pub(super) use self::met::is_met;
+use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
-use super::{Barred, Decided, Ledger};
+use super::{Barred, Decided, Ledger, seal};
 use crate::{Action, Edit, EditId, Effect, Entry, Precedent, Reason, Verdict, Wait};
 
 impl Entry {
@@ -25,7 +27,7 @@ impl Entry {
 
 /// No edit can name itself, so this means nothing else, and readers of any version can apply it.
 fn void(edit: EditId) -> Effect {
-    Effect::Abandon { edit }
+    Effect::Abandon { edit, seal: None }
 }
 
 /// Waits for an edit whose id is not known, such as someone's joining.
@@ -36,8 +38,9 @@ fn wait<T, E>() -> Result<T, Halt<E>> {
 impl<L: Ledger> Case<'_, L> {
     /// Decides an edit that had a verdict in an earlier epoch.
     pub(super) fn take_back(&mut self, edit: &Edit, precedent: Precedent) -> Ruling<Effect, L> {
+        // Nothing can stand in a founding's way, and all else waits for it.
         if self.ledger.head() == 0 {
-            return Err(Halt::Waiting(None));
+            return self.effect(edit);
         }
         let seq = match precedent.verdict {
             Verdict::Saved(seq) => seq,
@@ -53,7 +56,16 @@ impl<L: Ledger> Case<'_, L> {
         {
             return Ok(void(self.id));
         }
+        self.return_past_the_seal(&edit.action)?;
+        let since = match self.rules >= seal::SINCE_RULES {
+            true => {
+                let lineage = seal::lineage(self.ledger).map_err(Halt::Storage)?;
+                Since::Entry(lineage.shared_with(&precedent, seq))
+            }
+            false => Since::Time,
+        };
         let rank = Rank {
+            since,
             first: (precedent.first_epoch, precedent.first_seq),
             latest: (precedent.epoch, seq),
             time_ms: precedent.time,

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
-use crate::rules::{Ledger, Memo};
+use crate::rules::{Ledger, Memo, seal};
 use crate::{Action, Did, Edit, EditId, Reason, Seq, text};
 
 /// Where an edit stood in the logs that were lost.
@@ -22,6 +22,19 @@ pub(super) struct Rank {
     pub(super) latest: (u32, Seq),
     /// Its entry's time then.
     pub(super) time_ms: u64,
+    /// What it is known to have come after. It matters only while the edit is being decided.
+    #[serde(skip)]
+    pub(super) since: Since,
+}
+
+/// The part of this log that a returning edit's own log had too.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum Since {
+    /// The entries up to this one.
+    Entry(Seq),
+    /// Version 2 of the rules took it to be the entries that are no newer than the edit.
+    #[default]
+    Time,
 }
 
 impl Rank {
@@ -45,7 +58,7 @@ pub(super) enum Subject {
     Timeout(Did),
     Name(Did),
     Holding(EditId, Did),
-    /// A channel's name, or a role's definition.
+    /// A channel's name, a role's definition, or an invite that has returned.
     Version(EditId),
     ReadOnly(EditId),
     Slow(EditId),
@@ -64,6 +77,9 @@ pub(super) struct Trail {
     returned: Option<Rank>,
     /// Whether the one that prevails was decided by the usual rules.
     anew: bool,
+    /// The number of the last of them, or 0 if version 2 of the rules placed it.
+    #[serde(default)]
+    placed: Seq,
 }
 
 impl Memo for Subject {
@@ -83,14 +99,33 @@ pub(super) enum Place {
 impl Trail {
     pub(super) fn place_of(&self, rank: Rank) -> Place {
         let order = self.returned.and_then(|it| rank.order(&it));
+        let is_shared = match rank.since {
+            Since::Entry(last) => self.placed <= last,
+            Since::Time => self.placed_ms <= rank.time_ms,
+        };
         if order == Some(Ordering::Less) {
             Place::Before
-        } else if self.placed_ms <= rank.time_ms || order.is_some() && !self.anew {
-            // What was placed by then is in the part of the log that both epochs share.
+        } else if is_shared || order.is_some() && !self.anew {
             Place::After
         } else {
             Place::Beside
         }
+    }
+
+    /// Whether the edit that prevails is a new one, and later than the entry `after`.
+    pub(super) fn is_new_after(&self, after: Seq) -> bool {
+        self.anew && self.placed > after
+    }
+
+    /// Whether the edit that prevails was taken back, and is not known to have come before an invite,
+    /// which is entry `seq` and has this trail.
+    pub(super) fn may_follow(&self, invite: &Self, seq: Seq) -> bool {
+        self.returned
+            .filter(|_| !self.anew)
+            .is_some_and(|ours| match invite.returned {
+                Some(theirs) => theirs.order(&ours) != Some(Ordering::Greater),
+                None => seq < self.placed,
+            })
     }
 
     /// When the edit that prevails was admitted in its own epoch, if it was taken back.
@@ -101,7 +136,7 @@ impl Trail {
 
 impl Subject {
     pub(super) fn pin(list: &str, post: EditId) -> Self {
-        Self::Pin(text::key(list).into(), post)
+        Self::Pin(text::key_2(list).into(), post)
     }
 
     /// What an edit sets. Reactions are too many to mark each, and nobody but their author contests one.
@@ -139,7 +174,7 @@ impl Subject {
             }
             Action::Hide { post, .. } => Self::Hiding(post),
             Action::ClearReaction { post, ref emoji } => {
-                Self::Clearing(post, text::key(emoji).into())
+                Self::Clearing(post, text::key_2(emoji).into())
             }
             Action::Pin { ref list, post, .. }
             | Action::MovePin { ref list, post, .. }
@@ -154,6 +189,13 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn trail(&mut self, subject: &Subject) -> Ruling<Trail, L> {
         let trail = subject.get(self.ledger).map_err(Halt::Storage)?;
         Ok(trail.unwrap_or_default())
+    }
+
+    fn next_place(&self) -> Seq {
+        match self.rules >= seal::SINCE_RULES {
+            true => self.ledger.head() + 1,
+            false => 0,
+        }
     }
 
     /// Whether a returning edit prevails, which is then marked. So call this once nothing can make
@@ -180,6 +222,7 @@ impl<L: Ledger> Case<'_, L> {
                 .filter(|_| !prevails && !old.anew)
                 .or(Some(rank)),
             anew: old.anew && !prevails,
+            placed: self.next_place(),
         };
         subject.put(self.ledger, &new);
         Ok(prevails)
@@ -220,6 +263,7 @@ impl<L: Ledger> Case<'_, L> {
             let new = Trail {
                 placed_ms: self.now_ms,
                 anew: true,
+                placed: self.next_place(),
                 ..old
             };
             subject.put(self.ledger, &new);

@@ -30,6 +30,17 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("7-guesses.sql"),
         ],
     ),
+    (
+        8,
+        &[
+            // Recalling closings to a sealed group, and reporting to it.
+            include_str!("8-seals.sql"),
+            // Offering bodies again in a new epoch.
+            include_str!("8-offers.sql"),
+            // Replies that were read in a thread.
+            include_str!("8-read-replies.sql"),
+        ],
+    ),
 ];
 const OLDEST: u32 = FORMATS[0].0;
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;

@@ -3,7 +3,9 @@
 use hearth_client::View;
 use hearth_core::page::{self, Core, PAGE_ROWS};
 use hearth_core::wire::call::GetMembers;
-use hearth_core::{ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, Permission, Standing};
+use hearth_core::{
+    Action, ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, Permission, Standing,
+};
 
 use super::Look;
 use crate::Error;
@@ -29,18 +31,18 @@ pub(in crate::web) struct Group<'a> {
     pub(in crate::web) me: Option<Seated>,
     /// The host's time.
     pub(in crate::web) now_ms: u64,
+    /// The member's acts that the view may not show yet, oldest first. A switch shows them, so that
+    /// a second press takes the first back.
+    pub(in crate::web) ahead: Vec<Action>,
 }
 
 impl Look<'_> {
     /// Someone's display name in a group, or else their tag.
     pub(in crate::web) fn name_in(&self, group: GroupId, did: &Did) -> String {
         let mut link = self.home.link.lock();
-        let name = link.view_for(group, &self.me.did).is_some().then(|| {
-            let (mut names, complete) = held_names(&mut link, group, &[*did]);
-            self.note_loading(!complete && link.trouble().is_none());
-            names.remove(did)
-        });
-        name.flatten().unwrap_or_else(|| Group::tag(did).into())
+        let (mut names, complete) = held_names(&mut link, group, &self.me.did, &[*did]);
+        self.note_loading(!complete && link.trouble().is_none());
+        names.remove(did).unwrap_or_else(|| Group::tag(did).into())
     }
 
     /// The group, or why it cannot be seen, or `None` while that is being found out.
@@ -75,12 +77,17 @@ impl Look<'_> {
             Ok(None) => return Some(Err(visited??.err().or(as_of.err())?)),
             Err(error) => return Some(Err(error)),
         };
-        let (seq, stale) = (0, true);
+        let as_of = as_of.unwrap_or(AsOf::NOTHING);
+        let ahead = match self.ahead(id, as_of.seq).await {
+            Ok(ahead) => ahead,
+            Err(error) => return Some(Err(error)),
+        };
         let mut group = Group {
             look: self,
             id,
             core,
-            as_of: as_of.unwrap_or(AsOf { seq, stale }),
+            as_of,
+            ahead,
             standing: seat.standing,
             me: None,
             now_ms,
@@ -195,6 +202,14 @@ impl Group<'_> {
     pub(in crate::web) fn timed_out_until(&self, (number, row): &Seated) -> Option<u64> {
         let until_ms = row.timeout?.until_ms;
         (until_ms > self.now_ms && *number != self.core.owner).then_some(until_ms)
+    }
+
+    /// A name in a sentence.
+    pub(in crate::web) fn with_tag(name: String, did: &Did) -> String {
+        match name == Self::tag(did) {
+            true => name,
+            false => format!("{name} ({})", Self::tag(did)),
+        }
     }
 
     /// The end of a DID, which is shown beside a name because anyone can take any name.

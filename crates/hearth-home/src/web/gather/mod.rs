@@ -1,11 +1,13 @@
 //! Reading what a page shows. What the server lacks is asked for, and shown by a later rendering.
 
 mod group;
+mod mentions;
 mod own;
 mod posts;
 mod search;
 mod thread;
 mod unread;
+mod watch;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use maud::Markup;
 use parking_lot::Mutex;
 
 pub(super) use self::group::{Group, Seated};
+pub(super) use self::mentions::{Found, Mentions};
 pub(super) use self::own::{LISTED, OwnEdit};
 pub(super) use self::posts::{Body, Shown};
 pub(super) use self::search::{FOUND, Query};
@@ -66,6 +69,17 @@ impl<'a> Look<'a> {
 
     pub(super) fn take_parts(&self) -> HashMap<String, String> {
         std::mem::take(&mut self.parts.lock())
+    }
+
+    /// Whether the member can see a thread that is open. On a narrow screen the menu or a dialog covers it.
+    pub(super) fn sees_thread(&self) -> bool {
+        let place = &self.place;
+        self.watching && (place.wide || !place.menu && place.dialog.is_none())
+    }
+
+    /// The same for the channel, which a thread covers too.
+    pub(super) fn sees_channel(&self) -> bool {
+        self.sees_thread() && (self.place.wide || self.place.thread.is_none())
     }
 
     /// Whether something on the page is still on its way.

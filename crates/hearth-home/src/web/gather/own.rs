@@ -1,6 +1,10 @@
 //! The member's own edits, with their texts.
 
-use hearth_core::{Action, EditId, GroupId, PostUri};
+use std::collections::HashMap;
+
+use hearth_core::page::{Channel, Core};
+use hearth_core::wire::PostStatus;
+use hearth_core::{Action, Did, EditId, GroupId, PostUri, Seq};
 use rusqlite::Connection;
 
 use super::{FOUND, Group, Look, Query, Shown};
@@ -10,7 +14,8 @@ use crate::home::now_us;
 use crate::store::edits::{self, Stored};
 use crate::store::searching;
 use crate::store::web;
-use crate::views::text_of;
+use crate::views::intents::intent;
+use crate::views::{place_in, text_of};
 
 /// Edits in a list.
 pub(in crate::web) const LISTED: usize = 100;
@@ -23,6 +28,14 @@ pub(in crate::web) struct OwnEdit {
     /// What its record says, unless it has none or is retracted.
     pub(in crate::web) text: Option<String>,
     pub(in crate::web) files: Vec<FileInfo>,
+    /// What it asks for, in words.
+    pub(in crate::web) intent: Option<String>,
+    /// Whether the member has sent it again, or chosen not to.
+    pub(in crate::web) is_dismissed: bool,
+    /// Whether it is a post to a channel that is closed.
+    pub(in crate::web) is_shut_out: bool,
+    /// Where else a rejected post can go, if its own channel takes none.
+    pub(in crate::web) elsewhere: Vec<(EditId, String)>,
 }
 
 impl Look<'_> {
@@ -48,11 +61,59 @@ impl Look<'_> {
         self.home.db.read(both).await
     }
 
-    /// A page of those edits: the rejected and then the pending, each newest first.
+    /// A page of those edits: the rejected and then the pending, each oldest first.
     pub(in crate::web) async fn outbox(&self, skip: u64) -> Result<Vec<OwnEdit>, Error> {
         let did = self.me.did;
         self.own(move |db| web::outbox(db, &did, (skip, LISTED)))
             .await
+    }
+
+    /// What the member has done in a group, besides posting, that a view at `seq` does not show.
+    pub(super) async fn ahead(&self, group: GroupId, seq: Seq) -> Result<Vec<Action>, Error> {
+        let did = self.me.did;
+        let both = self.home.db.read(move |db| {
+            // An edit that is saved between the two reads is in both.
+            let pending = web::pending_acts(db, &did, group)?;
+            let saved = web::saved_lately(db, &did, group)?.into_iter();
+            let all = saved.filter(|it| it.seq() > Some(seq)).chain(pending);
+            Ok(all.map(|it| it.edit.action).collect())
+        });
+        both.await
+    }
+
+    /// The first of the retractions that a revoked device signed, each with the text that it would
+    /// erase, and how many there are.
+    pub(in crate::web) async fn disowned(&self) -> Result<(Vec<OwnEdit>, usize), Error> {
+        let did = self.me.did;
+        let mut all = (self
+            .home
+            .db
+            .read(move |db| edits::disowned_retractions(db, &did)))
+        .await?;
+        let count = all.len();
+        all.truncate(LISTED);
+        let mut listed = self.own(|_| Ok(all)).await?;
+        for edit in &mut listed {
+            let uri = edit.state.uri.expect("a retraction names a post");
+            let mut versions = self.versions(uri).await?;
+            versions.sort_by_key(|it| it.state.seq);
+            (edit.text, edit.files) = match versions.pop() {
+                Some(newest) => (newest.text, newest.files),
+                None => self.in_view(edit.state.group, uri).unwrap_or_default(),
+            };
+        }
+        Ok((listed, count))
+    }
+
+    /// A post of the member's whose record is on another device, as far as the view shows it.
+    fn in_view(&self, group: GroupId, uri: PostUri) -> Option<(Option<String>, Vec<FileInfo>)> {
+        let mut link = self.home.link.lock();
+        let view = link.view_for(group, &self.me.did)?;
+        let post = view.post(place_in(view, uri.post)?)?;
+        let body = post
+            .body
+            .filter(|_| post.uri == uri && post.status == PostStatus::Available)?;
+        Some((text_of(&body), FileInfo::all_of(Some(&body))))
     }
 
     /// The text of one of the member's edits, unless it has none or is retracted.
@@ -102,20 +163,64 @@ impl Look<'_> {
         select: impl FnOnce(&Connection) -> Result<Vec<Stored>, Error> + Send + 'static,
     ) -> Result<Vec<OwnEdit>, Error> {
         let found = self.home.db.read(move |db| {
-            let with_record = |stored: Stored| Ok((stored.record(db)?, stored));
+            let with_record = |stored: Stored| {
+                Ok((
+                    stored.record(db)?,
+                    web::is_dismissed(db, stored.id())?,
+                    stored,
+                ))
+            };
             select(db)?
                 .into_iter()
                 .map(with_record)
                 .collect::<Result<Vec<_>, _>>()
         });
-        let found = found.await?.into_iter().map(|(record, stored)| OwnEdit {
-            state: self.home.link.lock().state_of(&stored),
-            files: FileInfo::all_of(record.as_ref().map(|record| &record.bytes[..])),
-            text: record.and_then(|record| text_of(&record.bytes)),
-            action: stored.edit.action,
+        let (found, mut cores) = (found.await?, HashMap::new());
+        let edits = found.into_iter().map(|(record, is_dismissed, stored)| {
+            let (group, action) = (stored.group, &stored.edit.action);
+            // A post that stands needs no names, and most edits are such.
+            let core = (record.is_none() || !stored.stands()).then(|| {
+                &*cores.entry(group).or_insert_with(|| {
+                    let mut link = self.home.link.lock();
+                    link.view_for(group, &self.me.did)?.core().cloned()
+                })
+            });
+            let core = core.and_then(Option::as_ref);
+            let name = |did: &Did| Group::with_tag(self.name_in(group, did), did);
+            let (intent, elsewhere) = (intent(action, core, name), elsewhere(action, core));
+            let is_closed = |id| Some(core?.channel(id)?.1.closed.is_some());
+            OwnEdit {
+                is_shut_out: matches!(action, Action::Post { channel, .. } if is_closed(channel) == Some(true)),
+                state: self.home.link.lock().state_of(&stored),
+                files: FileInfo::all_of(record.as_ref().map(|record| &record.bytes[..])),
+                text: record.and_then(|record| text_of(&record.bytes)),
+                action: stored.edit.action,
+                intent,
+                is_dismissed,
+                elsewhere,
+            }
         });
-        Ok(found.collect())
+        Ok(edits.collect())
     }
+}
+
+/// The other channels that are not closed, if a post's own is closed, read-only or not there. Those
+/// that anyone can post in come first.
+fn elsewhere(action: &Action, core: Option<&Core>) -> Vec<(EditId, String)> {
+    let (Action::Post { channel, .. }, Some(core)) = (action, core) else {
+        return Vec::new();
+    };
+    let is_shut = |it: &Channel| it.closed.or(it.read_only).is_some();
+    if core.channel(channel).is_some_and(|(_, it)| !is_shut(it)) {
+        return Vec::new();
+    }
+    let mut others = Vec::from_iter(
+        core.channels
+            .iter()
+            .filter(|it| it.closed.is_none() && it.id != *channel),
+    );
+    others.sort_by_key(|it| is_shut(it));
+    others.iter().map(|it| (it.id, it.name.clone())).collect()
 }
 
 impl Group<'_> {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use hearth_client::View;
-use hearth_core::wire::{PostStatus, PostView};
-use hearth_core::{ChannelNo, EditId, PageKey, PostAt};
+use hearth_core::wire::{PostStatus, PostView, ReactionCount};
+use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
 
 use super::Group;
 use crate::Error;
@@ -18,6 +18,7 @@ pub(in crate::web) enum Body {
     /// It is being asked for, for the first time.
     Loading,
     Unavailable,
+    Withheld,
     /// Its record is not one with a text.
     Foreign,
     Hidden,
@@ -61,11 +62,10 @@ impl Group<'_> {
     fn held(&self, channel: ChannelNo, indexes: Range<u32>) -> Vec<Held> {
         let (before, limit) = (Some(indexes.end), indexes.len() as u32);
         let mut link = self.look.home.link.lock();
-        if link.view_for(self.id, &self.look.me.did).is_none() {
-            return Vec::new();
-        }
         let online = link.trouble().is_none();
-        let client = link.client();
+        let Some(client) = link.client_for(self.id, &self.look.me.did) else {
+            return Vec::new();
+        };
         let (posts, settled) = match client.posts(self.id, channel, before, limit) {
             Some(window) => (Some(window.posts), window.settled),
             None => {
@@ -93,13 +93,14 @@ impl Group<'_> {
             let gone = |uri| Ok(records::is_retracted(db, group, &uri)?.then_some(uri));
             own.into_iter().map(gone).collect::<Result<Vec<_>, Error>>()
         });
-        let (posts, erased) = tokio::try_join!(home.shown(group, posts), erased)?;
+        let (posts, erased) = tokio::try_join!(home.shown(group, &did, posts), erased)?;
         let show = |(mut post, (channel, loading)): (Post, (ChannelNo, bool))| {
             let text = post.text.take();
             let body = match post.status {
                 PostStatus::Retracted => Body::Retracted,
                 _ if erased.contains(&Some(post.uri)) => Body::Retracting,
                 PostStatus::Hidden => Body::Hidden,
+                PostStatus::Unavailable if post.withheld => Body::Withheld,
                 PostStatus::Unavailable if loading => Body::Loading,
                 PostStatus::Unavailable => Body::Unavailable,
                 PostStatus::Available => text.map_or(Body::Foreign, Body::Text),
@@ -107,8 +108,10 @@ impl Group<'_> {
             if !matches!(body, Body::Text(_)) {
                 post.attachments.clear();
             }
+            let mut given = self.given(channel, &post).unwrap_or_default();
+            self.react_ahead(&mut post, &mut given);
             Some(Shown {
-                given: self.given(channel, &post).unwrap_or_default(),
+                given,
                 channel: self
                     .view(|view| Some(view.core()?.channels.get(usize::from(channel))?.id))?,
                 post,
@@ -116,6 +119,34 @@ impl Group<'_> {
             })
         };
         Ok(posts.into_iter().zip(about).filter_map(show).collect())
+    }
+
+    /// Gives and takes back the member's reactions as their edits will.
+    fn react_ahead(&self, post: &mut Post, given: &mut Vec<String>) {
+        for action in &self.ahead {
+            let Action::React {
+                post: id,
+                emoji,
+                on,
+            } = action
+            else {
+                continue;
+            };
+            let is_same = |other: &String| text::same(other, emoji);
+            if *id != post.uri.post || given.iter().any(is_same) == *on {
+                continue;
+            }
+            given.retain(|it| !is_same(it));
+            given.extend(on.then(|| emoji.clone()));
+            match post.reactions.iter_mut().find(|it| is_same(&it.emoji)) {
+                Some(it) => it.count = it.count.saturating_add_signed(if *on { 1 } else { -1 }),
+                None => post.reactions.push(ReactionCount {
+                    emoji: emoji.clone(),
+                    count: (*on).into(),
+                }),
+            }
+            post.reactions.retain(|it| it.count > 0);
+        }
     }
 
     /// The member's reactions to a post. Those to a popular one may be on a page of their own.

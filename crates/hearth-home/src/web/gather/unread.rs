@@ -1,38 +1,31 @@
 //! Unread and mention marks.
 //!
 //! A read mark is a channel's count of posts when the member last saw its end. The posts after it are
-//! unread if others wrote them and they may be shown. Each one's text is looked at once, and the post
-//! is kept in mind by its index if it mentions or answers the member.
+//! unread if others wrote them and they may be shown. Replies that were shown in a thread are
+//! noted one by one, until the mark passes them.
 //!
 //! A new epoch may have lost the channel's end, and given those places to other posts. The mark then
 //! moves back to the last post that was admitted no later than the one that it stood at.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_client::View;
-use hearth_core::page::Wrapper;
-use hearth_core::wire::PostStatus;
 use hearth_core::{ChannelNo, Did, GroupId, PageKey, PostAt};
 use parking_lot::Mutex;
 
 use super::Look;
+use super::watch::{SCANNED, Watch, clue, is_for, wrapper};
 use crate::Error;
 use crate::home::Home;
-use crate::store::read_marks::{self, ReadMark, ReadMarks};
-use crate::views::text_of;
-use crate::web::mentions::mentions;
+use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
 
 /// How often read marks are written, while a channel is busy.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
 /// The channels of a group that have marks.
 const CHANNELS: usize = 256;
-/// The newest unread posts that are looked at when a tab opens, or in one rendering.
-const SCANNED: u32 = 2000;
-/// Posts kept in mind for each channel.
-const CANDIDATES: usize = 100;
 /// Counting stops here, since a badge shows only that there are more than 99.
 const COUNTED: u32 = 100;
 /// The most pages that a group's marks keep in its view, beside the channels' counts.
@@ -59,23 +52,13 @@ struct State {
     /// The marks on disk as of this rendering, and this tab's own.
     marks: ReadMarks,
     unsaved: ReadMarks,
+    /// The same for the replies that were read in threads.
+    replies: HashSet<ReadReply>,
+    unsaved_replies: Vec<ReadReply>,
     saved_at: Option<Instant>,
     /// The open channel and its epoch, and its mark when it was opened if there was anything after that.
     opened: Option<((Channel, u32), Option<u32>)>,
     watches: HashMap<Channel, Watch>,
-}
-
-#[derive(Default)]
-struct Watch {
-    /// The name that was looked for, which may have been loaded or changed since.
-    name: String,
-    /// The epoch that the indexes belong to.
-    epoch: Option<u32>,
-    /// Posts from the first of these indexes up to the second have been looked at.
-    from: u32,
-    scanned: u32,
-    /// Those that are for the member, or whose text has not come yet.
-    candidates: Vec<u32>,
 }
 
 impl Reading {
@@ -87,14 +70,12 @@ impl Reading {
     /// Takes in what other tabs have read, and tells them what this one has.
     pub(in crate::web) async fn refresh(&self) -> Result<(), Error> {
         let (did, due) = (self.did, |at: Instant| at.elapsed() > SAVE_PERIOD);
-        let mut marks = self
-            .home
-            .db
-            .read(move |db| read_marks::all(db, &did))
-            .await?;
+        let read = move |db: &_| Ok((read_marks::all(db, &did)?, read_marks::replies(db, &did)?));
+        let (mut marks, mut replies) = self.home.db.read(read).await?;
         let mut state = self.state.lock();
         marks.extend(&state.unsaved);
-        state.marks = marks;
+        replies.extend(&state.unsaved_replies);
+        (state.marks, state.replies) = (marks, replies);
         if state.saved_at.is_none_or(due) {
             self.save(&mut state);
         }
@@ -102,14 +83,18 @@ impl Reading {
     }
 
     fn save(&self, state: &mut State) {
-        if !state.unsaved.is_empty() {
+        if !(state.unsaved.is_empty() && state.unsaved_replies.is_empty()) {
             state.saved_at = Some(Instant::now());
             let (db, did, marks) = (
                 self.home.db.clone(),
                 self.did,
                 std::mem::take(&mut state.unsaved),
             );
-            let write = move |db: &_| read_marks::put(db, &did, &marks);
+            let replies = std::mem::take(&mut state.unsaved_replies);
+            let write = move |db: &_| {
+                read_marks::put_replies(db, &did, &replies)?;
+                read_marks::put(db, &did, &marks)
+            };
             tokio::spawn(async move { db.write(write).await });
         }
     }
@@ -147,7 +132,20 @@ impl Reading {
         state.opened?.1
     }
 
-    /// No channel is open.
+    /// These posts of a channel are in sight in a thread.
+    pub(in crate::web) fn see(&self, channel: Channel, indexes: impl Iterator<Item = u32>) {
+        let mut link = self.home.link.lock();
+        let view = link.view_for(channel.0, &self.did);
+        let (Some(epoch), state) = (view.and_then(View::epoch), &mut *self.state.lock()) else {
+            return;
+        };
+        let mark = state.marks.get(&channel).filter(|it| it.epoch == epoch);
+        let unread = indexes.filter(|&index| mark.is_none_or(|mark| index >= mark.posts));
+        let unread = unread.map(|index| (channel, epoch, index));
+        (state.unsaved_replies).extend(unread.filter(|reply| state.replies.insert(*reply)));
+    }
+
+    /// No channel is in sight.
     pub(in crate::web) fn close(&self) {
         self.state.lock().opened = None;
     }
@@ -206,68 +204,47 @@ impl State {
 impl Look<'_> {
     /// What is unread in each channel of a group, by number.
     pub(in crate::web) fn unread(&self, group: GroupId) -> Vec<Unread> {
-        let name = &self.name_in(group, &self.me.did);
-        let (did, mut link) = (self.me.did, self.home.link.lock());
+        let mentions = &self.mentions(group);
+        let (did, names) = (self.me.did, mentions.version());
+        let mut link = self.home.link.lock();
         let Some(view) = link.view_for(group, &did) else {
             return Vec::new();
         };
         let channels = view.core().map_or(0, |core| core.channels.len());
         let channels = 0..channels.min(CHANNELS) as ChannelNo;
-        let (state, mut pages) = (&mut *self.tab.reading.state.lock(), Vec::new());
-        let unread = |channel| {
+        let (mut state, mut pages) = (self.tab.reading.state.lock(), Vec::new());
+        let gather = |channel| {
             let count = view.page(PageKey::Count(channel))?.count()?;
             let mark = state.mark(view, (group, channel), count, &mut pages);
             let unread = mark.unwrap_or(0)..count;
             let watch = state.watches.entry((group, channel)).or_default();
-            Some(Unread {
-                mentions: watch.mentions(view, channel, unread.clone(), &did, name),
-                posts: worth_reading(view, channel, unread, &did, &mut pages),
-            })
+            let (due, epoch) = (
+                watch.due(view, channel, names, unread.clone()),
+                view.epoch()?,
+            );
+            let is_unseen = |index| !state.replies.contains(&((group, channel), epoch, index));
+            let clue = |index| (index, clue(view, PostAt { channel, index }, &did));
+            let clues = Vec::from_iter(due.into_iter().filter(|&it| is_unseen(it)).map(clue));
+            let posts = worth_reading(view, channel, unread, is_unseen, &did, &mut pages);
+            Some((posts, clues))
         };
-        let unread = channels.clone().map(unread).map(Option::unwrap_or_default);
-        let unread = unread.collect();
+        let gathered = Vec::from_iter(channels.clone().map(gather));
         pages.truncate(PAGES);
-        pages.extend(channels.map(PageKey::Count));
+        pages.extend(channels.clone().map(PageKey::Count));
         link.client().load(group, &pages);
-        unread
-    }
-}
+        drop((state, link));
 
-impl Watch {
-    /// How many of the `unread` posts are known to be for a member.
-    fn mentions(
-        &mut self,
-        view: &View,
-        channel: ChannelNo,
-        unread: Range<u32>,
-        did: &Did,
-        name: &str,
-    ) -> u32 {
-        if (&*self.name, self.epoch) != (name, view.epoch()) || unread.start < self.from {
-            (self.name, self.epoch) = (name.into(), view.epoch());
-            (self.scanned, self.candidates) = (0, Vec::new());
-        }
-        let from = self.scanned.max(unread.start);
-        let new = from.max(unread.end.saturating_sub(SCANNED))..unread.end;
-        let (mut sure, mut unknown) = (Vec::new(), Vec::new());
-        let again = self.candidates.drain(..).filter(|it| unread.contains(it));
-        for index in again.chain(new) {
-            match is_for(view, PostAt { channel, index }, did, name) {
-                Some(true) => sure.push(index),
-                Some(false) => {}
-                None => unknown.push(index),
-            }
-        }
-        let mentions = sure.len() as u32;
-        unknown.sort_unstable_by(|a, b| b.cmp(a));
-        (self.from, self.scanned) = (unread.start, unread.end);
-        self.candidates = sure.into_iter().chain(unknown).take(CANDIDATES).collect();
-        mentions
+        let count = |(channel, gathered): (_, Option<(u32, Vec<_>)>)| {
+            let (posts, clues) = gathered?;
+            let judge = |(index, clue)| (index, is_for(clue, mentions));
+            let answers = Vec::from_iter(clues.into_iter().map(judge));
+            let mut state = self.tab.reading.state.lock();
+            let mentions = state.watches.get_mut(&(group, channel))?.keep(answers);
+            Some(Unread { posts, mentions })
+        };
+        let unread = channels.zip(gathered).map(count);
+        unread.map(Option::unwrap_or_default).collect()
     }
-}
-
-fn wrapper(view: &View, at: PostAt) -> Option<&Wrapper> {
-    view.page(PageKey::timeline(at))?.wrapper(at)
 }
 
 /// How many of the `unread` posts others wrote and may be shown, up to [`COUNTED`]. Those that cannot
@@ -276,6 +253,7 @@ fn worth_reading(
     view: &View,
     channel: ChannelNo,
     mut unread: Range<u32>,
+    is_unseen: impl Fn(u32) -> bool,
     did: &Did,
     pages: &mut Vec<PageKey>,
 ) -> u32 {
@@ -291,20 +269,9 @@ fn worth_reading(
         let Some(((post, marks), core)) = held else {
             break;
         };
-        posts += u32::from(post.owner != *did && post.showable(marks.mark(at), core).is_some());
+        let is_shown = post.showable(marks.mark(at), core).is_some();
+        posts += u32::from(post.owner != *did && is_shown && is_unseen(index));
         unread.end = index;
     }
     (posts + unread.len() as u32).min(COUNTED)
-}
-
-/// Whether a post mentions or answers a member, if that can be told yet.
-fn is_for(view: &View, at: PostAt, did: &Did, name: &str) -> Option<bool> {
-    let post = view.post(at)?;
-    if post.uri.owner == *did || matches!(post.status, PostStatus::Retracted | PostStatus::Hidden) {
-        return Some(false);
-    }
-    let parent = post.parent.map(|index| PostAt { index, ..at });
-    let parent = parent.and_then(|at| wrapper(view, at));
-    let answers = parent.is_some_and(|parent| parent.owner == *did);
-    Some(answers || mentions(&text_of(&post.body?)?, did, name))
 }

@@ -1,18 +1,20 @@
 //! Buttons and forms that call the local API. The request is written here, whole and type-checked,
 //! and the browser only fills in the fields: each one's name is a path in the request.
 
-use hearth_core::GroupId;
+use hearth_core::{Action, GroupId};
 use maud::{Markup, Render, html};
 
 use crate::api::{Change, Method, Write};
+use crate::web::gather::Group;
+use crate::web::questions;
 
 #[derive(Default)]
 pub(in crate::web) struct Call {
     method: &'static str,
     input: String,
     confirm: Option<String>,
-    confirm_if: Option<&'static str>,
-    changes: bool,
+    weigh: bool,
+    changes: Option<&'static str>,
     then: Option<&'static str>,
     reveal: Option<&'static str>,
     save: Option<&'static str>,
@@ -41,23 +43,26 @@ impl Call {
         Self { confirm, ..self }
     }
 
-    /// Asks first, if the member has ticked the checkbox at `path`.
-    pub(in crate::web) fn confirm_if(
-        self,
-        path: &'static str,
-        question: impl Into<String>,
-    ) -> Self {
-        let confirm_if = Some(path);
-        Self { confirm_if, ..self }.confirm(question)
+    /// Asks first what is asked before this action.
+    pub(in crate::web) fn confirm_as(self, group: &Group, action: &Action) -> Self {
+        let confirm = questions::on(action, &group.core, |did| group.name(did));
+        Self { confirm, ..self }
+    }
+
+    /// First has the server [weigh](crate::api::Weigh) it, and asks what that finds to ask.
+    pub(in crate::web) fn weigh(self) -> Self {
+        Self {
+            weigh: true,
+            ..self
+        }
     }
 
     /// Makes it a form of changes. Only the fields that the member has changed are sent, and the
-    /// rest are null. Saving it also saves any other such form in its page or dialog.
-    pub(in crate::web) fn changes(self) -> Self {
-        Self {
-            changes: true,
-            ..self
-        }
+    /// rest are null. Saving it also saves any other such form in its page or dialog, and `name` then
+    /// tells their verdicts apart.
+    pub(in crate::web) fn changes(self, name: &'static str) -> Self {
+        let changes = Some(name);
+        Self { changes, ..self }
     }
 
     /// Goes to this address afterwards, with the edit's group, if there is one, at its end.
@@ -104,7 +109,8 @@ impl Call {
         html! {
             button class=(class) type="button" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
-                data-save=[self.save] data-quiet[self.quiet] aria-pressed=[self.pressed] { (label) }
+                data-save=[self.save] data-quiet[self.quiet] data-weigh[self.weigh]
+                aria-pressed=[self.pressed] { (label) }
         }
     }
 
@@ -113,8 +119,8 @@ impl Call {
         html! {
             form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
-                data-quiet[self.quiet] data-clear[self.clear] data-changes[self.changes]
-                data-confirm-if=[self.confirm_if] { (fields) }
+                data-quiet[self.quiet] data-clear[self.clear] data-changes=[self.changes]
+                data-weigh[self.weigh] { (fields) }
         }
     }
 }

@@ -1,12 +1,12 @@
 //! A post's attachments. The browser fetches one when it comes into sight or is asked for, and never
 //! trusts its type: see `inertUrl` in `saving.js`.
 
-use hearth_core::GroupId;
+use hearth_core::{GroupId, PostUri};
 use maud::{Markup, html};
 
 use super::icon;
 use crate::api::{FileInfo, GetAttachment};
-use crate::web::gather::Shown;
+use crate::web::gather::{OwnEdit, Shown};
 
 /// The types that get a preview.
 const IMAGES: [&str; 5] = [
@@ -28,7 +28,7 @@ pub(super) fn all(group: GroupId, shown: &Shown, pane: &str) -> Markup {
                         data-adjust={ "dialog=image&object=" (channel) "&post=" (index) "&file=" (file) } {
                         (preview(group, shown, file, pane))
                     }
-                } @else { (download(group, shown, file, info)) }
+                } @else { (download(group, shown.post.uri, file, info)) }
             }
         }
     }
@@ -38,28 +38,34 @@ pub(super) fn all(group: GroupId, shown: &Shown, pane: &str) -> Markup {
 pub(in crate::web) fn preview(group: GroupId, shown: &Shown, file: u8, pane: &str) -> Markup {
     html! {
         span.preview id={ "file-" (pane) "-" (shown.post.uri.post) "-" (shown.post.cid) "-" (file) } data-own
-            data-input=(request(group, shown, file)) {}
+            data-input=(request(group, shown.post.uri, file)) {}
     }
 }
 
-pub(in crate::web) fn download(group: GroupId, shown: &Shown, file: u8, info: &FileInfo) -> Markup {
+pub(in crate::web) fn download(group: GroupId, post: PostUri, file: u8, info: &FileInfo) -> Markup {
     html! {
-        button.file type="button" title="Download" data-file=(info.name) data-input=(request(group, shown, file)) {
+        button.file type="button" title="Download" data-file=(info.name) data-input=(request(group, post, file)) {
             (label(info))
         }
     }
 }
 
-/// Files that cannot be fetched from the group yet.
-pub(super) fn listed(files: &[FileInfo]) -> Markup {
-    html! { div.files { @for info in files { span.file { (label(info)) } } } }
+/// The files of one of the member's own edits, which can be saved whatever became of it.
+pub(super) fn listed(edit: &OwnEdit) -> Markup {
+    html! {
+        div.files {
+            @for (file, info) in (0..).zip(&edit.files) {
+                @if let Some(post) = edit.state.uri { (download(edit.state.group, post, file, info)) }
+            }
+        }
+    }
 }
 
 fn label(info: &FileInfo) -> Markup {
     html! { (icon("file")) span.clip { bdi { (info.name) } } small { (info.size.div_ceil(1024)) " KiB" } }
 }
 
-fn request(group: GroupId, shown: &Shown, file: u8) -> String {
-    let (group, post) = (Some(group.to_string()), shown.post.uri);
+fn request(group: GroupId, post: PostUri, file: u8) -> String {
+    let group = Some(group.to_string());
     serde_json::to_string(&GetAttachment { group, post, file }).expect("plain data")
 }

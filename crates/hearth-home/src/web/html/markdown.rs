@@ -12,21 +12,19 @@ use pulldown_cmark::{
     CodeBlockKind, Event, HeadingLevel, LinkType, Options, Parser, Tag, TagEnd, TextMergeStream,
 };
 
-use super::masking::{mask, unmask};
+use super::masking::{addresses, mask, unmask};
 use crate::web::place::{Page, Place};
 
 /// How deep quotes, lists and emphasis nest. Deeper ones are shown as they were written.
 const DEPTH: usize = 12;
+/// What [`prose`] has for all that is not.
+pub(in crate::web) const GAP: char = '\u{fffc}';
 
 pub(in crate::web) fn markdown(text: &str) -> Markup {
     let masked = mask(text);
     let mut literal = 0;
     let safe = TextMergeStream::new(events(&masked).into_iter()).map(|event| {
-        match event {
-            Event::Start(Tag::Link { .. } | Tag::CodeBlock(_)) => literal += 1,
-            Event::End(TagEnd::Link | TagEnd::CodeBlock) => literal -= 1,
-            _ => {}
-        }
+        literal += literal_change(&event);
         match event {
             Event::Start(Tag::Link { dest_url, .. }) => {
                 let empty = link(&dest_url, "").unwrap_or_default();
@@ -50,6 +48,40 @@ pub(in crate::web) fn plain(text: &str) -> String {
         _ => "".into(),
     });
     words.fold(String::new(), |line, words| line + &words)
+}
+
+/// What a text says in its own words. Code, links, addresses and the ends of lines each leave only a
+/// [`GAP`].
+pub(in crate::web) fn prose(text: &str) -> String {
+    let (masked, mut words, mut literal) = (mask(text), String::new(), 0);
+    for event in events(&masked) {
+        literal += literal_change(&event);
+        match &event {
+            Event::Text(text) if literal == 0 => words += text,
+            Event::Start(Tag::Emphasis | Tag::Strong | Tag::Strikethrough)
+            | Event::End(TagEnd::Emphasis | TagEnd::Strong | TagEnd::Strikethrough) => {}
+            _ => words.push(GAP),
+        }
+    }
+    let (mut prose, mut from) = (String::new(), 0);
+    for line in words.split_inclusive(GAP) {
+        for address in addresses(line).filter(|it| line[it.clone()].contains('/')) {
+            prose += &line[from..address.start];
+            prose.push(GAP);
+            from = address.end;
+        }
+        prose += &line[std::mem::take(&mut from)..];
+    }
+    prose
+}
+
+/// 1 where a link or a block of code begins, and -1 where one ends.
+fn literal_change(event: &Event) -> i32 {
+    match event {
+        Event::Start(Tag::Link { .. } | Tag::CodeBlock(_)) => 1,
+        Event::End(TagEnd::Link | TagEnd::CodeBlock) => -1,
+        _ => 0,
+    }
 }
 
 /// What is allowed in a masked text, with all the rest as text. The only HTML in it is ours.
@@ -303,6 +335,26 @@ mod tests {
     }
 
     #[test]
+    fn a_backslash_is_left_out_only_where_it_stops_markup() {
+        for text in [
+            r"C:\Users\me\_private\notes.txt",
+            r"C:\_a\_b\_ D:\*.txt E:\*.doc",
+            r"..\~old\[1]\#2\>3 \_build\_out",
+            r"¯\_(ツ)_/¯ a\*b c\*d",
+            r"\[0-9]+ \\_host\",
+        ] {
+            assert_eq!(plain(text).trim(), text);
+        }
+        for (text, shown) in [
+            (r"a \*b c\*, \_d\_ \[e\]", "a *b c*, _d_ [e]"),
+            (r"\# a", "# a"),
+            (r"`C:\_a\` `\*b\*`", r"C:\_a\ \*b\*"),
+        ] {
+            assert_eq!(plain(text).trim(), shown);
+        }
+    }
+
+    #[test]
     fn every_word_and_number_of_any_text_is_on_the_page() {
         const SIGNS: [&str; 30] = [
             "[",
@@ -353,6 +405,13 @@ mod tests {
             );
             assert_eq!(html, unmask(&html), "{text:?}");
         }
+    }
+
+    /// Work that grew with the square of the length would take an hour here.
+    #[test]
+    fn a_long_word_of_dots_is_shown() {
+        let text = "a._".repeat(1 << 20) + "/";
+        assert_eq!(mask(&text).len(), text.len());
     }
 
     #[test]

@@ -16,7 +16,7 @@ use maud::{Markup, Render, html};
 
 pub(super) use self::call::Call;
 pub(super) use self::drawn::{Drawn, stand_in};
-pub(super) use self::markdown::{markdown, plain};
+pub(super) use self::markdown::{GAP, markdown, plain, prose};
 use super::gather::Group;
 use crate::Error;
 

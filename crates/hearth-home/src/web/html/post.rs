@@ -5,8 +5,7 @@ use maud::{Markup, html};
 
 use super::{Call, avatar, counted, files, icon, markdown, person, plain, time, unsent};
 use crate::api::{Change, Status};
-use crate::web::gather::{Body, Group, OwnEdit, Shown};
-use crate::web::mentions::mentions;
+use crate::web::gather::{Body, Group, Mentions, OwnEdit, Shown};
 use crate::web::place::Place;
 
 /// Bytes of a post that a list shows. Its dialog shows the rest.
@@ -21,19 +20,17 @@ pub(in crate::web) struct Posts<'a> {
     group: &'a Group<'a>,
     /// Tells these elements from those of the same posts elsewhere on the page.
     pane: &'a str,
-    /// The member's name.
-    my_name: String,
+    mentions: Mentions<'a>,
     /// The member's edits that the view does not show.
     unshown: &'a [OwnEdit],
 }
 
 impl<'a> Posts<'a> {
     pub(in crate::web) fn new(group: &'a Group, pane: &'a str, unshown: &'a [OwnEdit]) -> Self {
-        let my_name = group.name(&group.look.me.did);
         Self {
             group,
             pane,
-            my_name,
+            mentions: group.look.mentions(group.id),
             unshown,
         }
     }
@@ -54,9 +51,9 @@ impl<'a> Posts<'a> {
         });
         let answers_me = parent.is_some_and(|parent| parent.post.author == me);
         let for_me = post.author != me
-            && shown
-                .text()
-                .is_some_and(|text| answers_me || mentions(text, &me, &self.my_name));
+            && shown.text().is_some_and(|text| {
+                answers_me || self.mentions.in_post(post.cid, text) == Some(true)
+            });
         let spotlight = self.pane == "main" && group.look.place.at == Some(post.index);
         let here = Place::channel(group.id, Some(shown.channel));
         let thread = here.clone().thread(post.index).href();
@@ -154,6 +151,11 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
             "Retraction pending: others still see this post",
         ),
         Body::Hidden => ("hidden", "shield", "Hidden by a moderator"),
+        Body::Withheld => (
+            "unavailable",
+            "shield",
+            "Withheld: the group cannot yet tell who may read it",
+        ),
         Body::Unavailable => (
             "unavailable",
             "cloud",

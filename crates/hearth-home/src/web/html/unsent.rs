@@ -6,6 +6,7 @@ use maud::{Markup, html};
 use super::post::{clipped, header};
 use super::{Call, avatar, files, icon, markdown, time};
 use crate::api::{Change, Dismiss, Resend, Status};
+use crate::views::intents::about;
 use crate::web::gather::{Group, LISTED, OwnEdit};
 use crate::web::place::{Page, Place};
 
@@ -34,7 +35,7 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
                 (header(group, &me, edit.state.id.created_us() / 1000, state))
                 div.text dir="auto" { (markdown(clipped(text).0)) }
                 (read_all(edit))
-                (files::listed(&edit.files))
+                (files::listed(edit))
                 @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
             }
         }
@@ -54,23 +55,61 @@ pub(super) fn change(edit: &OwnEdit) -> Markup {
     }
 }
 
-/// An edit in a list, with the name of its group and any `more` buttons.
-pub(in crate::web) fn line(edit: &OwnEdit, group: &str, more: Markup) -> Markup {
+/// An edit in a list that is in the order of writing, with the name of its group.
+pub(in crate::web) fn line(edit: &OwnEdit, group: &str) -> Markup {
+    row(edit, group, fate(edit), html! {})
+}
+
+/// An edit in a list that has the newest first, with any `more` buttons. Sending those again from
+/// the top would reverse them, so what still waits in the outbox leads there.
+pub(in crate::web) fn record(edit: &OwnEdit, group: &str, more: Markup) -> Markup {
+    let state = &edit.state;
+    let fate = html! {
+        @if state.status == Status::Rejected && !edit.is_dismissed {
+            div.fate.rejected {
+                span { (state.message.as_deref().unwrap_or_default()) }
+                a href=(Place::page(None, Page::Outbox).href()) { "It waits in the outbox" }
+            }
+        } @else { (fate(edit)) }
+    };
+    row(edit, group, fate, more)
+}
+
+/// The post that a retraction is about.
+pub(in crate::web) fn target(edit: &OwnEdit, group: &str, more: Markup) -> Markup {
+    let post = edit.state.uri.expect("a retraction names a post");
+    html! {
+        div.line id={ "edit-" (edit.state.id) } {
+            div.grow {
+                small { "Your post in " bdi { (group) } " · " (time(post.post.created_us() / 1000)) }
+                @match &edit.text {
+                    Some(text) => p.plain dir="auto" { (clipped(text).0) },
+                    None => p.muted { "Its text is not on this server." },
+                }
+                (files::listed(edit))
+            }
+            (more)
+        }
+    }
+}
+
+fn row(edit: &OwnEdit, group: &str, fate: Markup, more: Markup) -> Markup {
+    let about = about(&edit.action).filter(|_| edit.state.status != Status::Saved);
     html! {
         div.line id={ "edit-" (edit.state.id) } {
             div.grow {
                 div.row {
                     (state(edit.state.status, edit.state.seq))
                     small {
-                        (what(edit))
+                        bdi { (what(edit)) }
                         @if !group.is_empty() { " in " bdi { (group) } }
                         " · " (time(edit.state.id.created_us() / 1000))
                     }
                 }
-                @if let Some(text) = &edit.text { p.plain dir="auto" { (clipped(text).0) } }
+                @if let Some(text) = edit.text.as_deref().or(about) { p.plain dir="auto" { (clipped(text).0) } }
                 (read_all(edit))
-                (files::listed(&edit.files))
-                (fate(edit))
+                (files::listed(edit))
+                (fate)
             }
             (more)
         }
@@ -100,10 +139,9 @@ pub(in crate::web) fn earlier(listed: &[OwnEdit]) -> Markup {
 
 fn what(edit: &OwnEdit) -> String {
     match &edit.action {
+        _ if let Some(intent) = &edit.intent => intent.clone(),
         Action::Revise { .. } => "Revision".into(),
-        Action::React { emoji, .. } => format!("Reaction {emoji}"),
         Action::Retract { .. } => "Retraction".into(),
-        Action::Found { .. } => "Founding".into(),
         _ => {
             let spaced = |letter: char| match letter {
                 'A'..='Z' => format!(" {}", letter.to_ascii_lowercase()),
@@ -119,10 +157,6 @@ fn what(edit: &OwnEdit) -> String {
 /// Why an edit is not saved, and what can be done about that.
 fn fate(edit: &OwnEdit) -> Markup {
     let state = &edit.state;
-    let again = Resend {
-        edit: state.id,
-        channel: None,
-    };
     let is_post = matches!(edit.action, Action::Post { .. });
     html! {
         @match state.status {
@@ -145,9 +179,35 @@ fn fate(edit: &OwnEdit) -> Markup {
             },
             Status::Rejected => div.fate.rejected {
                 span { (state.message.as_deref().unwrap_or_default()) }
-                (Call::of(&again).quiet().button("button small", "Send again"))
-                (Call::of(&Dismiss { edit: state.id }).button("button small", "Dismiss"))
+                (again(edit))
+                @if !edit.is_dismissed { (Call::of(&Dismiss { edit: state.id }).button("button small", "Dismiss")) }
             },
         }
+    }
+}
+
+fn again(edit: &OwnEdit) -> Markup {
+    let call = || {
+        Call::of(&Resend {
+            edit: edit.state.id,
+            channel: None,
+        })
+        .quiet()
+    };
+    // Nothing is asked about a text, so one press after another keeps their order.
+    let same = if edit.text.is_some() {
+        call()
+    } else {
+        call().weigh()
+    };
+    let fields = html! {
+        select name="channel" aria-label="Channel" {
+            @for (id, name) in &edit.elsewhere { option value=(id) { "#" (name) } }
+        }
+        button.button.small { "Send there" }
+    };
+    html! {
+        @if !edit.is_shut_out { (same.button("button small", "Send again")) }
+        @if !edit.elsewhere.is_empty() { (call().form("", fields)) }
     }
 }

@@ -51,7 +51,12 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let mut first_new = None;
     if extent.is_some() {
         shown = group.posts(number, window.clone()).await?;
-        let reads = look.watching && follows;
+        group.count_replies(number, &mut shown, count);
+        if place.thread.is_some() && !place.wide {
+            // What arrives while it is covered is new when it comes back.
+            look.tab.reading.close();
+        }
+        let reads = look.sees_channel() && follows;
         first_new = look.tab.reading.open((group.id, number), count, reads);
     }
     unshown.retain(|edit| shown.iter().all(|it| it.post.uri.post != edit.state.id));

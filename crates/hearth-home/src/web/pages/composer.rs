@@ -10,6 +10,10 @@ use crate::api::Change;
 use crate::web::gather::Group;
 use crate::web::html::{Call, icon, time};
 
+/// The files that a request can carry beside a text. The limit on a post counts what cleaning leaves
+/// of them, so the server judges that.
+const UNCLEANED_BYTES: usize = crate::api::REQUEST_BYTES / 32 * 23;
+
 pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
     let exempt = group.may(Permission::Announce);
     let notice = if !group.is_inside() {
@@ -63,7 +67,8 @@ fn form(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
         div.chosen data-own {}
         div.entry {
             button.tool.attach type="button" title="Attach files" aria-label="Attach files"
-                data-most=(limits::ATTACHMENTS) data-bytes=(limits::ATTACHED_BYTES) data-limit=(limit) { (icon("plus")) }
+                data-most=(limits::ATTACHMENTS) data-bytes=(limits::ATTACHED_BYTES)
+                data-uncleaned=(UNCLEANED_BYTES) data-limit=(limit) { (icon("plus")) }
             input type="file" multiple hidden;
             textarea name="change/post/text" rows="1" dir="auto" data-focus placeholder=(label) aria-label=(label) {}
             button.tool.primary title="Send" aria-label="Send" { (icon("send")) }

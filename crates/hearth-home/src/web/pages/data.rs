@@ -7,21 +7,19 @@ use super::{Pane, group_name, pager};
 use crate::Error;
 use crate::api::{
     AddGuardedPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary,
-    PeerKind, PeerList, RemovePeer, RetractAll, RevokeDevice, SyncPeers,
+    PeerKind, PeerList, RemovePeer, Resend, RetractAll, RevokeDevice, SyncPeers,
 };
-use crate::web::gather::{Look, Query};
+use crate::web::gather::{Look, OwnEdit, Query};
 use crate::web::html::{Call, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
+use crate::web::questions::RETRACT;
 
 const EVERY_GROUP: &str = "Every group";
 
 pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
     let (home, me) = (look.home, look.me);
-    let (known, others, disowned) = tokio::try_join!(
-        home.devices(me),
-        home.list_peers(me),
-        home.disowned_retractions(me)
-    )?;
+    let (known, others, (disowned, count)) =
+        tokio::try_join!(home.devices(me), home.list_peers(me), look.disowned())?;
     let records = html! {
         p { "You are " code { (me.did) } }
         p.muted { "What you write is kept on this server. An export has all of it, signed, and no secret key." }
@@ -32,7 +30,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
     };
     let content = html! {
         (card("Records", records))
-        @if !disowned.edits.is_empty() { (card("Retractions by a revoked device", retractions(disowned.edits.len()))) }
+        @if count > 0 { div #disowned { (card("Retractions by a revoked device", retractions(&disowned, count, groups))) } }
         (card("Devices", devices(&known, home.identity(me).root_key_here)))
         (card("Peers", peers(&others, home.peer_address(me).ok().map(|it| it.address))))
         (card("Retract everything", retract_all(groups)))
@@ -49,9 +47,9 @@ pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<
                 // Retracting a copy would leave the post that was sent in its place.
                 @let is_copy = edit.state.resent.is_some() && matches!(edit.action, Action::Post { .. });
                 @let retract = edit.state.uri.filter(|_| !is_copy).map(|post| Call::write(edit.state.group, Change::Retract { post })
-                    .confirm("Retract this post? Every version of it is erased for good.")
+                    .confirm(RETRACT)
                     .button("button small danger", "Retract"));
-                (unsent::line(edit, group_name(groups, edit.state.group), retract.unwrap_or_default()))
+                (unsent::record(edit, group_name(groups, edit.state.group), retract.unwrap_or_default()))
             }
         }
         @if found.is_empty() { p.muted { "There are none." } }
@@ -64,12 +62,24 @@ pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<
     Ok(Pane::sheet("pen", "My records", content))
 }
 
-fn retractions(count: usize) -> Markup {
+fn retractions(listed: &[OwnEdit], count: usize, groups: &[GroupSummary]) -> Markup {
+    let decide = |sign, only| Call::of(&DecideRetractions { sign, only });
+    let question = format!(
+        "Retract the {} listed here? Every version is erased for good.",
+        counted(listed.len(), "post", "posts")
+    );
     html! {
-        p { (counted(count, "retraction is", "retractions are")) " not saved, because the device that signed was revoked." }
+        p { "A device that was revoked tried to retract " (counted(count, "post", "posts")) " of yours. If it was stolen, that may not have been you." }
+        div {
+            @for edit in listed {
+                @let one = Call::of(&Resend { edit: edit.state.id, channel: None }).confirm(RETRACT);
+                (unsent::target(edit, group_name(groups, edit.state.group), one.button("button small danger", "Retract")))
+            }
+        }
+        @if count > listed.len() { p.muted { "The other " (count - listed.len()) " are listed once you have signed these." } }
         div.row {
-            (Call::of(&DecideRetractions { sign: true }).button("button primary", "Sign again"))
-            (Call::of(&DecideRetractions { sign: false }).button("button", "They are not mine"))
+            (decide(true, Some(listed.iter().map(|it| it.state.id).collect())).confirm(question).button("button danger", "Sign again"))
+            (decide(false, None).button("button", "They are not mine"))
         }
     }
 }
@@ -83,10 +93,16 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
                     @if device.key == known.this { span.tag { "this server" } }
                     @if device.revoked { span.tag.rejected { "revoked" } } @else if device.key != known.this && root_key_here {
                         (Call::of(&RevokeDevice { key: device.key, phrase: None })
-                            .confirm(format!("Revoke the device {} {}, in all your groups and for good?", device.name, device.key))
+                            .confirm(format!("Revoke the device {} {}, for good, in all your groups on this host? Other hosts will not hear of it.", device.name, device.key))
                             .button("button small danger", "Revoke"))
                     }
                 }
+            }
+        }
+        @if known.devices.iter().any(|device| device.revoked) {
+            p {
+                "A revocation from here reaches only this server's host. On every other host the device can still act as you, until you run "
+                code { "hearth device revoke KEY" } " on a personal server of yours for that host."
             }
         }
         div.row {

@@ -74,7 +74,7 @@ fn find(look: &Look) -> Markup {
 fn found() -> Markup {
     let profile = Profile::default();
     let fields = html! {
-        (settings::profile_fields("change/found/profile", &profile))
+        (settings::profile_fields("change/found/profile", None, &profile))
         div.row.end { button.button.primary { "Found the group" } }
     };
     let (group, change) = (None, Change::Found { profile });

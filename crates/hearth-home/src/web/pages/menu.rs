@@ -55,7 +55,7 @@ pub(super) async fn menu(
     };
     let markup = html! {
         div #menu .open[place.menu] { (look.part("rail", rail)) (look.part("side", side)) }
-        @if place.menu { button.scrim type="button" aria-label="Close the menu" data-adjust="menu=" {} }
+        @if place.menu { button.scrim type="button" aria-label="Close the menu" {} }
     };
     let mentions = unread.iter().map(|group| total(group).mentions).sum();
     Ok(Menu { markup, mentions })

@@ -11,6 +11,7 @@ mod menu;
 mod outbox;
 mod outside;
 mod pins;
+mod seal;
 mod search;
 mod settings;
 mod thread;
@@ -95,7 +96,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
                 button.tool.open-menu type="button" aria-label="Menu" data-adjust="menu=true" { (icon("menu")) }
                 (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } } (pane.tools)
             }
-            @if let Some(group) = &group { (stale_banner(group)) }
+            @if let Some(group) = &group { (stale_banner(group)) (seal::banner(group)) }
             // Each page has elements of its own, so nothing typed in one shows up in the next.
             div.within id=(format!("{:?}-{}", place.page, place.group.map(|it| it.to_string()).unwrap_or_default())) {
                 (pane.content)
@@ -124,7 +125,7 @@ async fn group_pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error>
         Some(Page::Search) => search::pane(group).await,
         Some(Page::Pins) => pins::pane(group).await,
         Some(Page::Members) => Ok(members::pane(group)),
-        Some(Page::Settings) => Ok(settings::pane(group)),
+        Some(Page::Settings) => settings::pane(group).await,
         Some(Page::Audit) => Ok(audit::pane(group)),
         _ => channel::pane(group, place).await,
     }

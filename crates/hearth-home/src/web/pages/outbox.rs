@@ -27,7 +27,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         .map(|(_, why)| why.to_owned());
     let list = |edits: &[OwnEdit], none: &str| {
         html! {
-            div { @for edit in edits { (unsent::line(edit, group_name(groups, edit.state.group), html! {})) } }
+            div { @for edit in edits { (unsent::line(edit, group_name(groups, edit.state.group))) } }
             @if edits.is_empty() { p.muted { (none) } }
         }
     };

@@ -63,7 +63,7 @@ pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Re
             }
         }
         @if !unsaved.is_empty() {
-            (card("Your edits that are not saved", html! { (unsent::earlier(&unsaved)) div { @for edit in &unsaved { (unsent::line(edit, "", html! {})) } } }))
+            (card("Your edits that are not saved", html! { (unsent::earlier(&unsaved)) div { @for edit in &unsaved { (unsent::line(edit, "")) } } }))
         }
     };
     Ok(Pane::sheet("lock", title, content))

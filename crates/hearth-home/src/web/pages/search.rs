@@ -28,7 +28,7 @@ pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
                 (card(&heading, html! { div { @for shown in &found { (excerpt(group, shown, html! {})) } } }))
             }
             @if !own.is_empty() {
-                (card("In your own records", html! { div { @for edit in &own { (unsent::line(edit, "", html! {})) } } }))
+                (card("In your own records", html! { div { @for edit in &own { (unsent::record(edit, "", html! {})) } } }))
             }
         }
     };

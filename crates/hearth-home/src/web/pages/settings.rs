@@ -1,31 +1,53 @@
 //! A group's profile, its door, invites and roles, as far as the member may change them.
 
-use hearth_core::{Permission, Profile, limits};
+use hearth_core::{Action, GroupId, Permission, Profile, limits};
 use maud::{Markup, html};
 
 use super::Pane;
 use super::dialogs::permission;
-use crate::api::{Change, ForgetGroup};
+use crate::Error;
+use crate::api::{Change, ForgetGroup, Status};
 use crate::web::gather::Group;
-use crate::web::html::{Call, card, check, counted, field, person, time};
+use crate::web::html::{Call, card, check, counted, field, person, time, unsent};
 
-pub(super) fn pane(group: &Group) -> Pane {
+pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
+    let mut rejected = group.look.unsaved(Some(group.id)).await?;
+    rejected.retain(|edit| edit.state.status == Status::Rejected && is_made_here(&edit.action));
     let content = html! {
         (card("Profile", profile(group)))
+        @if !rejected.is_empty() {
+            div #rejected { (card("Your changes that were rejected", html! { div { @for edit in &rejected { (unsent::line(edit, "")) } } })) }
+        }
         @if group.may(Permission::Profile) { (card("Joining", door(group))) }
         @if group.may(Permission::Invite) { (card("Invites", invites(group))) }
         (card("Roles", roles(group)))
         (card("Your membership", membership(group)))
     };
-    Pane::sheet("settings", "Settings", content)
+    Ok(Pane::sheet("settings", "Settings", content))
 }
 
-/// The fields of a profile, which is at `path` in a request.
-pub(super) fn profile_fields(path: &str, profile: &Profile) -> Markup {
+fn is_made_here(action: &Action) -> bool {
+    use Action::{ChangeRole, CreateRole, SetDoor, SetProfile};
+    matches!(
+        action,
+        SetProfile { .. } | SetDoor { .. } | CreateRole { .. } | ChangeRole { .. }
+    )
+}
+
+/// The fields of a group's profile or a new one's, which is at `path` in a request.
+pub(super) fn profile_fields(path: &str, group: Option<GroupId>, profile: &Profile) -> Markup {
+    let key = group.map(|it| it.to_string()).unwrap_or_default();
+    let whose = group.map_or("a new group", |_| &profile.name);
     html! {
-        (field("Name", html! { input name={ (path) "/name" } required maxlength=(limits::NAME_BYTES) value=(profile.name); }))
-        // A parser drops a line break that follows the tag.
-        (field("About", html! { textarea name={ (path) "/about" } maxlength=(limits::ABOUT_BYTES) { "\n" (profile.about) } }))
+        (field("Name", html! {
+            input name={ (path) "/name" } required maxlength=(limits::NAME_BYTES) value=(profile.name)
+                data-keep={ "name" (key) } data-about={ "A name for " (whose) };
+        }))
+        (field("About", html! {
+            // A parser drops a line break that follows the tag.
+            textarea name={ (path) "/about" } maxlength=(limits::ABOUT_BYTES)
+                data-keep={ "about" (key) } data-about={ "An About for " (whose) } { "\n" (profile.about) }
+        }))
         (check(&format!("{path}/public"), profile.public, "Public", "Anyone can find it and read it."))
         (check(&format!("{path}/open"), profile.open, "Open", "Joining takes no invite."))
     }
@@ -41,16 +63,10 @@ fn profile(group: &Group) -> Markup {
         replaces: group.core.profile_version.map(|it| it.id),
     };
     let fields = html! {
-        (profile_fields("change/set_profile", profile))
+        (profile_fields("change/set_profile", Some(group.id), profile))
         div.row.end { button.button.primary { "Save the profile" } }
     };
-    let question = format!(
-        "Make “{}” public? Anyone will be able to find it, and to read all that was ever posted in it.",
-        profile.name
-    );
-    let call = Call::write(group.id, change)
-        .changes()
-        .confirm_if("change/set_profile/public", question);
+    let call = Call::write(group.id, change).changes("The profile").weigh();
     html! {
         @if group.may(Permission::Profile) { (call.form("stack", fields)) } @else {
             p { b { bdi { (profile.name) } } " " span.tag { @if profile.public { "public" } @else { "private" } } }
@@ -72,7 +88,8 @@ fn door(group: &Group) -> Markup {
         div.row.fields { (field("Joins a minute (0 for any)", limit)) button.button.primary { "Save" } }
     };
     Call::write(group.id, change)
-        .changes()
+        .changes("Joining")
+        .weigh()
         .form("stack", fields)
 }
 
@@ -135,7 +152,7 @@ fn membership(group: &Group) -> Markup {
                 p.muted { "You own this group. To hand it over, choose someone under Members." }
             } @else if group.is_inside() {
                 (Call::write(group.id, Change::Leave {})
-                    .confirm(format!("Leave “{}”? Your posts stay until you retract them.", group.core.profile.name))
+                    .confirm_as(group, &Action::Leave {})
                     .button("button danger", "Leave the group"))
             } @else if group.standing.is_none() {
                 (Call::of(&ForgetGroup { group: group.id.to_string() }).then("#page=groups").button("button", "Forget this group"))

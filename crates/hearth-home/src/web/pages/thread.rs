@@ -6,7 +6,7 @@ use maud::{Markup, html};
 
 use super::{composer, stale_banner};
 use crate::Error;
-use crate::web::gather::{Group, OwnEdit, Shown};
+use crate::web::gather::{Body, Group, OwnEdit, Shown};
 use crate::web::html::post::Posts;
 use crate::web::html::{counted, icon, unsent};
 use crate::web::place::Place;
@@ -27,6 +27,14 @@ pub(super) async fn pane(
         .posts_at(replies.found[left_out..].iter().copied())
         .await?;
     let head = group.posts_at([root]).await?.pop();
+    if group.look.sees_thread() {
+        let loaded = head
+            .iter()
+            .chain(&shown)
+            .filter(|it| it.body != Body::Loading);
+        let (reading, channel) = (&group.look.tab.reading, (group.id, root.channel));
+        reading.see(channel, loaded.map(|it| it.post.index));
+    }
     let above = head.as_ref().and_then(|head| head.post.parent);
     let above = group
         .posts_at(above.map(|index| PostAt { index, ..root }))
@@ -57,7 +65,7 @@ pub(super) async fn pane(
                 div.start {}
                 @if let Some(head) = &head { (posts.post(head, None, above.first())) }
                 div.divider {
-                    (counted(replies.found.len(), "reply", "replies"))
+                    (counted(replies.total(), "reply", "replies"))
                     @if left_out > 0 { "; the first " (left_out) " are shown only in the channel" }
                 }
                 @for (at, reply) in shown.iter().enumerate() { (posts.post(reply, shown[..at].last(), parent_of(reply))) }

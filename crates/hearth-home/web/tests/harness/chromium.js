@@ -17,3 +17,12 @@ export function launch() {
   const args = ["--disable-gpu", "--disable-quic"];
   return chromium.launch({ executablePath: findChromium(), args });
 }
+
+/**
+ * Makes a request that the test has caught. Only a browser knows the names under `localhost`.
+ * @param {import("playwright-core").Route} route
+ */
+export function passOn(route) {
+  const url = Object.assign(new URL(route.request().url()), { hostname: "127.0.0.1" });
+  return route.fetch({ url: url.href });
+}

@@ -103,6 +103,14 @@ export class Tab {
     await eventually(`"${text}" is gone`, async () => !(await this.page.content()).includes(text));
   }
 
+  /** @param {string} count Waits until the number beside "general" is this. */
+  async badge(count) {
+    const shown = this.page.locator(".item.channel", { hasText: "general" }).locator(".count");
+    await eventually(`the badge is "${count}"`, async () => {
+      return (await shown.allTextContents()).join("") === count;
+    });
+  }
+
   /** Starts to reload the page, and stays when the browser asks. */
   async staysWhenAsked() {
     const asked = this.page.waitForEvent("dialog", (it) => it.type() === "beforeunload");

@@ -262,7 +262,7 @@ impl Model {
             self.withdrawn.insert((request.author, own), entry.seq);
         }
         match request.edit.action {
-            Action::Abandon { edit } => Some(Effect::Abandon { edit }),
+            Action::Abandon { edit } => Some(Effect::Abandon { edit, seal: None }),
             Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),
             _ => (self.apply_to_guards(request, entry))
                 .or_else(|| self.apply_to_posts(request, entry))

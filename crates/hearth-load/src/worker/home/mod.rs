@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use foldhash::HashMap;
-use hearth_client::{Connection, Event, Reload};
+use hearth_client::{Connection, Event, Reload, count};
 use hearth_core::wire::Want;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Device, Did, EditId};
@@ -37,6 +37,9 @@ use crate::population::{Home, Member, People};
 
 /// A server that need not stay connected leaves after this long with nothing to do.
 const IDLE: Micros = 5 * SECOND;
+
+/// A writer that names its host's epoch gets attestations. A real one has it on disk when it starts.
+const FIRST_EPOCH: u32 = 1;
 
 pub(super) struct PersonalServer {
     shared: Rc<Shared>,
@@ -90,6 +93,7 @@ impl PersonalServer {
             meter,
             trace: HomeTrace::default(),
         };
+        server.connection.client().set_epoch(Some(FIRST_EPOCH));
         for &member in home.map_or(&[][..], |home| people.residents(home)) {
             if let Some(device) = shared.records.borrow().known_device(member) {
                 server.hold(member, device);
@@ -185,6 +189,9 @@ impl PersonalServer {
 
     fn on_event(&mut self, event: Event) {
         self.tell_link();
+        if let (Event::Connected { .. }, Some(epoch)) = (&event, self.connection.peek().epoch()) {
+            self.connection.client().set_epoch(Some(epoch));
+        }
         if let Some(resident) = &mut self.resident {
             resident.on_event(self.connection.client(), &event);
         }
@@ -195,6 +202,7 @@ impl PersonalServer {
                 answers,
             } => self.on_answers(group, &author, answers),
             Event::Refused { edits, problem, .. } => self.on_refusal(edits, &problem),
+            Event::Attested { .. } => count!("attestations"),
             Event::Want(want) => self.supply(want),
             Event::Fault { invalid, .. } => {
                 let what = format!("a personal server was sent bad data: {invalid}");

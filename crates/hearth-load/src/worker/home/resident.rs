@@ -159,9 +159,6 @@ impl Resident {
     /// Does what the real server does about an event.
     pub(super) fn on_event(&mut self, client: &mut Client, event: &Event) {
         let duties = Duties::of(client, event, |did| self.devices.contains_key(did));
-        if duties.epoch.is_some() {
-            client.set_epoch(duties.epoch);
-        }
         let group = self.note(client, event);
         if let Some(group) = duties.doubt {
             self.doubt_all_records(client, group);

@@ -23,6 +23,8 @@ const RETRY_MS: u64 = 100;
 const TERM_MS: u64 = 150;
 /// An unfit node lets the others go first by this much.
 const UNFIT_DELAY_MS: u64 = 500;
+/// So does a replica that has much left to apply, and could give no verdict until it had.
+const LAGGING_DELAY_MS: u64 = 150;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -72,7 +74,7 @@ impl Replica {
     pub(super) fn watch_leader(&mut self, host: &mut Host) {
         if let Some(leader) = self.leader()
             && !self.is_leading()
-            && host.now_ms - self.election.heard_ms >= SILENCE_MS
+            && (host.peers).silent_ms(leader, self.election.heard_ms, host.now_ms) >= SILENCE_MS
         {
             self.on_peer_gone(host, leader);
         }
@@ -80,9 +82,15 @@ impl Replica {
 
     /// Acts on the news that `peer` has closed its link, restarted or gone silent.
     pub(in crate::consensus) fn on_peer_gone(&mut self, host: &mut Host, peer: NodeId) {
-        if self.is_leading() {
-            self.probe(peer);
-        } else if self.leader() == Some(peer) {
+        match self.is_leading() {
+            true => self.probe(peer),
+            false => self.drop_leader(host, peer),
+        }
+    }
+
+    /// Ceases to follow `peer`, if that is the leader.
+    pub(in crate::consensus) fn drop_leader(&mut self, host: &mut Host, peer: NodeId) {
+        if self.leader() == Some(peer) {
             self.raft.leader_id = 0;
             self.election.vacant_since_ms = Some(host.now_ms);
             self.take_turn(host, Some(peer));
@@ -102,6 +110,8 @@ impl Replica {
     fn campaign_in(&mut self, host: &mut Host, mut wait_ms: u64) {
         if host.fitness == Fitness::Unfit {
             wait_ms += UNFIT_DELAY_MS;
+        } else if self.feed.lags {
+            wait_ms += LAGGING_DELAY_MS;
         }
         self.election.campaign_ms = Some(host.now_ms + wait_ms);
         self.request_wake(host);

@@ -133,8 +133,11 @@ impl Replica {
         }
     }
 
-    /// Whether the machine is so far behind that its commands come from disk or by snapshot.
-    pub(in crate::consensus) fn is_replaying(&self) -> bool {
-        self.fetch.is_some() || self.feed.given_index + 1 < self.log().first_cached()
+    /// Whether the machine is so far behind that it could not apply a new command at once.
+    pub(in crate::consensus) fn is_replaying(&self, now_ms: u64) -> bool {
+        let is_late = |(_, since_ms)| now_ms - since_ms >= CAUGHT_UP_MS;
+        self.fetch.is_some()
+            || self.feed.given_index + 1 < self.log().first_cached()
+            || self.feed.timed.is_some_and(is_late)
     }
 }

@@ -14,7 +14,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position};
 use crate::consensus::packet::{Body, Chunk, MAX_NUMBER};
 
-/// A chunk is asked for again after this long.
+/// A chunk is asked for again after this long a silence.
 const ASK_AGAIN_MS: u64 = 1_000;
 
 pub(super) struct Fetch {
@@ -82,7 +82,7 @@ impl Replica {
         {
             if !host.is_present(source) {
                 self.fetch = None;
-            } else if host.now_ms - asked_ms >= ASK_AGAIN_MS {
+            } else if host.peers.silent_ms(source, asked_ms, host.now_ms) >= ASK_AGAIN_MS {
                 self.ask(host, source, transfer, number);
             }
         }

@@ -332,10 +332,12 @@ impl Replica {
     }
 
     fn send_raft_messages(&mut self, host: &mut Host) {
-        use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgTimeoutNow};
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgTimeoutNow};
         for message in std::mem::take(&mut self.raft.msgs) {
             let job = match message.msg_type {
-                MsgAppend | MsgHeartbeat | MsgHeartbeatResponse | MsgTimeoutNow => self.vote_job,
+                MsgAppend | MsgHeartbeat | MsgTimeoutNow => self.vote_job,
+                // An answer to a heartbeat that passed the answer to an append would have the
+                // leader send that append again.
                 _ => self.write_job,
             };
             if let Some(message) = RaftMessage::from_raft(message)

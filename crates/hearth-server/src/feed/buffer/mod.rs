@@ -1,4 +1,4 @@
-//! A group's newest frames, and what they say about who may read.
+//! A group's newest frames.
 //!
 //! The buffer covers the numbers after `base`, up to `head`, with no gap. Everything up to `base`
 //! is in the log, since only applied entries get here. So any cursor is served by exactly one of
@@ -10,10 +10,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use hearth_core::log::compact::AuthorTable;
 use hearth_core::log::frame::Incoming;
-use hearth_core::{ChannelNo, Did, EditId, Effect, Frame, FrameHeader, Invalid, Seq, Standing};
+use hearth_core::{ChannelNo, Did, EditId, Frame, FrameHeader, Invalid, Seq};
 
 use super::shared::SharedFrame;
+use crate::door::{Cleared, Exclusions, Withdrawal};
 
 /// How long a frame is kept after a reader last took it: enough for one to move here from a server
 /// that died. So a crowd that falls behind together is still served from memory, where it would
@@ -21,26 +23,6 @@ use super::shared::SharedFrame;
 pub(super) const KEEP: Duration = Duration::from_secs(5);
 /// How long a frame is kept at most.
 pub(super) const KEEP_AT_MOST: Duration = Duration::from_secs(30);
-/// How many of the newest frames a crowd may still be being sent.
-const NEW_FRAMES: usize = 32;
-
-/// An entry after which some reader may have lost access.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Exclusion {
-    /// The entry's number.
-    pub(super) seq: Seq,
-    /// The member who went, or revoked a key. If absent, the group became private.
-    pub(super) member: Option<Did>,
-}
-
-/// Whether a reader who was let in at some number can still be sent what the buffer holds.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Admittance {
-    /// Nothing since concerns them.
-    Holds,
-    /// They must be checked again, because of this entry or of ones that are no longer held.
-    InDoubt(Option<Exclusion>),
-}
 
 struct Held {
     frame: Arc<SharedFrame>,
@@ -56,18 +38,15 @@ struct Held {
 pub(super) struct Buffer {
     base: Seq,
     head: Seq,
-    /// Whether the group is public as of `head`.
-    public: bool,
     frames: VecDeque<Held>,
     size_bytes: usize,
     /// When it was last noted which frames had been taken.
     reviewed: Instant,
-    /// Every exclusion after `base`, in order.
-    exclusions: VecDeque<Exclusion>,
-    /// The newest exclusion that may have been forgotten.
-    forgotten: Seq,
+    exclusions: Exclusions,
     /// Where each post's bodies are, and whose.
     bodies: HashMap<EditId, Vec<(ChannelNo, Seq, Did)>>,
+    /// Who has written lately, for compact frames.
+    authors: AuthorTable,
 }
 
 impl Buffer {
@@ -76,13 +55,12 @@ impl Buffer {
         Self {
             base: head,
             head,
-            public,
             frames: VecDeque::new(),
             size_bytes: 0,
             reviewed: Instant::now(),
-            exclusions: VecDeque::new(),
-            forgotten: head,
+            exclusions: Exclusions::new(head, public),
             bodies: HashMap::default(),
+            authors: AuthorTable::default(),
         }
     }
 
@@ -95,8 +73,8 @@ impl Buffer {
         self.head
     }
 
-    pub(super) fn is_public(&self) -> bool {
-        self.public
+    pub(super) fn exclusions(&self) -> &Exclusions {
+        &self.exclusions
     }
 
     pub(super) fn size_bytes(&self) -> usize {
@@ -106,7 +84,7 @@ impl Buffer {
     /// Adds a whole frame, which may begin before the head. `entries` are the frame's own.
     pub(super) fn push(
         &mut self,
-        frame: &Frame,
+        frame: &Cleared<Frame>,
         header: &FrameHeader,
         entries: &[Incoming],
         now: Instant,
@@ -117,7 +95,8 @@ impl Buffer {
         if header.last <= self.head {
             return Ok(());
         }
-        let frame = Arc::new(SharedFrame::new(frame.clone(), header.last, now));
+        let cast = self.authors.cast(entries);
+        let frame = Arc::new(SharedFrame::new(frame.clone(), cast, header.last, now));
         self.size_bytes += frame.size_bytes;
         self.frames.push_back(Held {
             frame: frame.clone(),
@@ -128,63 +107,37 @@ impl Buffer {
         let mut posts = Vec::new();
         for Incoming { entry, body, .. } in entries {
             let is_new = entry.seq > self.head;
-            match (
-                &entry.effect,
-                body.and(entry.content()).zip(entry.section()),
-            ) {
-                (_, Some(((post, _), channel))) if is_new => {
+            if is_new {
+                self.exclusions.note(entry);
+            }
+            match body.and(entry.content()).zip(entry.section()) {
+                Some(((post, _), channel)) if is_new => {
                     let places = self.bodies.entry(post).or_default();
                     places.push((channel, entry.seq, entry.author));
                     posts.push(post);
                 }
                 // Only the frame that first brought an entry keeps its body, so that there is one
                 // place to drop it from.
-                (_, Some((_, channel))) => frame.drop_body(channel, entry.seq),
-                _ if !is_new => {}
-                (effect, _) => {
-                    if let Some(post) = entry.withdraws() {
-                        self.drop_bodies(&post);
-                    }
-                    if let Some(owner) = entry.hides_all() {
-                        self.drop_bodies_of(owner);
-                    }
-                    self.track(entry.seq, entry.author, effect);
-                }
+                Some((_, channel)) => frame.drop_body(channel, entry.seq),
+                None if is_new => Withdrawal::by(entry)
+                    .into_iter()
+                    .for_each(|it| self.withdraw(it)),
+                None => {}
             }
         }
         self.frames.back_mut().expect("just pushed").posts = posts;
-        if let Some(held) = self.frames.iter().nth_back(NEW_FRAMES) {
-            held.frame.age();
-        }
         self.head = header.last;
         Ok(())
     }
 
-    fn track(&mut self, seq: Seq, author: Did, effect: &Effect) {
-        let member = match effect {
-            Effect::Profile { profile } => {
-                let was_public = std::mem::replace(&mut self.public, profile.public);
-                if !was_public || profile.public {
-                    return;
-                }
-                None
-            }
-            _ if self.public => return,
-            Effect::Standing {
-                did,
-                from: Some(Standing::Active),
-                ..
-            } => Some(*did),
-            Effect::RevokeKey { .. } => Some(author),
-            _ => return,
-        };
-        self.exclusions.push_back(Exclusion { seq, member });
-    }
-
-    fn drop_bodies_of(&mut self, owner: &Did) {
-        let theirs =
-            (self.bodies.iter()).filter(|(_, places)| places.iter().any(|it| it.2 == *owner));
-        for post in theirs.map(|(post, _)| *post).collect::<Vec<_>>() {
+    fn withdraw(&mut self, withdrawal: Withdrawal) {
+        if let Withdrawal::Post(post) = withdrawal {
+            return self.drop_bodies(&post);
+        }
+        let is_hit = |post, owner| Withdrawal::of(post, owner).any(|it| it == withdrawal);
+        let hit = (self.bodies.iter())
+            .filter(|(post, places)| places.iter().any(|it| is_hit(**post, it.2)));
+        for post in hit.map(|(post, _)| *post).collect::<Vec<_>>() {
             self.drop_bodies(&post);
         }
     }
@@ -225,22 +178,10 @@ impl Buffer {
                 }
             }
         }
-        while let Some(old) = self.exclusions.pop_front_if(|old| old.seq <= self.base) {
-            self.forgotten = old.seq;
+        if self.frames.is_empty() {
+            self.authors = AuthorTable::default();
         }
-    }
-
-    /// Judges a reader, anonymous or `member`, who could read as of entry `checked`.
-    pub(super) fn admittance(&self, checked: Seq, member: Option<&Did>) -> Admittance {
-        if checked < self.forgotten {
-            return Admittance::InDoubt(None);
-        }
-        let unseen = self.exclusions.partition_point(|seen| seen.seq <= checked);
-        let concerns = |it: &&Exclusion| it.member.is_none_or(|gone| Some(&gone) == member);
-        match self.exclusions.range(unseen..).find(concerns) {
-            Some(exclusion) => Admittance::InDoubt(Some(*exclusion)),
-            None => Admittance::Holds,
-        }
+        self.exclusions.forget(self.base);
     }
 
     /// How long the entry after `cursor` has been here, or [`KEEP`] if it has gone.

@@ -1,12 +1,14 @@
 use std::ops::RangeInclusive;
 
+use hearth_core::log::compact::{CompactFrame, Told};
 use hearth_core::log::entry::Posted;
 use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::ServerMessage;
-use hearth_core::{Cid, Entry, GroupId, PostAt, PublicKey, SecretKey, cbor};
+use hearth_core::{Cid, Effect, Entry, GroupId, PostAt, PublicKey, SecretKey, Standing, cbor};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::*;
+use crate::door::{Admitted, Doubt};
 use crate::feed::shared::Filter;
 
 const BODY: &[u8] = b"hello";
@@ -61,7 +63,7 @@ pub(crate) fn entry(seq: Seq, effect: Effect) -> Entry {
 }
 
 /// The frame of `range`, with every post's body. Entry 1 is the first of `log`.
-pub(crate) fn sealed(log: &[Effect], range: RangeInclusive<Seq>) -> Frame {
+pub(crate) fn sealed(log: &[Effect], range: RangeInclusive<Seq>) -> Cleared<Frame> {
     let entry = |seq: Seq| entry(seq, log[seq as usize - 1].clone());
     let entries: Vec<_> = range.map(entry).map(|it| (cbor::encode(&it), it)).collect();
     let outgoing = entries.iter().map(|(bytes, entry)| Outgoing {
@@ -71,7 +73,7 @@ pub(crate) fn sealed(log: &[Effect], range: RangeInclusive<Seq>) -> Frame {
         body: entry.content().map(|_| BODY),
     });
     let host = SecretKey::from_seed(&[1; 32]);
-    Frame::seal(GroupId([1; 20]), 1, outgoing, &host).unwrap()
+    Cleared::for_test(Frame::seal(GroupId([1; 20]), 1, outgoing, &host).unwrap())
 }
 
 fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Result<(), Invalid> {
@@ -81,22 +83,44 @@ fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Resu
     buffer.push(&frame, &header, &entries, Instant::now())
 }
 
+fn admitted_until(seq: Seq) -> Admitted {
+    Exclusions::new(seq, true).admit(seq, None).unwrap()
+}
+
 /// The frame that a reader of everything is sent.
 fn sent(shared: &SharedFrame) -> Frame {
-    let message = ServerMessage::decode(&shared.message(&Filter::new(None, true)).bytes);
+    let message = shared.message(
+        &Filter::new(None, true, false),
+        admitted_until(shared.last),
+        &mut Told::default(),
+    );
+    let message = ServerMessage::decode(&message.unwrap().bytes);
     let Ok(Some(ServerMessage::Frame(frame))) = message else {
         panic!("not a frame");
     };
     frame
 }
 
-/// The numbers of the bodies in it.
+/// The numbers of the bodies in it, which are the same in its compact form.
 pub(in crate::feed) fn bodies_of(shared: &SharedFrame) -> Vec<Seq> {
     let frame = sent(shared);
     let header = frame.header.unverified().unwrap();
-    let entries = frame.entries(&header, None).unwrap().into_iter();
-    let numbers = entries.filter_map(|it| it.body.map(|_| it.entry.seq));
-    numbers.collect()
+    let entries = frame.entries(&header, None).unwrap();
+    let numbers = |entries: Vec<Incoming>| {
+        Vec::from_iter(
+            entries
+                .iter()
+                .filter_map(|it| it.body.map(|_| it.entry.seq)),
+        )
+    };
+    let (filter, told) = (Filter::new(None, true, true), &mut Told::default());
+    let message = shared
+        .message(&filter, admitted_until(shared.last), told)
+        .unwrap();
+    let compact = CompactFrame::parse(&message.bytes).unwrap().unwrap();
+    let plain = numbers(entries);
+    assert_eq!(numbers(compact.skim().unwrap()), plain);
+    plain
 }
 
 /// The numbers of the bodies that a reader at `cursor` is sent, up to the head.
@@ -119,7 +143,12 @@ fn readers_with_the_same_filter_get_the_same_memory() {
     let frame = buffer.after(0).unwrap();
     let memory = |channels: &[u16]| {
         frame
-            .message(&Filter::new(Some(channels.into()), true))
+            .message(
+                &Filter::new(Some(channels.into()), true, false),
+                admitted_until(1),
+                &mut Told::default(),
+            )
+            .unwrap()
             .bytes
     };
     assert_eq!(memory(&[0, 3]).as_ptr(), memory(&[3, 0, 0]).as_ptr());
@@ -173,17 +202,24 @@ fn however_frames_overlap_each_live_body_is_sent_once_and_no_retracted_one() {
 fn a_reader_who_slept_through_a_ban_is_checked_again_even_after_it_is_forgotten() {
     let mut buffer = Buffer::new(0, false);
     push(&mut buffer, &[post(), ban(7), post()], 1..=3).unwrap();
-    let (seq, member) = (2, Some(did(7)));
-    let named = Admittance::InDoubt(Some(Exclusion { seq, member }));
-    assert_eq!(buffer.admittance(1, Some(&did(7))), named);
-    assert_eq!(buffer.admittance(1, Some(&did(8))), Admittance::Holds);
+    let admit = |buffer: &Buffer, checked, who| buffer.exclusions().admit(checked, Some(&did(who)));
+    let ban = admit(&buffer, 1, 7).unwrap_err().0.unwrap();
+    assert_eq!((ban.seq(), ban.parting()), (2, admitted_until(2)));
+    assert_eq!(admit(&buffer, 1, 8), Ok(admitted_until(3)));
 
     buffer.trim(0, Instant::now() + KEEP);
-    assert_eq!(
-        buffer.admittance(1, Some(&did(7))),
-        Admittance::InDoubt(None)
-    );
-    assert_eq!(buffer.admittance(2, Some(&did(8))), Admittance::Holds);
+    assert_eq!(admit(&buffer, 1, 7), Err(Doubt(None)));
+    assert_eq!(admit(&buffer, 2, 8), Ok(admitted_until(3)));
+}
+
+#[test]
+fn a_frame_is_not_encoded_for_a_reader_who_may_not_have_all_of_it() {
+    let mut buffer = Buffer::new(0, false);
+    push(&mut buffer, &[post(), post()], 1..=2).unwrap();
+    let (frame, everything) = (buffer.after(0).unwrap(), Filter::new(None, true, true));
+    let told = &mut Told::default();
+    assert!(frame.message(&everything, admitted_until(1), told).is_err());
+    assert!(frame.message(&everything, admitted_until(2), told).is_ok());
 }
 
 #[test]

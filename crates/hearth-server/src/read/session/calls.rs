@@ -12,13 +12,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hearth_core::wire::{
-    CatchUp, Problem, ProblemCode, Range, Reply, Request, Response, ServerMessage,
+    Call, CatchUp, Problem, ProblemCode, Range, Reply, Request, Response, ServerMessage,
 };
 use hearth_core::{cbor, limits};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::api::guarded;
+use crate::door::Cleared;
+use crate::feed::{Clearance, Feed};
 use crate::read::Caller;
 
 /// Calls that one connection may have unanswered, and their size. It is not read while it has more.
@@ -40,7 +42,8 @@ const RELAY_HOLD_UP: Duration = Duration::from_secs(1);
 /// Something that gets one message in answer.
 #[derive(Clone)]
 pub(super) enum Question {
-    Call(Box<Request>),
+    /// With the caller's place in a feed that can make it for them.
+    Call(Box<Request>, Option<(Arc<Feed>, Clearance)>),
     CatchUp(CatchUp),
 }
 
@@ -91,7 +94,7 @@ impl Calls {
 
     pub(super) fn add(&mut self, question: Question) {
         let size_bytes = match &question {
-            Question::Call(request) => TASK_BYTES + cbor::encode(request).len(),
+            Question::Call(request, _) => TASK_BYTES + cbor::encode(request).len(),
             Question::CatchUp(_) => TASK_BYTES,
         };
         self.size_bytes += size_bytes;
@@ -123,7 +126,7 @@ impl Calls {
 
     /// The next reply. The socket must have room.
     pub(super) fn poll(&mut self, cx: &mut Context) -> Poll<Bytes> {
-        loop {
+        while self.len() > 0 {
             let was_repeated = self.is_repeating();
             let calls = match was_repeated {
                 true => &mut self.repeated,
@@ -147,6 +150,7 @@ impl Calls {
                 return Poll::Ready(message);
             }
         }
+        Poll::Pending
     }
 
     /// The message to send now, unless the call has to be made again.
@@ -195,10 +199,19 @@ impl Calls {
 impl Question {
     async fn put_to(self, caller: &Caller) -> ServerMessage {
         match self {
-            Self::Call(request) => {
+            Self::Call(request, seat) => {
                 let Request { token, call, pass } = *request;
-                let reply = caller.call(call, pass).await;
-                let reply = reply.unwrap_or_else(Reply::Problem);
+                let joined = match (&call, seat) {
+                    (Call::GetBodies(get), Some((feed, clearance))) => {
+                        feed.bodies(&caller.reads, clearance, &get.refs).await
+                    }
+                    _ => None,
+                };
+                let reply = match joined {
+                    Some(reply) => reply,
+                    None => caller.call(call, pass).await,
+                };
+                let reply = reply.map_or_else(Reply::Problem, Cleared::into_inner);
                 ServerMessage::Reply(Response { token, reply })
             }
             Self::CatchUp(ask) => {
@@ -206,7 +219,7 @@ impl Question {
                 ServerMessage::Range(Range {
                     token: ask.token,
                     problem: read.as_ref().err().cloned(),
-                    frame: read.unwrap_or_default(),
+                    frame: read.unwrap_or_default().map(Cleared::into_inner),
                 })
             }
         }
@@ -214,7 +227,7 @@ impl Question {
 
     fn refusal(&self, problem: Problem) -> Bytes {
         let message = match self {
-            Self::Call(request) => ServerMessage::Reply(Response {
+            Self::Call(request, _) => ServerMessage::Reply(Response {
                 token: request.token,
                 reply: Reply::Problem(problem),
             }),
@@ -261,5 +274,9 @@ fn make_room(room: Arc<Semaphore>, size_bytes: usize) -> Result<impl Send + 'sta
 }
 
 fn unread() -> Problem {
-    ProblemCode::Unavailable.because("too many replies are unread; read them, then ask again")
+    let retry_ms = RELAY_HOLD_UP.as_millis() as u32;
+    Problem::busy(
+        "too many replies are unread; read them, then ask again",
+        retry_ms,
+    )
 }

@@ -1,6 +1,7 @@
 //! The reading half of one WebSocket: its follows, its probes and its calls.
 
 mod calls;
+mod streams;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,14 +12,16 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
-use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
+use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use hearth_core::wire::{
-    Audience, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem, ServerMessage,
+    Audience, Call, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem, Request,
+    ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
 
 use self::calls::{Calls, Question};
+use self::streams::Streams;
 use super::{Caller, Confirmed};
 use crate::api::{Account, Outgoing, Part};
 use crate::feed::{Clearance, Feed, Follower, Progress};
@@ -36,8 +39,8 @@ const PROBE_WAIT: Duration = Duration::from_millis(limits::FRESH_MS / 2);
 pub(crate) struct Session {
     caller: Arc<Caller>,
     followed: HashMap<GroupId, Followed>,
-    /// Each follower's messages. One that was stopped is here until it is next polled.
-    streams: SelectAll<Abortable<BoxStream<'static, Result<Outgoing, Ended>>>>,
+    /// Each follower's messages.
+    streams: Streams<Result<Outgoing, Ended>>,
     calls: Calls,
     /// Short answers that needed no work.
     said: VecDeque<Bytes>,
@@ -53,7 +56,6 @@ pub(crate) struct Session {
 struct Followed {
     feed: Arc<Feed>,
     clearance: Clearance,
-    stream: AbortHandle,
     progress: Progress,
 }
 
@@ -63,7 +65,7 @@ impl Session {
             calls: Calls::new(caller.clone()),
             caller,
             followed: HashMap::default(),
-            streams: SelectAll::new(),
+            streams: Streams::new(),
             said: VecDeque::new(),
             probes: FuturesUnordered::new(),
             share: 1,
@@ -89,21 +91,18 @@ impl Session {
             self.threads = Some(self.caller.reads.send_threads.clone());
         }
         let (feed, clearance) = (follower.feed().clone(), follower.clearance());
-        let (messages, stream) = stream::abortable(messages_of(group, follower));
-        self.streams.push(messages);
+        self.streams.insert(group, messages_of(group, follower));
         let followed = Followed {
             feed,
             clearance,
-            stream,
             progress: Progress::default(),
         };
         self.followed.insert(group, followed);
     }
 
     fn unfollow(&mut self, group: &GroupId) {
-        if let Some(followed) = self.followed.remove(group) {
-            followed.stream.abort();
-        }
+        self.followed.remove(group);
+        self.streams.remove(group);
     }
 
     /// A head is told only to a reader of the group, and only if a majority confirms one.
@@ -133,6 +132,21 @@ impl Session {
             }
             None
         }));
+    }
+
+    /// A follower's missing bodies are asked for through its feed, if that comes from upstream.
+    fn call(&mut self, request: Box<Request>) {
+        // An author who asks for their own is offering them, which the node must hear from them.
+        let author = request.pass.as_ref().map(|pass| pass.author);
+        let followed = match &request.call {
+            Call::GetBodies(get) if get.refs.iter().all(|it| Some(it.uri.owner) == author) => None,
+            Call::GetBodies(get) if !self.caller.reads.source.is_here(&get.group) => {
+                self.followed.get(&get.group)
+            }
+            _ => None,
+        };
+        let seat = followed.map(|it| (it.feed.clone(), it.clearance.clone()));
+        self.calls.add(Question::Call(request, seat));
     }
 
     /// Only a relay is told, since the answer shows whether a private group exists.
@@ -166,14 +180,16 @@ impl Session {
     fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
         let old = std::mem::replace(self, Self::new(self.caller.clone()));
         self.is_dismissed = true;
-        if old.is_dismissed && old.streams.is_empty() && old.calls.len() == 0 {
+        if old.is_dismissed && old.streams.len() == 0 && old.calls.len() == 0 {
             return Poll::Pending;
         }
         Poll::Ready(ServerMessage::Error(problem).encode().into())
     }
 
     fn poll_head(&mut self, cx: &mut Context) -> Option<Bytes> {
-        while let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx) {
+        while !self.probes.is_empty()
+            && let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx)
+        {
             if let Some(head) = answer {
                 return Some(ServerMessage::Head(head).encode().into());
             }
@@ -188,7 +204,7 @@ impl Part for Session {
             ClientMessage::Follow(order) => self.follow(order),
             ClientMessage::Unfollow(order) => self.unfollow(&order.group),
             ClientMessage::Probe(probe) => self.probe(probe),
-            ClientMessage::Call(request) => self.calls.add(Question::Call(request)),
+            ClientMessage::Call(request) => self.call(request),
             ClientMessage::CatchUp(ask) => self.calls.add(Question::CatchUp(ask)),
             ClientMessage::Locate(ask) => self.locate(ask),
             ClientMessage::Audience(audience) => self.report_audience(audience),
@@ -218,14 +234,12 @@ impl Part for Session {
         if reply.is_ready() || self.calls.is_repeating() {
             return reply.map(Outgoing::from);
         }
-        match self.streams.poll_next_unpin(cx) {
-            Poll::Ready(Some(Ok(message))) => Poll::Ready(message),
-            Poll::Ready(Some(Err(ended))) => {
+        self.streams.poll_next(cx).map(|next| {
+            next.unwrap_or_else(|ended| {
                 self.unfollow(&ended.group);
-                Poll::Ready(ServerMessage::Ended(ended).encode().into())
-            }
-            Poll::Ready(None) | Poll::Pending => Poll::Pending,
-        }
+                ServerMessage::Ended(ended).encode().into()
+            })
+        })
     }
 
     fn is_relay(&self) -> bool {
@@ -260,12 +274,12 @@ impl Part for Session {
 
 /// A follower's messages. The stream is stopped at its first error.
 fn messages_of(group: GroupId, follower: Follower) -> BoxStream<'static, Result<Outgoing, Ended>> {
-    let next = move |mut follower: Box<Follower>| async move {
+    let next = move |mut follower: Follower| async move {
         let message = follower.next().await;
         Some((
             message.map_err(|problem| Ended { group, problem }),
             follower,
         ))
     };
-    stream::unfold(Box::new(follower), next).boxed()
+    stream::unfold(follower, next).boxed()
 }

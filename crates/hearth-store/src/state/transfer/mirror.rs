@@ -37,6 +37,15 @@ impl Mirrored {
         self.files.iter().map(|it| it.whole.size_bytes).sum()
     }
 
+    /// The names of its files, the log first, each with the bytes that it takes from that file.
+    pub fn files(&self) -> impl Iterator<Item = (String, u64)> {
+        (self.named()).map(|(name, listed)| (name, listed.whole.size_bytes))
+    }
+
+    fn log(&self) -> Extent {
+        self.files.first().map(|it| it.whole).unwrap_or_default()
+    }
+
     /// Opens its files with `open`. They can then be read even if the mirror goes on without them.
     pub fn open(&self, open: impl Fn(&str) -> io::Result<Box<dyn File>>) -> io::Result<Reading> {
         let open = |(name, listed): (String, _)| Ok((listed, BlockFile::of(open(&name)?)));
@@ -87,6 +96,8 @@ pub struct Mirror {
     disk: Arc<dyn Disk>,
     target: Mirrored,
     parts: Vec<Part>,
+    /// The start of the log that was taken from the last snapshot without being read.
+    trusted: Option<Extent>,
 }
 
 impl Mirror {
@@ -133,12 +144,19 @@ impl Mirror {
             })
         };
         let mut parts = (target.named().map(part)).collect::<Result<Vec<_>, Error>>()?;
-        if !parts[0].held.may_grow_into(log) {
+        // A log that is shorter than one that must stay would later grow over it.
+        let is_longer = |it: &Mirrored| {
+            it.generation == target.generation && it.log().size_bytes > log.size_bytes
+        };
+        if !parts[0].held.may_grow_into(log) || kept.iter().any(is_longer) {
             target.generation += 1;
             parts[0] = part(target.named().next().ok_or(REFUSED)?)?;
         }
         Self::prune(&*disk, kept.iter().chain(sound).chain([&target]))?;
+        let same_file = sound.filter(|it| it.generation == target.generation);
+        let trusted = same_file.map(Mirrored::log);
         Ok(Self {
+            trusted: trusted.filter(|it| it.size_bytes <= parts[0].held.size_bytes),
             disk,
             target,
             parts,
@@ -171,6 +189,14 @@ impl Mirror {
             (BLOCKS | MISFIT, Some(place)) => self.parts[place].start_again(),
             _ => Err(REFUSED),
         }
+    }
+
+    /// Whether the log that has come whole begins with all of `old`'s, so that it has lost no entry.
+    pub fn goes_on_from(&self, old: &Mirrored) -> Result<bool, Error> {
+        let (log, old) = (&self.parts[0], old.log());
+        Ok(old.size_bytes <= log.held.size_bytes
+            && (self.trusted == Some(old)
+                || log.file.sound_start(Extent::default(), old.size_bytes)? == old))
     }
 
     /// Removes the files that none of `kept` names, but for the newest log.

@@ -20,8 +20,9 @@ fn an_invite_of_the_first_release_shows_its_maker_and_ends_with_their_right() {
         dev.dir(),
     );
     let notes: Value = serde_json::from_slice(&fs::read(dev.file("notes.json")).unwrap()).unwrap();
-    dev.start_from_backup("host.key");
+    dev.start_from_backup("cluster.backup", "host.key");
     let (owner, group) = (dev.add_reader(&notes.text("phrase")), &notes.text("group"));
+    dev.waive_seal(group);
     let (did, code) = (
         |name| notes["dids"].text(name),
         |name| notes["codes"].text(name),

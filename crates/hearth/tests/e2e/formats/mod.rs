@@ -5,12 +5,15 @@
 //! elsewhere.
 
 mod invites;
+mod loss;
+mod orders;
 mod writing;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -86,7 +89,7 @@ fn stored() -> PathBuf {
 }
 
 /// Copies a file or a folder, for its owner's eyes only. Git keeps no such permissions.
-fn copy(from: &Path, to: &Path) {
+pub(crate) fn copy(from: &Path, to: &Path) {
     if from.is_file() {
         fs::copy(from, to).unwrap();
         return fs::set_permissions(to, PermissionsExt::from_mode(0o600)).unwrap();
@@ -99,25 +102,41 @@ fn copy(from: &Path, to: &Path) {
 
 /// A copy of each release's files, with nothing running.
 fn releases() -> impl Iterator<Item = (Dev, Expected)> {
-    let mut folders = fs::read_dir(stored()).unwrap().peekable();
-    assert!(folders.peek().is_some());
-    folders.map(|folder| {
+    releases_with(".", "expected.json")
+}
+
+/// The same for one folder of each release that has `needed` in it.
+fn releases_with<T: DeserializeOwned>(
+    folder: &str,
+    needed: &str,
+) -> impl Iterator<Item = (Dev, T)> + use<T> {
+    let folders = (fs::read_dir(stored()).unwrap()).map(|it| it.unwrap().path().join(folder));
+    let folders = Vec::from_iter(folders.filter(|it| it.join(needed).exists()));
+    assert!(!folders.is_empty());
+    folders.into_iter().map(|folder| {
         let dev = Dev::empty();
-        copy(&folder.unwrap().path(), dev.dir());
+        copy(&folder, dev.dir());
         let expected = fs::read(dev.dir().join("expected.json")).unwrap();
         (dev, serde_json::from_slice(&expected).unwrap())
     })
 }
 
 impl Dev {
-    /// Restores the folder's backup to one node, and starts that.
-    fn start_from_backup(&mut self, host_key: &str) {
-        let (backup, key) = (self.file("cluster.backup"), self.file(host_key));
-        let restored = self.file("restored");
-        self.lay_out(&["restore", &backup, "--host-key", &key, "--dir", &restored]);
-        fs::rename(self.dir().join("restored").join(NODE), self.file(NODE)).unwrap();
+    /// Restores a backup to one node, and starts that.
+    fn start_from_backup(&mut self, backup: &str, host_key: &str) {
+        self.restore_node(backup, host_key);
         self.add_lone_node(NODE);
         self.start_node();
+    }
+
+    /// Puts what a backup holds in the place of the node's folder.
+    fn restore_node(&self, backup: &str, host_key: &str) {
+        let [backup, key, restored] = [backup, host_key, "restored"].map(|it| self.file(it));
+        for old in [&restored, &self.file(NODE)] {
+            fs::remove_dir_all(old).ok();
+        }
+        self.lay_out(&["restore", &backup, "--host-key", &key, "--dir", &restored]);
+        fs::rename(self.dir().join("restored").join(NODE), self.file(NODE)).unwrap();
     }
 
     fn file(&self, name: &str) -> String {
@@ -281,8 +300,7 @@ fn a_backup_and_a_groups_export_give_the_same_roots() {
         let nobody = Cli::new(&dev.dir().join("nobody"));
         expected.audits[0].check(&nobody.ok(&["audit", &dev.file("public.export")]));
 
-        fs::remove_dir_all(dev.file(NODE)).unwrap();
-        dev.start_from_backup("authority/host.key");
+        dev.start_from_backup("cluster.backup", "authority/host.key");
         dev.check_log(&expected);
         dev.check_no_errors(NODE);
     }

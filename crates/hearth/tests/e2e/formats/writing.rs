@@ -1,7 +1,7 @@
 //! Writing a release's files, once:
 //!
 //! ```sh
-//! cargo test -p hearth --test e2e -- --ignored write_this_release
+//! RELEASE=NAME cargo test -p hearth --test e2e -- --ignored write_this_release
 //! ```
 
 use std::collections::BTreeSet;
@@ -11,9 +11,11 @@ use std::path::Path;
 
 use hearth_home::api::Change;
 use rustix::process::Signal;
+use serde::Serialize;
 use serde_json::Value;
 
 use super::{Answer, Expected, FLOOD_POSTS, HOME, NODE, copy, stored};
+use crate::following::{Backup, until_caught_up};
 use crate::harness::{Cli, Dev, Fields, eventually, post};
 
 /// Fields that depend on the moment, or are only wording.
@@ -31,9 +33,10 @@ struct Scene {
 #[test]
 #[ignore = "adds a folder to tests/stored"]
 fn write_this_release() {
-    let out = &stored().join(env!("CARGO_PKG_VERSION"));
+    let out = &stored().join(std::env::var("RELEASE").expect("RELEASE names the folder"));
     assert!(!out.exists(), "a release's files are written only once");
     let mut scene = Scene::new();
+    let follower = Backup::of_nodes(&scene.dev, "", &[NODE]);
     scene.manage();
     scene.checkpoint();
     let attached = scene.converse();
@@ -42,6 +45,11 @@ fn write_this_release() {
     scene.moderate();
     scene.checkpoint();
     scene.operate();
+    // This one is behind the copy of the node, as a backup is after an upgrade.
+    until_caught_up(&scene.dev, NODE);
+    drop(follower);
+    copy(&scene.dev.dir().join("backup"), &out.join("backup-behind"));
+    let follower = Backup::of_nodes(&scene.dev, "", &[NODE]);
     let offline = scene.a.post(&scene.public, "to be retracted offline");
     scene.copy_node_with_a_tail(&out.join(NODE));
 
@@ -67,6 +75,8 @@ fn write_this_release() {
     verdicts.iter_mut().for_each(settle);
     a.ok(&["export", public, &dev.file("public.export")]);
     dev.order(NODE, &["backup", &dev.file("cluster.backup")]);
+    until_caught_up(dev, NODE);
+    drop(follower);
 
     scene.queue_offline(&offline);
     a.ok(&["export-records", &scene.dev.file("records.jsonl")]);
@@ -92,15 +102,23 @@ fn write_this_release() {
     for name in [
         HOME,
         "authority",
+        "orders",
+        "backup",
         "relay.toml",
         "attachment.bin",
+        "early.backup",
         "cluster.backup",
         "public.export",
         "records.jsonl",
     ] {
         copy(&scene.dev.dir().join(name), &out.join(name));
     }
-    let text = serde_json::to_string_pretty(&expected).unwrap();
+    write_expected(out, &expected);
+    super::loss::write(&out.join(super::loss::FOLDER));
+}
+
+pub(super) fn write_expected(out: &Path, expected: &impl Serialize) {
+    let text = serde_json::to_string_pretty(expected).unwrap();
     fs::write(out.join("expected.json"), text + "\n").unwrap();
 }
 
@@ -116,7 +134,7 @@ fn settle(value: &mut Value) {
     }
 }
 
-fn answer(args: &[&str], mut output: Value) -> Answer {
+pub(super) fn answer(args: &[&str], mut output: Value) -> Answer {
     settle(&mut output);
     let args = args.iter().map(|&it| it.into()).collect();
     Answer { args, output }
@@ -124,9 +142,29 @@ fn answer(args: &[&str], mut output: Value) -> Answer {
 
 /// Saves each line, which is a command with no quotes.
 #[track_caller]
-fn save_all(member: &Cli, lines: &str) {
+pub(super) fn save_all(member: &Cli, lines: &str) {
     for line in lines.lines() {
         member.ok(&line.split_whitespace().collect::<Vec<_>>());
+    }
+}
+
+impl Dev {
+    /// The names of the node's state files, which change at each checkpoint.
+    pub(super) fn layers(&self) -> BTreeSet<OsString> {
+        let names = fs::read_dir(self.process(NODE).dir.join("data/state")).unwrap();
+        names.map(|it| it.unwrap().file_name()).collect()
+    }
+
+    /// Copies the node as a crash would leave it, with no checkpoint since it had these `layers`.
+    pub(super) fn copy_node(&self, layers: &BTreeSet<OsString>, to: &Path) {
+        self.signal(NODE, Signal::STOP);
+        assert_eq!(
+            self.layers(),
+            *layers,
+            "a checkpoint came between; try again"
+        );
+        copy(&self.process(NODE).dir, to);
+        self.signal(NODE, Signal::CONT);
     }
 }
 
@@ -266,7 +304,18 @@ impl Scene {
     /// What the catalog keeps.
     fn operate(&self) {
         let (dev, purged) = (&self.dev, self.b.post(&self.public, "to be purged"));
+        let suspended = self.b.ok(&["group", "create", "Suspended"]).text("group");
+        dev.order(NODE, &["backup", &dev.file("early.backup")]);
         dev.order(NODE, &["purge", &self.public, &purged]);
+        dev.order(NODE, &["suspend", &suspended]);
+        dev.order(NODE, &["suspend", &self.private]);
+        dev.order(NODE, &["resume", &self.private]);
+        for command in [
+            &["credentials", "--authority=authority", "--out=revoked"][..],
+            &["revoke", "revoked", "--config=node-1/config.toml"],
+        ] {
+            assert!(dev.relay(command).output().unwrap().status.success());
+        }
         dev.order(NODE, &["label", "1", "--zone", "a"]);
         dev.order(
             NODE,
@@ -278,14 +327,9 @@ impl Scene {
     /// Copies the node as a crash would leave it, with edits that are only in its write-ahead log.
     fn copy_node_with_a_tail(&self, to: &Path) {
         let (dev, a, b) = (&self.dev, &self.a, &self.b);
-        let state = dev.process(NODE).dir.join("data/state");
-        let layers = || -> BTreeSet<OsString> {
-            let names = fs::read_dir(&state).unwrap();
-            names.map(|it| it.unwrap().file_name()).collect()
-        };
         let stored = b.post(&self.public, "to be retracted in the tail");
         self.checkpoint();
-        let before = layers();
+        let before = dev.layers();
         b.ok(&["revise", &stored, "revised in the tail"]);
         b.ok(&["retract", &stored]);
         assert_eq!(a.rejected(&["react", &stored, "👍"]), "retracted");
@@ -296,10 +340,7 @@ impl Scene {
                 !dev.files_holding(NODE, text).is_empty()
             });
         }
-        dev.signal(NODE, Signal::STOP);
-        assert_eq!(layers(), before, "a checkpoint came between; try again");
-        copy(&dev.process(NODE).dir, to);
-        dev.signal(NODE, Signal::CONT);
+        dev.copy_node(&before, to);
     }
 
     /// The public group's edits, but for nine in ten of the posts that were saved.

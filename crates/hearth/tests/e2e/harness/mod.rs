@@ -22,10 +22,10 @@ use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
-pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, post};
+pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, Ran, post};
 pub(crate) use self::crowd::Crowd;
 pub(crate) use self::mock_peer::{MockPeer, Question};
-pub(crate) use self::slow_link::{counted_link, slow_link, thin_link};
+pub(crate) use self::slow_link::{Narrows, counted_link, slow_link, thin_link};
 pub(crate) use self::tap::Tap;
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");

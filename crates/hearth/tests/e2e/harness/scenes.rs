@@ -9,6 +9,12 @@ use serde_json::Value;
 use super::{Cli, Dev, Fields, NODES, agent, eventually};
 
 impl Dev {
+    /// A thin link to the first node's port for clients, with the ways up and down.
+    pub(crate) fn thin_link(&self) -> (std::net::SocketAddr, [std::sync::Arc<super::Narrows>; 2]) {
+        let node = self.process("node-1").address.rsplit('/').next().unwrap();
+        super::thin_link(node.parse().unwrap())
+    }
+
     /// Starts a personal server, and pairs it with the member on `old`.
     pub(crate) fn add_paired(&mut self, old: &Cli, name: &str) -> Cli {
         let new = self.add_home(name);

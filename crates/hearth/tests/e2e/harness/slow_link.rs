@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,38 +18,58 @@ pub(crate) fn counted_link(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>)
     (link(target, Duration::ZERO, bytes.clone()), bytes)
 }
 
-/// An address that leads to `target` over an uplink of this many bytes a second, which all its
-/// connections share. Also the bytes that have gone up it.
-pub(crate) fn thin_link(target: SocketAddr, bytes_s: u32) -> (SocketAddr, Arc<AtomicUsize>) {
+/// One direction of a thin link, which all its connections share.
+#[derive(Default)]
+pub(crate) struct Narrows {
+    /// What it carries in a second, or 0 for no limit.
+    pub(crate) bytes_s: AtomicU32,
+    /// What it has carried.
+    pub(crate) bytes: AtomicUsize,
+    /// While this is set, a connection that sends anything is closed.
+    pub(crate) is_broken: AtomicBool,
+    turn: Mutex<()>,
+}
+
+/// An address that leads to `target`, with the way up to it and the way down from it.
+pub(crate) fn thin_link(target: SocketAddr) -> (SocketAddr, [Arc<Narrows>; 2]) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, bytes) = (
+    let (address, ways) = (
         listener.local_addr().unwrap(),
-        Arc::<AtomicUsize>::default(),
+        <[Arc<Narrows>; 2]>::default(),
     );
-    let (turn, count) = (Arc::new(Mutex::new(())), bytes.clone());
+    let [up, down] = ways.clone();
     thread::spawn(move || {
-        for mut near in listener.incoming().flatten() {
-            let Ok(mut far) = TcpStream::connect(target) else {
-                continue;
-            };
-            let (from, to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
-            pass_on(from, to, Duration::ZERO, Arc::default());
-            let (turn, count, mut packet) = (turn.clone(), count.clone(), [0; 1400]);
-            thread::spawn(move || {
-                let _ = far.set_nodelay(true);
-                while let Ok(read @ 1..) = near.read(&mut packet) {
-                    let _turn = turn.lock();
-                    thread::sleep(Duration::from_secs(read as u64) / bytes_s);
-                    count.fetch_add(read, Ordering::Relaxed);
-                    if far.write_all(&packet[..read]).is_err() {
-                        break;
-                    }
-                }
-                let _ = far.shutdown(Shutdown::Both);
-            });
+        for near in listener.incoming().flatten() {
+            if let Ok(far) = TcpStream::connect(target) {
+                squeeze(
+                    far.try_clone().unwrap(),
+                    near.try_clone().unwrap(),
+                    down.clone(),
+                );
+                squeeze(near, far, up.clone());
+            }
         }
     });
-    (address, bytes)
+    (address, ways)
+}
+
+fn squeeze(mut from: TcpStream, mut to: TcpStream, way: Arc<Narrows>) {
+    thread::spawn(move || {
+        let (_, mut packet) = (to.set_nodelay(true), [0; 1400]);
+        while let Ok(read @ 1..) = from.read(&mut packet)
+            && !way.is_broken.load(Ordering::Relaxed)
+        {
+            if let bytes_s @ 1.. = way.bytes_s.load(Ordering::Relaxed) {
+                let _turn = way.turn.lock();
+                thread::sleep(Duration::from_secs(read as u64) / bytes_s);
+            }
+            way.bytes.fetch_add(read, Ordering::Relaxed);
+            if to.write_all(&packet[..read]).is_err() {
+                break;
+            }
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    });
 }
 
 fn link(target: SocketAddr, round_trip: Duration, bytes: Arc<AtomicUsize>) -> SocketAddr {

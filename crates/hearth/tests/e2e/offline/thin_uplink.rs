@@ -2,19 +2,19 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::harness::{Cli, Dev, Fields, NODES, eventually, post, thin_link};
+use crate::harness::{Cli, Dev, Fields, NODES, Narrows, eventually, post};
 
 /// 128 kbit/s.
 const BYTES_S: u32 = 16_000;
 
-/// Restarts home-a behind a thin uplink, and returns the bytes that have gone up it.
-fn narrow(dev: &mut Dev, bytes_s: u32) -> Arc<AtomicUsize> {
-    let node = dev.process("node-1").address.rsplit('/').next().unwrap();
-    let (address, bytes) = thin_link(node.parse().unwrap(), bytes_s);
+/// Restarts home-a behind a thin uplink, and returns that.
+fn narrow(dev: &mut Dev, bytes_s: u32) -> Arc<Narrows> {
+    let (address, [up, _]) = dev.thin_link();
+    up.bytes_s.store(bytes_s, Relaxed);
     dev.reroute("home-a", address);
-    bytes
+    up
 }
 
 fn is_drained(member: &Cli) -> bool {
@@ -33,7 +33,7 @@ fn a_backlog_goes_up_once_and_a_retraction_passes_it() {
         let text = number.to_string().repeat(60_000);
         a.api().call(&post(group, &text)).unwrap();
     }
-    let bytes = narrow(&mut dev, BYTES_S);
+    let bytes = &narrow(&mut dev, BYTES_S).bytes;
     eventually("the upload begins", || bytes.load(Relaxed) > 10_000);
     a.ok(&["retract", &first]);
     assert!(!is_drained(&a));
@@ -46,7 +46,7 @@ fn an_attachment_goes_up_once_and_reaches_every_cache() {
     let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
-    let bytes = narrow(&mut dev, 2 * BYTES_S);
+    let bytes = &narrow(&mut dev, 2 * BYTES_S).bytes;
     let lines: String = (0..42_000).map(|line| format!("plank {line}\n")).collect();
     let [sent, got] = ["sent", "got"].map(|name| folder.path().join(name));
     fs::write(&sent, &lines).unwrap();

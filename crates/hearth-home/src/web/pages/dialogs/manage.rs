@@ -1,7 +1,7 @@
 //! The dialogs that make or change a channel, a role or an invite.
 
 use hearth_core::page::Channel;
-use hearth_core::{Permission, RoleSpec, limits};
+use hearth_core::{Action, Permission, RoleSpec, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
@@ -82,11 +82,11 @@ fn change_channel(group: &Group, it: &Channel) -> Markup {
         }
     };
     html! {
-        (call(Change::RenameChannel { channel: channel(), name: String::new(), replaces: Some(it.version.id) }).changes().form("row fields", rename))
-        (call(Change::LimitChannel { channel: channel(), read_only: None, slow_seconds: Some(0) }).changes().form("stack", limits))
+        (call(Change::RenameChannel { channel: channel(), name: String::new(), replaces: Some(it.version.id) }).changes("The name").form("row fields", rename))
+        (call(Change::LimitChannel { channel: channel(), read_only: None, slow_seconds: Some(0) }).changes("The limits").form("stack", limits))
         div.row {
             (call(Change::CloseChannel { channel: channel() })
-                .confirm(format!("Close #{} for good? Its posts can still be read.", it.name))
+                .confirm_as(group, &Action::CloseChannel { channel: it.id })
                 .button("button danger", "Close the channel"))
         }
     }
@@ -139,7 +139,11 @@ pub(super) fn role(group: &Group) -> Content {
         (submit("Save the role"))
     };
     let call = Call::write(group.id, change);
-    let call = if old.is_some() { call.changes() } else { call };
+    let call = if old.is_some() {
+        call.changes("The role")
+    } else {
+        call
+    };
     (title.into(), call.form("stack", fields))
 }
 

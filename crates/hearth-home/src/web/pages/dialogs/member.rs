@@ -1,6 +1,6 @@
 //! The dialogs about one member.
 
-use hearth_core::{Did, Permission, Standing};
+use hearth_core::{Action, Did, Permission, Standing};
 use maud::{Markup, html};
 
 use super::{Content, submit};
@@ -51,12 +51,18 @@ pub(super) fn dialog(group: &Group, did: Did) -> Content {
 }
 
 fn roles(group: &Group, (_, row): &Seated) -> Markup {
+    let ahead = |id| {
+        group.ahead.iter().rev().find_map(|action| match *action {
+            Action::AssignRole { role, member, on } if (role, member) == (id, row.did) => Some(on),
+            _ => None,
+        })
+    };
     html! {
         @if group.may(Permission::Roles) && !group.core.roles.is_empty() {
             div.row {
                 b { "Roles" }
                 @for (number, role) in (0..).zip(&group.core.roles) {
-                    @let has = row.roles.contains(&number);
+                    @let has = ahead(role.id).unwrap_or(row.roles.contains(&number));
                     (Call::write(group.id, Change::AssignRole { role: role.id.to_string(), member: row.did, on: !has })
                         .pressed(has).button("button small", html! { (icon(if has { "check" } else { "plus" })) (role.spec.name) }))
                 }
@@ -83,36 +89,32 @@ fn timeout(group: &Group, seated @ (_, row): &Seated) -> Markup {
     html! { @if group.may(Permission::Remove) { (call().form("row fields", fields)) } }
 }
 
-fn measures(group: &Group, seated @ (_, row): &Seated) -> Markup {
-    let (member, name) = (row.did, group.name(&row.did));
+fn measures(group: &Group, (_, row): &Seated) -> Markup {
+    let member = row.did;
     let (active, banned) = (
         row.standing == Standing::Active,
         row.standing == Standing::Banned,
     );
-    let measure = |change, symbol, label: &str, question: &str| {
-        let call = Call::write(group.id, change)
-            .confirm(format!("{name} ({}) {question}", Group::tag(&member)));
+    let measure = |change, action, symbol, label: &str| {
+        let call = Call::write(group.id, change).confirm_as(group, &action);
         call.button("item danger", html! { (icon(symbol)) (label) })
     };
     html! {
         @if active && group.may(Permission::Remove) {
-            (measure(Change::Remove { member }, "close", "Remove", "will be out of the group, but may join again."))
+            (measure(Change::Remove { member }, Action::Remove { member }, "close", "Remove"))
         }
         @if group.may(Permission::Ban) {
             @if banned {
                 (Call::write(group.id, Change::Ban { member, on: false }).button("item", html! { (icon("check")) "Lift the ban" }))
             } @else {
-                (measure(Change::Ban { member, on: true }, "lock", "Ban", "will be out of the group, and cannot join again."))
+                (measure(Change::Ban { member, on: true }, Action::Ban { member, on: true }, "lock", "Ban"))
             }
             @if group.core.hides(&member).is_none() {
-                (measure(Change::BanAndHide { member }, "shield", "Ban and hide all their posts",
-                    "will be banned, and all their posts and reactions hidden until the ban is lifted."))
+                (measure(Change::BanAndHide { member }, Action::BanAndHide { member }, "shield", "Ban and hide all their posts"))
             }
         }
         @if active && group.is_owner() {
-            @let ends = if group.timed_out_until(seated).is_some() { ", which ends their timeout" } else { "" };
-            (measure(Change::HandOver { member }, "tray", "Hand over the group",
-                &format!("will own the group{ends}. Only they can hand it back.")))
+            (measure(Change::HandOver { member }, Action::HandOver { member }, "tray", "Hand over the group"))
         }
     }
 }

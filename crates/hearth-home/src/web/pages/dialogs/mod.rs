@@ -10,7 +10,7 @@ pub(super) use self::manage::permission;
 use crate::Error;
 use crate::web::gather::{Group, Look};
 use crate::web::html::icon;
-use crate::web::place::Dialog;
+use crate::web::place::{Dialog, Place};
 
 /// A title, and what is under it.
 type Content = (String, Markup);
@@ -51,12 +51,28 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
     };
     Ok(html! {
         @if let (Some(kind), Some((title, content))) = (place.dialog, content) {
-            dialog id=(format!("dialog-{kind:?}")) aria-label=(title) {
+            // Each subject has a dialog of its own, so nothing typed for one is sent for the next.
+            dialog class=(format!("dialog-{kind:?}")) id=(subject(kind, place)) aria-label=(title) {
                 div.stack { h2 { bdi { (title) } } (content) }
-                button.tool.dismiss type="button" aria-label="Close" data-adjust="dialog=" { (icon("close")) }
+                button.tool.dismiss type="button" aria-label="Close" { (icon("close")) }
             }
         }
     })
+}
+
+fn subject(kind: Dialog, place: &Place) -> String {
+    let Place {
+        object,
+        post,
+        member,
+        ..
+    } = place;
+    let (object, member) = (
+        object.map(|it| it.to_string()),
+        member.map(|it| it.to_string()),
+    );
+    let parts = [object, post.map(|it| it.to_string()), member].map(Option::unwrap_or_default);
+    format!("dialog-{kind:?}-{}", parts.join("-"))
 }
 
 fn keys() -> Content {

@@ -1,6 +1,6 @@
 //! The dialogs about one post.
 
-use hearth_core::{EditId, Permission, PostAt, limits};
+use hearth_core::{Action, EditId, Permission, PostAt, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
@@ -10,6 +10,7 @@ use crate::web::gather::{Body, Group, Look, Shown};
 use crate::web::html::post::react;
 use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
 use crate::web::place::Dialog;
+use crate::web::questions::RETRACT;
 
 const EMOJIS: [&str; 24] = [
     "👍", "❤️", "😂", "🎉", "🔥", "👀", "🙏", "✅", "😊", "😮", "😢", "🤔", "👏", "🙌", "💯", "🚀",
@@ -55,7 +56,7 @@ fn image(group: &Group, shown: &Shown) -> Option<Content> {
     let info = shown.post.attachments.get(usize::from(file))?;
     let content = html! {
         (files::preview(group.id, shown, file, "dialog"))
-        div.row { (files::download(group.id, shown, file, info)) }
+        div.row { (files::download(group.id, shown.post.uri, file, info)) }
     };
     Some((info.name.clone(), content))
 }
@@ -69,7 +70,7 @@ async fn revise(group: &Group<'_>, shown: &Shown) -> Result<Option<Content>, Err
     let newer = group.unshown_version(shown).await?;
     let fields = html! {
         // A parser drops a line break that follows the tag.
-        textarea name="change/revise/text" required data-enter data-post=(post.post) dir="auto" aria-label="Text" {
+        textarea name="change/revise/text" required data-enter data-keep=(post.post) data-about="A revision" dir="auto" aria-label="Text" {
             "\n" (newer.as_deref().unwrap_or(in_view))
         }
         (submit("Save"))
@@ -102,21 +103,23 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
         div {
             button.item type="button" data-copy=(post) autofocus { (icon("link")) "Copy its address" }
             button.item type="button" data-adjust={ "dialog=member&member=" (post.owner) } { (icon("people")) "Show its author" }
-            @if group.may(Permission::Hide) && (shown.stands() || hidden) {
+            @if hidden && group.core.hides(&post.owner).is_some() {
+                p.muted { "Its author was banned with all their posts hidden. It cannot be shown until that ban is lifted." }
+            } @else if group.may(Permission::Hide) && (shown.stands() || hidden) {
                 (Call::write(group.id, Change::Hide { post, on: !hidden })
                     .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
             }
             @if group.may(Permission::Hide) && shown.stands() { (clearings(group, shown)) }
             @if own && (shown.stands() || hidden) {
                 (Call::write(group.id, Change::Retract { post })
-                    .confirm("Retract this post? Every version of it is erased for good.").quiet()
+                    .confirm(RETRACT).quiet()
                     .button("item danger", html! { (icon("erase")) "Retract" }))
             }
         }
         @if group.may(Permission::Pin) && shown.stands() { (pin(group, shown)) }
         @if versions.len() > 1 {
             h3 { "Your versions" }
-            div { @for version in versions.iter().rev().take(VERSIONS) { (unsent::line(version, "", html! {})) } }
+            div { @for version in versions.iter().rev().take(VERSIONS) { (unsent::record(version, "", html! {})) } }
         }
     };
     Ok((format!("Post by {}", group.name(&post.owner)), content))
@@ -127,9 +130,9 @@ fn clearings(group: &Group, shown: &Shown) -> Markup {
     html! {
         @for reaction in &shown.post.reactions {
             @let (post, emoji) = (shown.post.uri, reaction.emoji.to_string());
-            @let question = format!("Clear the reaction {emoji} from this post, whoever gave it?");
+            @let action = Action::ClearReaction { post: post.post, emoji: emoji.clone() };
             div id={ "clear-" (emoji) } {
-                (Call::write(group.id, Change::ClearReaction { post, emoji: emoji.clone() }).confirm(question)
+                (Call::write(group.id, Change::ClearReaction { post, emoji: emoji.clone() }).confirm_as(group, &action)
                     .button("item", html! { (icon("close")) span { "Clear the reaction " bdi { (emoji) } } }))
             }
         }

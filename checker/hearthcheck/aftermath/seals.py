@@ -1,0 +1,92 @@
+"""A seal lasts only for those who are away, and the operator then ends it in two steps."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+from time import time
+
+from ..model.formats import base32
+from ..run.cluster import Stuck, until
+from ..run.connection import LOST
+from .devices import Home
+from .facts import Facts
+from .host import Host
+from .record import Seal
+
+ENDED_S = 2.0
+"""How long readers get to pry after the seals are ended, and before anything is waived."""
+
+
+def check_seals(facts: Facts) -> Iterator[str]:
+    for seal in facts.record.seals:
+        yield from needless_waits(facts, seal)
+
+
+def needless_waits(facts: Facts, seal: Seal) -> Iterator[str]:
+    """What a seal waits for, though somebody who is back has it."""
+    record = facts.record
+    where = f"the seal of {record.groups[seal.group]}"
+    back = set(seal.returned) - facts.revoked
+    for who in seal.awaited:
+        if who in back or who in {f"any of {record.members[it]}" for it in back}:
+            yield f"{where} still waits for a report from {who}"
+    for id in seal.missing:
+        holders = {claim.device for claim in facts.told[id]} & back
+        if holders and not facts.lacks(facts.edits[id]):
+            yield f"{where} still waits for {facts.describe(facts.edits[id])}"
+
+
+class Warden:
+    """The operator, who sees to the seals that will not end by themselves."""
+
+    def __init__(self, host: Host, homes: list[Home]) -> None:
+        self.host, self.record, self.homes = host, host.record, homes
+
+    async def end_seals(self, patience_s: float) -> bool:
+        """Waits until only absent members keep any seal, and ends those. Says if there were any."""
+        began = time()
+        while (seals := await self._look()) and time() - began < patience_s:
+            if not any(any(needless_waits(Facts(self.record), it)) for it in seals):
+                break
+            await asyncio.sleep(0.5)
+        if not seals:
+            return False
+        self.record.seals += seals
+        self.record.reopened = self.record.reopened or time()
+        await self.host.cluster.operate("unseal", "--all")
+        await asyncio.sleep(ENDED_S)
+        self.record.waived = self.record.waived or time()
+        for seal in await self._look():
+            waivers = [f"--waive={name}" for name in seal.names]
+            with suppress(Stuck):  # It may have been met just now. If not, it is seen again.
+                await self.host.cluster.operate("unseal", seal.group, *waivers)
+        return True
+
+    async def _look(self) -> list[Seal]:
+        seals: list[Seal] = []
+
+        async def looked() -> bool:
+            with suppress(*LOST):
+                found = [await self._seal_of(group) for group in list(self.record.groups)]
+                seals.extend(filter(None, found))
+                return True
+            return False
+
+        async with self.host.turn:
+            await self.host.read_logs()
+        await until(looked, "the host to show its seals")
+        return seals
+
+    async def _seal_of(self, group: str) -> Seal | None:
+        if not (seal := (await self.host.core(group)).get("seal")):
+            return None
+        devices = {home.key: home.name for home in self.homes}
+        members = {home.did: f"any of {home.member}" for home in self.homes}
+        awaited = [
+            devices[base32(it["key"])] if it["key"] else members[it["did"]]
+            for it in seal["awaited"]
+        ]
+        missing = [base32(it["id"]) for it in seal["missing"]]
+        returned = [home.name for home in self.homes if home.online]
+        names = [*sorted({it["did"] for it in seal["awaited"]}), *missing]
+        return Seal(group, awaited, missing, returned, names)

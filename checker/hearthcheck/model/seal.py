@@ -1,0 +1,73 @@
+"""What a seal lets pass, and how a step changes it (docs/protocol/seal.md).
+
+No edit of a run comes back with a proof, so no closing is ever known to be missing.
+"""
+
+from .formats import Map, choice
+
+CLOSING = {"profile", "roles", "invite", "remove", "ban"}
+"""Whoever has one of these permissions is waited for."""
+TIGHTENING = ("banAndHide", "remove", "leave", "revokeInvite", "clearReaction", "closeChannel")
+MAY_BE_RETURNING = ("not_member", "not_permitted", "no_such_member")
+"""An edit waits for the seal instead of being rejected for these."""
+
+
+def step_of(effect: Map) -> Map | None:
+    step: Map | None = effect.get("abandon", {}).get("seal")
+    return step
+
+
+def take_step(core: Map, seq: int, author: str, step: Map) -> None:
+    name, fields = choice(step)
+    if name == "waits":
+        core.setdefault("seal", fields | {"ended": None, "awaited": [], "missing": []})
+    seal = core["seal"]
+    gone: list[Map] = []
+    match name:
+        case "waits":
+            if seal["epoch"] != fields["epoch"] or fields["missing"]:
+                seal["ended"] = None
+            seal.update(epoch=fields["epoch"], more=fields["more"])
+            seal["after"] = min(seal["after"], fields["after"])
+            seal["awaited"] += fields["awaited"]
+            seal["missing"] += fields["missing"]
+        case "reported":
+            gone = [{"did": author, "key": key} for key in (fields["key"], None)]
+            seal["awaited"] += [{"did": author, "key": key} for key in fields["others"]]
+        case "met":
+            gone = fields["devices"]
+        case "ended":
+            seal["ended"] = seal["ended"] or seq
+            gone = [it for it in seal["awaited"] if it["did"] in fields["waive"]["members"]]
+    seal["awaited"] = [it for it in seal["awaited"] if it not in gone]
+    if not (seal["awaited"] or seal["missing"] or seal["more"]):
+        del core["seal"]
+
+
+def withholds(core: Map, seq: int) -> bool:
+    """Whether nobody may be given the body that this entry pins."""
+    if not (seal := core.get("seal")):
+        return False
+    is_new = seal["ended"] is not None and seq > seal["ended"] and not seal["missing"]
+    return seq > seal["after"] and not is_new
+
+
+def tightens(core: Map, name: str, fields: Map) -> bool:
+    """Of all but a timeout, which the member's row decides."""
+    match name:
+        case "ban" | "hide":
+            return bool(fields["on"])
+        case "approve" | "assignRole":
+            return not fields["on"]
+        case "setProfile":
+            changes = {fields["profile"][it] - core["profile"][it] for it in ("public", "open")}
+            return -1 in changes and 1 not in changes
+        case "setDoor":
+            old, new = core["door"]["joinsPerMinute"], fields.get("joinsPerMinute")
+            is_lower = new is None or 0 < new <= (old or new)
+            return fields.get("approval") is not False and is_lower
+        case "limitChannel":
+            olds = [it["slow"] for it in core["channels"] if it["id"] == fields["channel"]]
+            is_slower = "slow" not in fields or fields["slow"] >= max([1, *olds])
+            return fields.get("readOnly") is not False and is_slower
+    return name in TIGHTENING

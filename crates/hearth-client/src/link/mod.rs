@@ -1,0 +1,605 @@
+//! Which server to talk to, and when to leave it.
+//!
+//! While the server in use is [suspect](current), the link dials the others, and moves only if one
+//! says hello while the suspicion still stands. So it can look around early at little cost: it
+//! never trades a slow server for a frozen one, and when all are busy the one in use is usually
+//! heard from first. Each alarm spends from the connection's [`RetryBudget`], so the next is raised
+//! later, and the rest of the client waits longer too.
+//!
+//! A busy machine still accepts a connection, and a dead one does not. So an attempt that has
+//! *reached* its server is given much longer than one that has not.
+//!
+//! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
+
+mod attempt;
+mod current;
+
+use std::collections::VecDeque;
+
+use hearth_core::backoff::{Backoff, RetryBudget};
+use hearth_core::wire::{Beat, ClientMessage};
+use rand::{Rng, rngs::SmallRng};
+
+use self::attempt::Attempt;
+pub(crate) use self::current::Owed;
+use self::current::{Current, crowding_ms};
+use crate::count;
+
+/// How long an attempt to connect runs alone before the next server is tried beside it. It doubles
+/// twice for each other open attempt, since it is then likelier that the network is full than that
+/// all those servers are down.
+const HEDGE: Backoff = Backoff::new(250, 8_000);
+/// The same, once it has reached its server.
+const HEDGE_REACHED: Backoff = Backoff::new(700, 8_000);
+/// The least of that, if another server has just fallen silent or failed. An overload is then likelier than a second fault.
+const HEDGE_AFTER_TROUBLE: Backoff = Backoff::new(2_000, 8_000);
+/// The same, if it told that server that nobody waits for it.
+const HEDGE_PATIENT: Backoff = Backoff::new(10_000, 30_000);
+/// Up to this many servers are tried in their order.
+const FEW_SERVERS: usize = 5;
+/// The pause between rounds of attempts, which doubles twice with each. Within a round it is the first.
+const ROUND: Backoff = Backoff::new(20, 3_000);
+/// Advice is followed at most this often.
+const ADVICE_MS: u64 = 30_000;
+/// So long a spell of timely answers takes back one doubling.
+const CALM_MS: u64 = 4_000;
+/// No more moves in a row are counted than these.
+const MOVES_MAX: u32 = 5;
+/// The same, once a server has got something done. The patience that an outage built up must not
+/// outlive it, or the next fault would be waited out too.
+const MOVES_WORKING: u32 = 2;
+
+/// Names one attempt to connect, and the connection that it becomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Socket(pub u64);
+
+/// What a client asks of whoever owns the sockets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Output {
+    /// Open a WebSocket to the server at this place in the list.
+    Dial { socket: Socket, server: usize },
+    /// Send one message.
+    Send {
+        socket: Socket,
+        message: ClientMessage,
+    },
+    /// Drop a socket, open or not. Nothing more need be said of it.
+    Close { socket: Socket },
+}
+
+pub(crate) struct Link {
+    servers: usize,
+    wanted: bool,
+    current: Option<Current>,
+    attempts: Vec<Attempt>,
+    /// The attempt on an advised server.
+    advised: Option<Attempt>,
+    next_advice_ms: u64,
+    next_server: usize,
+    /// The servers that were dialled in this round. The others come first.
+    tried: Vec<usize>,
+    next_dial_ms: u64,
+    /// Attempts that failed and connections that did not last, in a row.
+    failures: u32,
+    /// Moves in a row that did not help.
+    moves: u32,
+    pub(crate) budget: RetryBudget,
+    /// Whether anyone waits for a connection.
+    is_awaited: bool,
+    sockets: u64,
+    outputs: VecDeque<Output>,
+}
+
+impl Link {
+    pub(crate) fn new(servers: usize, first_server: usize) -> Self {
+        Self {
+            servers,
+            wanted: false,
+            current: None,
+            attempts: Vec::new(),
+            advised: None,
+            next_advice_ms: 0,
+            next_server: first_server,
+            tried: Vec::new(),
+            next_dial_ms: 0,
+            failures: 0,
+            moves: 0,
+            budget: RetryBudget::new(CALM_MS),
+            is_awaited: false,
+            sockets: 0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The socket in use.
+    pub(crate) fn socket(&self) -> Option<Socket> {
+        self.current.as_ref().map(|current| current.socket)
+    }
+
+    /// The server in use.
+    pub(crate) fn server(&self) -> Option<usize> {
+        self.current.as_ref().map(|current| current.server)
+    }
+
+    /// Takes a new list of this many servers, which has the one in use at `place`.
+    pub(crate) fn relist(&mut self, servers: usize, place: usize, rng: &mut SmallRng) {
+        // A place in the old list means nothing now.
+        (self.outputs).retain(|output| !matches!(output, Output::Dial { .. }));
+        self.drop_attempts();
+        self.drop_advice();
+        (self.servers, self.next_server) = (servers, rng.random_range(0..servers));
+        if let Some(current) = &mut self.current {
+            current.server = place;
+        }
+    }
+
+    pub(crate) fn advise(&mut self, now_ms: u64, server: usize) {
+        if now_ms >= self.next_advice_ms && self.server().is_some_and(|now| now != server) {
+            self.drop_advice();
+            count!("dials.advised");
+            self.advised = Some(self.dial(now_ms, server));
+            self.next_advice_ms = now_ms + ADVICE_MS;
+        }
+    }
+
+    /// Tries the next server, because the one in use says that it is slower than the others.
+    pub(crate) fn advise_any(&mut self, now_ms: u64, rng: &mut SmallRng) {
+        if let Some(server) = self.server().filter(|_| self.servers > 1) {
+            let other = server + rng.random_range(1..self.servers);
+            self.advise(now_ms, other % self.servers);
+        }
+    }
+
+    pub(crate) fn start(&mut self) {
+        self.wanted = self.servers > 0;
+    }
+
+    pub(crate) fn hurry(&mut self) {
+        if self.current.is_none() && self.attempts.is_empty() {
+            self.next_dial_ms = 0;
+        }
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.drop_attempts();
+        self.drop_advice();
+        if let Some(Current { socket, server, .. }) = self.current.take() {
+            self.outputs.push_back(Output::Close { socket });
+            self.next_server = server;
+        }
+        (self.wanted, self.next_dial_ms) = (false, 0);
+        (self.failures, self.moves) = (0, 0);
+    }
+
+    /// Whether a server may put off this attempt.
+    pub(crate) fn is_patient(&self, socket: Socket) -> bool {
+        (self.attempts.iter()).any(|it| it.socket == socket && it.is_patient)
+    }
+
+    /// Whether an attempt is open that has reached its server.
+    pub(crate) fn is_reaching(&self) -> bool {
+        self.attempts.iter().any(Attempt::has_reached)
+    }
+
+    /// Whether there is a server in use, and no other is being tried.
+    pub(crate) fn is_steady(&self) -> bool {
+        self.current.is_some() && self.attempts.is_empty()
+    }
+
+    /// A server's machine has accepted an attempt's connection.
+    pub(crate) fn reached(&mut self, now_ms: u64, socket: Socket) {
+        let doublings = self.hedge_doublings();
+        let is_it = |it: &&mut Attempt| it.socket == socket && !it.is_given_up;
+        if let Some(attempt) = self.attempts.iter_mut().find(is_it) {
+            attempt.reached_ms = Some(now_ms);
+            let hedge = match attempt.is_patient && !self.is_awaited {
+                true => HEDGE_PATIENT,
+                false => HEDGE_REACHED,
+            };
+            let least_ms = match self.current.is_some() || self.failures > 0 {
+                true => HEDGE_AFTER_TROUBLE.ms(self.budget.doublings()),
+                false => 0,
+            };
+            let hedge_ms =
+                hedge.ms(doublings).max(least_ms) + crowding_ms(now_ms - attempt.began_ms);
+            self.next_dial_ms = (self.next_dial_ms).max(attempt.began_ms + hedge_ms);
+            self.give_up(|other| !other.has_reached());
+        }
+    }
+
+    fn give_up(&mut self, is_lost: impl Fn(&Attempt) -> bool) {
+        let open = self.attempts.iter_mut().filter(|it| !it.is_given_up);
+        for attempt in open.filter(|it| is_lost(it)) {
+            count!("dials_wasted.slow_to_reach");
+            attempt.is_given_up = true;
+            let socket = attempt.socket;
+            self.outputs.push_back(Output::Close { socket });
+        }
+    }
+
+    /// What to add to a pause before something is sent again, because the network seems full.
+    pub(crate) fn crowding_ms(&self) -> u64 {
+        self.current.as_ref().map_or(0, Current::crowding_ms)
+    }
+
+    /// Takes up an attempt that has said hello, unless the server in use has recovered. Returns
+    /// the server that is now in use.
+    pub(crate) fn greeted(&mut self, now_ms: u64, socket: Socket) -> Option<usize> {
+        let advised = self.advised.take_if(|it| it.socket == socket);
+        let was_advised = advised.is_some();
+        let attempt = advised.or_else(|| {
+            let is_it = |it: &Attempt| it.socket == socket && !it.is_given_up;
+            let place = self.attempts.iter().position(is_it)?;
+            if now_ms < self.suspect_ms() {
+                self.call_off_alarm(now_ms);
+                return None;
+            }
+            Some(self.attempts.remove(place))
+        })?;
+        count!("connections");
+        count!("dials_wasted.another_won", self.attempts.len());
+        if (self.attempts.iter()).any(|it| it.began_ms > attempt.began_ms && it.has_reached()) {
+            self.budget.spend(now_ms);
+        }
+        self.drop_attempts();
+        self.drop_advice();
+        if let Some(old) = self.current.take() {
+            self.outputs.push_back(Output::Close { socket: old.socket });
+            count!("connections_ended.moved");
+            old.count_if_brief(now_ms);
+            if !was_advised {
+                self.moves = (self.moves + 1).min(MOVES_MAX);
+                // Nothing shows whether a server that was left in silence was only slow.
+                if old.owed != Owed::Majority && old.is_pinged {
+                    self.budget.spend(now_ms);
+                }
+            }
+        }
+        (self.next_server, self.next_dial_ms) = (attempt.server + 1, now_ms);
+        self.current = Some(Current::new(now_ms, &attempt));
+        Some(attempt.server)
+    }
+
+    /// Forgets a socket. Returns whether that leaves the client without a connection.
+    pub(crate) fn closed(&mut self, now_ms: u64, socket: Socket, rng: &mut SmallRng) -> bool {
+        if self.advised.as_ref().is_some_and(|it| it.socket == socket) {
+            self.drop_advice();
+            return false;
+        }
+        let mut is_open = true;
+        if let Some(place) = self.attempts.iter().position(|it| it.socket == socket) {
+            is_open = !self.attempts.remove(place).is_given_up;
+            count!("dials_wasted.failed", is_open.into());
+        } else if let Some(old) = self.current.take_if(|it| it.socket == socket) {
+            count!("connections_ended.lost");
+            old.count_if_brief(now_ms);
+            if old.has_settled(now_ms) {
+                self.failures = 0;
+            }
+        } else {
+            return false;
+        }
+        self.outputs
+            .extend(is_open.then_some(Output::Close { socket }));
+        let pause_ms = ROUND.ms(2 * (self.failures / self.servers as u32));
+        // A round's first attempt waits; the rest follow at once, so a returning server is found
+        // within one pause.
+        let pause_ms = match self.failures % self.servers as u32 {
+            0 => rng.random_range(pause_ms / 4..=pause_ms),
+            _ => rng.random_range(0..=ROUND.first_ms),
+        };
+        self.failures = self.failures.saturating_add(1);
+        // While one server is slow to say hello, those that are down are not dialled over and over.
+        let is_slow = self.hopeful_attempts().any(Attempt::has_reached)
+            && self.candidate().is_none_or(|it| self.tried.contains(&it));
+        self.next_dial_ms = match is_slow {
+            true => self
+                .next_dial_ms
+                .max(now_ms + HEDGE_REACHED.ms(self.failures - 1)),
+            false => now_ms + pause_ms,
+        };
+        self.current.is_none()
+    }
+
+    /// The server in use sent some bytes.
+    pub(crate) fn heard(&mut self, now_ms: u64) {
+        self.current.iter_mut().for_each(|it| it.heard(now_ms));
+    }
+
+    /// The server in use did something that takes a majority.
+    pub(crate) fn progressed(&mut self, now_ms: u64) {
+        if let Some(current) = &mut self.current {
+            self.budget.answered(now_ms, current.progressed(now_ms));
+            self.forgive_moves(now_ms);
+        }
+    }
+
+    /// The server in use answered something this long after it was sent.
+    pub(crate) fn took(&mut self, span_ms: u64) {
+        self.current.iter_mut().for_each(|it| it.took(span_ms));
+    }
+
+    /// The server in use sent a frame.
+    pub(crate) fn framed(&mut self, now_ms: u64) {
+        self.current.iter_mut().for_each(|it| it.framed(now_ms));
+        self.progressed(now_ms);
+    }
+
+    /// The server in use said that it works, and that what it was sent waits for its turn.
+    pub(crate) fn excused(&mut self, now_ms: u64) {
+        if let Some(current) = &mut self.current {
+            current.excused(now_ms);
+            self.budget.answered(now_ms, false);
+            self.forgive_moves(now_ms);
+        }
+    }
+
+    /// The server in use refused something, because it has too much to do.
+    pub(crate) fn was_busy(&mut self, now_ms: u64) {
+        self.excused(now_ms);
+        self.budget.spend(now_ms);
+    }
+
+    fn forgive_moves(&mut self, now_ms: u64) {
+        let has_settled = self.current.iter().any(|it| it.has_settled(now_ms));
+        self.moves = self.moves.min(if has_settled { 0 } else { MOVES_WORKING });
+    }
+
+    /// Says whether much that was sent is not yet known to have arrived.
+    pub(crate) fn set_uploading(&mut self, is_uploading: bool) {
+        (self.current.iter_mut()).for_each(|it| it.is_uploading = is_uploading);
+    }
+
+    /// What was sent until `sent_ms` has reached the server in use.
+    pub(crate) fn arrived(&mut self, now_ms: u64, sent_ms: u64) {
+        (self.current.iter_mut()).for_each(|it| it.arrived(now_ms, sent_ms));
+    }
+
+    /// The server in use answered a ping. To a client that only watches, that is all it can do.
+    pub(crate) fn ponged(&mut self, now_ms: u64, token: u64) {
+        if let Some(current) = &mut self.current {
+            current.ponged(now_ms, token);
+            if !std::mem::take(&mut current.cut_off) && current.owed == Owed::Watch {
+                self.progressed(now_ms);
+            }
+        }
+    }
+
+    /// The server in use said that it is cut off from the others.
+    pub(crate) fn cut_off(&mut self) {
+        if let Some(current) = &mut self.current {
+            current.cut_off = self.servers > 1;
+        }
+    }
+
+    /// The server in use sent something wrong.
+    pub(crate) fn distrust(&mut self) {
+        if let Some(current) = &mut self.current {
+            current.faulty = true;
+        }
+    }
+
+    /// Pings, dials and gives up on attempts, as the time demands.
+    pub(crate) fn watch(&mut self, now_ms: u64, owed: Owed, is_awaited: bool, rng: &mut SmallRng) {
+        if (self.advised.as_ref()).is_some_and(|it| it.ends_ms() <= now_ms) {
+            self.drop_advice();
+        }
+        if let Some(current) = &mut self.current
+            && let Some(token) = current.watch(now_ms, owed)
+        {
+            let (socket, message) = (current.socket, ClientMessage::Ping(Beat { token }));
+            self.outputs.push_back(Output::Send { socket, message });
+        }
+        let was_awaited = std::mem::replace(&mut self.is_awaited, is_awaited);
+        if now_ms < self.suspect_ms() {
+            return self.call_off_alarm(now_ms);
+        }
+        self.give_up(|it| it.give_up_ms().is_some_and(|at_ms| at_ms <= now_ms));
+        while let Some(late) = self.attempts.iter().find(|it| it.ends_ms() <= now_ms) {
+            self.closed(now_ms, late.socket, rng);
+        }
+        if is_awaited && !was_awaited && self.attempts.iter().any(|it| it.is_patient) {
+            self.next_dial_ms = now_ms;
+        }
+        if self.next_dial_ms <= now_ms
+            && let Some(server) = self.candidate()
+        {
+            self.count_dial();
+            let mut attempt = self.dial(now_ms, server);
+            if let Some((round_trip_ms, since_ms)) = self.standby() {
+                attempt.rival(round_trip_ms, now_ms - since_ms);
+            }
+            self.attempts.push(attempt);
+            if self.tried.contains(&server) {
+                self.tried.clear();
+            }
+            self.tried.push(server);
+            // Neighbours in a long list may share a zone, and so fail together.
+            self.next_server = match self.servers > FEW_SERVERS {
+                true => rng.random_range(0..self.servers),
+                false => server + 1,
+            };
+            self.next_dial_ms = now_ms + HEDGE.ms(self.hedge_doublings());
+        }
+    }
+
+    /// The round trip to a server that was reached and may yet answer, and since when it is awaited.
+    fn standby(&self) -> Option<(u64, u64)> {
+        match &self.current {
+            Some(it) => Some((it.nearest_ms?, self.suspect_ms().max(it.began_ms))),
+            None => (self.hopeful_attempts()).find_map(|it| Some((it.reach_ms()?, it.began_ms))),
+        }
+    }
+
+    /// The server in use was only slow, so it is given longer next time.
+    fn call_off_alarm(&mut self, now_ms: u64) {
+        if !self.attempts.is_empty() {
+            count!("dials_wasted.old_server_spoke", self.attempts.len());
+            self.budget.spend(now_ms);
+            self.drop_attempts();
+        }
+    }
+
+    fn hedge_doublings(&self) -> u32 {
+        let others = self.hopeful_attempts().count().saturating_sub(1);
+        self.budget.doublings() + 2 * others as u32
+    }
+
+    /// The open attempts, but for those that a server may put off while someone waits.
+    fn hopeful_attempts(&self) -> impl Iterator<Item = &Attempt> {
+        (self.attempts.iter()).filter(|it| !(it.is_patient && self.is_awaited))
+    }
+
+    pub(crate) fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When [`Link::watch`] next has something to do.
+    pub(crate) fn deadline_ms(&self) -> Option<u64> {
+        let dial_ms = self
+            .candidate()
+            .map(|_| self.suspect_ms().max(self.next_dial_ms));
+        let next_ms = |it: &Attempt| it.give_up_ms().unwrap_or(u64::MAX).min(it.ends_ms());
+        let give_up_ms = self.attempts.iter().map(next_ms).min();
+        let ping_ms = self.current.as_ref().and_then(Current::ping_due_ms);
+        let all = [dial_ms, give_up_ms, ping_ms].into_iter().flatten();
+        all.filter(|&at_ms| at_ms < u64::MAX).min()
+    }
+
+    /// From when another server is wanted, if nothing changes.
+    fn suspect_ms(&self) -> u64 {
+        match &self.current {
+            Some(it) => it.suspect_ms(self.budget.doublings(), self.moves, self.servers > 1),
+            None if self.wanted => 0,
+            None => u64::MAX,
+        }
+    }
+
+    /// The next server that is not being tried. The one in use counts only if it is the only one,
+    /// or is silent: then the fault may lie with the path, and not with the server.
+    fn candidate(&self) -> Option<usize> {
+        let spared = self.current.as_ref();
+        let spared = spared.filter(|it| self.servers > 1 && !it.is_pinged);
+        let order = (0..self.servers).map(|step| (self.next_server + step) % self.servers);
+        let mut free = order.filter(|&server| {
+            spared.is_none_or(|it| it.server != server)
+                && self.hopeful_attempts().all(|it| it.server != server)
+        });
+        (free.clone().find(|it| !self.tried.contains(it))).or_else(|| free.next())
+    }
+
+    fn count_dial(&self) {
+        match &self.current {
+            _ if !self.attempts.is_empty() => count!("dials.beside_a_slow_dial"),
+            None if self.failures == 0 => count!("dials.first"),
+            None => count!("dials.after_a_failure"),
+            Some(it) if it.faulty || it.cut_off => count!("dials.faulty"),
+            Some(it) if it.is_pinged => count!("dials.silent"),
+            Some(_) => count!("dials.stalled"),
+        }
+    }
+
+    fn dial(&mut self, now_ms: u64, server: usize) -> Attempt {
+        self.sockets += 1;
+        let socket = Socket(self.sockets);
+        self.outputs.push_back(Output::Dial { socket, server });
+        Attempt::new(now_ms, socket, server, !self.is_awaited)
+    }
+
+    fn drop_advice(&mut self) {
+        if let Some(Attempt { socket, .. }) = self.advised.take() {
+            self.outputs.push_back(Output::Close { socket });
+        }
+    }
+
+    fn drop_attempts(&mut self) {
+        self.tried.clear();
+        let open = self.attempts.drain(..).filter(|it| !it.is_given_up);
+        let sockets = open.map(|attempt| attempt.socket);
+        self.outputs
+            .extend(sockets.map(|socket| Output::Close { socket }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_silent_zone_of_a_long_list_is_not_tried_from_end_to_end() {
+        let (servers, zone) = (30, 0..10);
+        let dials_in_zone = |seed| {
+            let (mut link, mut rng) = (Link::new(servers, 0), SmallRng::seed_from_u64(seed));
+            link.start();
+            let dialled = (0..).filter_map(|step| {
+                link.watch(step * HEDGE.first_ms, Owed::Nothing, true, &mut rng);
+                std::iter::from_fn(|| link.poll_output()).find_map(|output| match output {
+                    Output::Dial { server, .. } => Some(server),
+                    _ => None,
+                })
+            });
+            dialled.take_while(|server| zone.contains(server)).count()
+        };
+        assert!((0..100).map(dials_in_zone).sum::<usize>() < 200);
+    }
+
+    #[test]
+    fn the_one_working_server_is_found_among_frozen_and_dead_ones() {
+        for seed in 0..200 {
+            let (mut link, mut rng) = (Link::new(7, 0), SmallRng::seed_from_u64(seed));
+            link.start();
+            let is_found = (0..15_000).step_by(20).any(|now_ms| {
+                link.watch(now_ms, Owed::Nothing, true, &mut rng);
+                while let Some(output) = link.poll_output() {
+                    match output {
+                        Output::Dial { server: 6, .. } => return true,
+                        Output::Dial { socket, server } if server < 3 => {
+                            link.reached(now_ms, socket)
+                        }
+                        Output::Dial { socket, .. } => _ = link.closed(now_ms, socket, &mut rng),
+                        _ => {}
+                    }
+                }
+                false
+            });
+            assert!(is_found, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_full_network_gets_one_handshake_from_a_client_that_waits() {
+        const REACH_MS: u64 = 1_500;
+        let (mut link, mut rng) = (Link::new(3, 0), SmallRng::seed_from_u64(1));
+        link.start();
+        let (mut dialled, mut handshakes) = (Vec::new(), 0);
+        for now_ms in (0..10_000).step_by(10) {
+            link.watch(now_ms, Owed::Nothing, true, &mut rng);
+            while let Some(output) = link.poll_output() {
+                match output {
+                    Output::Dial { socket, .. } => dialled.push((socket, now_ms + REACH_MS)),
+                    Output::Close { socket } => dialled.retain(|it| it.0 != socket),
+                    Output::Send { .. } => {}
+                }
+            }
+            if let Some((socket, _)) = dialled.iter().find(|it| it.1 == now_ms) {
+                link.reached(now_ms, *socket);
+                handshakes += 1;
+            }
+        }
+        assert_eq!(handshakes, 1);
+    }
+
+    #[test]
+    fn a_long_list_that_is_all_silent_is_dialled_ever_less_often() {
+        let (mut link, mut rng) = (Link::new(30, 0), SmallRng::seed_from_u64(1));
+        link.start();
+        for now_ms in (0..60_000).step_by(100) {
+            link.watch(now_ms, Owed::Nothing, true, &mut rng);
+            assert!(link.attempts.len() <= 5, "at {now_ms}");
+        }
+        assert!(link.sockets > 10);
+    }
+}

@@ -1,0 +1,250 @@
+//! The seal: how a group fails closed while it cannot know what its host has lost.
+//!
+//! This is its state, which is part of the core. [The rules](crate::rules::seal) say when it changes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Closes, Did, EditId, Effect, Entry, Invalid, NamedClosing, PublicKey, Seq, Standing};
+
+/// What a group still waits for after a loss. It goes once it waits for nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The epoch that began with the loss.
+    pub epoch: u32,
+    /// The last entry that survived.
+    pub after: Seq,
+    /// The entry by which the owner or the operator reopened the group to writes.
+    pub ended: Option<Seq>,
+    /// Those who could have made a closing, and have yet to report.
+    pub awaited: Vec<Awaited>,
+    /// Whether there are more of them than `awaited` can hold.
+    pub more: bool,
+    /// The closings that the host once saved, and that are not back.
+    pub missing: Vec<NamedClosing>,
+}
+
+/// A device whose report a seal waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Awaited {
+    /// Its member.
+    pub did: Did,
+    /// Its key. With none, any one of the member's devices will do.
+    pub key: Option<PublicKey>,
+}
+
+/// What a seal is told to stop waiting for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Waivers {
+    /// Members, with all their devices.
+    pub members: Vec<Did>,
+    /// Missing closings.
+    pub closings: Vec<EditId>,
+}
+
+/// One of those, as it is named to people: by a DID or an edit's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Waiver {
+    /// A member.
+    Member(Did),
+    /// A closing.
+    Closing(EditId),
+}
+
+impl FromStr for Waiver {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        match text.starts_with("did:") {
+            true => text.parse().map(Self::Member),
+            false => text.parse().map(Self::Closing),
+        }
+    }
+}
+
+impl fmt::Display for Waiver {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Member(did) => did.fmt(f),
+            Self::Closing(id) => id.fmt(f),
+        }
+    }
+}
+
+impl FromIterator<Waiver> for Waivers {
+    fn from_iter<I: IntoIterator<Item = Waiver>>(names: I) -> Self {
+        let mut all = Self::default();
+        for name in names {
+            match name {
+                Waiver::Member(did) => all.members.push(did),
+                Waiver::Closing(id) => all.closings.push(id),
+            }
+        }
+        all
+    }
+}
+
+/// What one entry does to its group's seal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum SealStep {
+    /// The group is sealed, if it was not, and waits for these too.
+    Waits {
+        epoch: u32,
+        after: Seq,
+        awaited: Vec<Awaited>,
+        more: bool,
+        missing: Vec<NamedClosing>,
+    },
+    /// The author's device `key` has reported, and names others of theirs that are to.
+    Reported {
+        key: PublicKey,
+        others: Vec<PublicKey>,
+    },
+    /// These closings are back or outdone, and these devices are revoked.
+    Met {
+        closings: Vec<EditId>,
+        devices: Vec<Awaited>,
+    },
+    /// The group takes writes again, and no longer waits for what is waived.
+    Ended { waive: Waivers },
+}
+
+impl Seal {
+    /// Whether the body that entry `version` pins may be given to nobody.
+    ///
+    /// Ending a seal releases nothing. What is written afterwards is shown, unless it is known to
+    /// be behind a missing closing.
+    pub fn withholds(&self, version: Seq) -> bool {
+        let is_new = self.ended.is_some_and(|ended| version > ended);
+        version > self.after && !(is_new && self.missing.is_empty())
+    }
+
+    /// Whether it waits for some device of this member's.
+    pub fn awaits(&self, did: &Did) -> bool {
+        self.awaited.iter().any(|it| it.did == *did)
+    }
+
+    /// Whether a report matters from someone who stands so. A member can watch the seal, and report
+    /// if a returning role makes it wait for them. Someone who is out cannot, and so reports at once.
+    pub fn wants_report(&self, did: &Did, standing: Option<Standing>) -> bool {
+        let is_out = standing.is_some_and(|it| it != Standing::Active);
+        self.awaits(did) || is_out && !self.awaited.is_empty()
+    }
+
+    /// Whether it waits for what has this name.
+    pub fn waits_for(&self, name: &Waiver) -> bool {
+        match name {
+            Waiver::Member(did) => self.awaits(did),
+            Waiver::Closing(id) => self.missing.iter().any(|it| it.id == *id),
+        }
+    }
+
+    /// All that it waits for, each with its name and in words. `call` names a member.
+    pub fn wants(&self, call: impl Fn(&Did) -> String) -> Vec<(Waiver, String)> {
+        let reports = self.awaited.iter().map(|Awaited { did, key }| {
+            let device = key.map_or("a device".into(), |key| format!("the device {key}"));
+            (
+                Waiver::Member(*did),
+                format!("a report from {device} of {}", call(did)),
+            )
+        });
+        let closings = self.missing.iter().map(|NamedClosing { id, closes }| {
+            let what = match closes {
+                Closes::Standing { did, to } => match to {
+                    Standing::Banned => format!("the ban of {}", call(did)),
+                    Standing::Removed => format!("the removal of {}", call(did)),
+                    _ => format!("the leaving of {}", call(did)),
+                },
+                Closes::Profile { .. } => {
+                    "a change of the profile that left the group private".into()
+                }
+                Closes::Door {} => "the change that made joining need approval".into(),
+                Closes::Invite { invite } => format!("the revocation of the invite {invite}"),
+                Closes::Key { did, key } => {
+                    format!("the revocation of the device {key} of {}", call(did))
+                }
+            };
+            (Waiver::Closing(*id), what)
+        });
+        reports.chain(closings).collect()
+    }
+
+    fn is_over(&self) -> bool {
+        self.awaited.is_empty() && !self.more && self.missing.is_empty()
+    }
+}
+
+impl SealStep {
+    /// The effect of the entry `id` that takes this step. Readers that know nothing of seals take it
+    /// for a void one.
+    pub fn into_effect(self, id: EditId) -> Effect {
+        let seal = Some(Box::new(self));
+        Effect::Abandon { edit: id, seal }
+    }
+}
+
+impl Entry {
+    /// What this entry does to the seal, if anything.
+    pub fn seal_step(&self) -> Option<&SealStep> {
+        match &self.effect {
+            Effect::Abandon { seal, .. } => seal.as_deref(),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn apply(state: &mut Option<Box<Seal>>, entry: &Entry, step: &SealStep) {
+    if let &SealStep::Waits { epoch, after, .. } = step {
+        state.get_or_insert_with(|| {
+            Box::new(Seal {
+                epoch,
+                after,
+                ended: None,
+                awaited: Vec::new(),
+                more: false,
+                missing: Vec::new(),
+            })
+        });
+    }
+    let Some(seal) = state else { return };
+    match step {
+        SealStep::Waits {
+            epoch,
+            after,
+            awaited,
+            more,
+            missing,
+        } => {
+            if *epoch != seal.epoch || !missing.is_empty() {
+                seal.ended = None;
+            }
+            // A backup that was taken under a seal has what that one withheld.
+            (seal.epoch, seal.after, seal.more) = (*epoch, seal.after.min(*after), *more);
+            seal.awaited.extend(awaited);
+            seal.missing.extend(missing);
+        }
+        SealStep::Reported { key, others } => {
+            let did = entry.author;
+            let is_another = |it: &Awaited| it.did != did || it.key.is_some_and(|it| it != *key);
+            seal.awaited.retain(is_another);
+            let others = others.iter().map(|&key| Some(key));
+            seal.awaited.extend(others.map(|key| Awaited { did, key }));
+        }
+        SealStep::Met { closings, devices } => {
+            seal.missing.retain(|it| !closings.contains(&it.id));
+            seal.awaited.retain(|it| !devices.contains(it));
+        }
+        SealStep::Ended { waive } => {
+            seal.ended.get_or_insert(entry.seq);
+            seal.missing.retain(|it| !waive.closings.contains(&it.id));
+            seal.awaited.retain(|it| !waive.members.contains(&it.did));
+        }
+    }
+    state.take_if(|seal| seal.is_over());
+}

@@ -1,0 +1,256 @@
+//! The steps that the host takes by itself, before and after a run.
+//!
+//! They depend on what an audit cannot see: the epoch, edits that only waited, and which devices
+//! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
+
+use super::{LineageOf, is_unlisted, lineage, state};
+use crate::page::{Awaited, PAGE_ROWS, Role, Seal, SealStep};
+use crate::rules::{Barred, Ledger, Memo, reset, returning};
+use crate::{
+    Action, Class, Closes, Did, Entry, OpenRun, Page, PageKey, Permission, Place, RoleSpec,
+    Standing, Verdict, limits,
+};
+
+/// Whoever has one of these can make a closing, or can let someone else.
+const CLOSING: [Permission; 5] = [
+    Permission::Profile,
+    Permission::Roles,
+    Permission::Invite,
+    Permission::Remove,
+    Permission::Ban,
+];
+
+/// The step that must precede a run: the one that seals the group in `epoch`, or that adds someone
+/// whom the run shows to have had the power to make a closing.
+pub fn before_run<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+    epoch: u32,
+) -> Result<Option<SealStep>, L::Error> {
+    if epoch <= 1 || ledger.head() == 0 {
+        return Ok(None);
+    }
+    let lineage = lineage(ledger)?;
+    let returns = (run.precedent).is_some_and(|it| matches!(it.verdict, Verdict::Saved(_)));
+    let begins = if lineage.is_due(epoch) {
+        Some(ledger.head())
+    } else {
+        // Its founding came back with no proof, so all but that is new.
+        let mut actions = run.edits.iter().map(|(_, it)| &it.action);
+        let is_older = run.precedent.is_some() || actions.any(|it| recalls_before(it, epoch));
+        (is_older && !lineage.has_reached(epoch)).then_some(1)
+    };
+    let since = begins.map(|seq| Place { epoch, seq }).or(lineage.latest());
+    // What an awaited member sends with no proof may be a lost edit too.
+    let is_awaited = |seal: &Seal| seal.ended.is_none() && seal.awaits(&run.run.author);
+    let is_telling = returns || state(ledger)?.is_some_and(is_awaited);
+    let (Some(since), true) = (since, begins.is_some() || is_telling) else {
+        return Ok(None);
+    };
+    let mut devices = Vec::new();
+    if begins.is_some() {
+        devices = closers(ledger)?;
+    }
+    let is_closer = devices.iter().any(|it| it.did == run.run.author);
+    for (_, edit) in run.edits.iter().filter(|_| is_telling || is_closer) {
+        devices.extend(shown_by(ledger, run, &edit.action)?);
+    }
+    let step = wait_for(ledger, since, devices, false)?;
+    let is_news = matches!(&step, SealStep::Waits { awaited, .. } if !awaited.is_empty());
+    Ok((is_news || begins.is_some()).then_some(step))
+}
+
+/// The step that must follow a run: the one that takes from the seal what the run has met, or that
+/// lists more of those whom it awaits. `founds` says that the run founded the group.
+pub fn after_run<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+    epoch: u32,
+    founds: bool,
+) -> Result<Option<SealStep>, L::Error> {
+    if epoch <= 1 || ledger.head() == 0 {
+        return Ok(None);
+    }
+    if founds && run.precedent.is_none() {
+        let mut lineage = lineage(ledger)?;
+        lineage.founded = epoch;
+        LineageOf.put(ledger, &lineage);
+    }
+    let Some(seal) = state(ledger)? else {
+        return Ok(None);
+    };
+    let (after, needs_more) = (seal.after, seal.more && seal.awaited.is_empty());
+    let author = run.run.author;
+    let shut = Vec::from_iter((run.edits.iter()).filter_map(|(_, it)| it.action.closes(author)));
+    let is_touched = |closes: &Closes| shut.iter().any(|it| it.shares_subject(closes));
+    let missing = Vec::from_iter(
+        seal.missing
+            .iter()
+            .copied()
+            .filter(|it| is_touched(&it.closes) || run.edits.iter().any(|(id, _)| *id == it.id)),
+    );
+    let awaited =
+        Vec::from_iter(seal.awaited.iter().copied().filter(|it| {
+            (it.key).is_some_and(|key| is_touched(&Closes::Key { did: it.did, key }))
+        }));
+    if needs_more {
+        let devices = closers(ledger)?;
+        let step = wait_for(ledger, Place { epoch, seq: after }, devices, true)?;
+        return Ok(Some(step));
+    }
+    let (mut closings, mut devices) = (Vec::new(), Vec::new());
+    for closing in missing {
+        closings.extend(returning::is_met(ledger, &closing, after)?.then_some(closing.id));
+    }
+    for device in awaited {
+        let key = Barred::Key(device.key.expect("it was chosen for its key"));
+        devices.extend(ledger.tombstone(&device.did, &key)?.map(|_| device));
+    }
+    let is_news = !closings.is_empty() || !devices.is_empty();
+    Ok(is_news.then_some(SealStep::Met { closings, devices }))
+}
+
+/// The next entry, which takes a step in the host's name.
+pub fn entry_for<L: Ledger>(
+    ledger: &mut L,
+    step: SealStep,
+    now_ms: u64,
+) -> Result<Entry, L::Error> {
+    let core = ledger.page(PageKey::Core)?.core();
+    let host = core.and_then(|core| core.host);
+    let seq = ledger.head() + 1;
+    let id = reset::id_of(seq, now_ms);
+    Ok(Entry {
+        seq,
+        time_ms: now_ms,
+        id,
+        author: Did::of(&host.expect("a group with an entry has a host")),
+        effect: step.into_effect(id),
+    })
+}
+
+/// Whether an entry in the host's name takes a step that is the host's to take, in a log of `epoch`.
+pub fn may_take(entry: &Entry, epoch: u32) -> bool {
+    match entry.seal_step() {
+        Some(&SealStep::Waits {
+            epoch: of, after, ..
+        }) => (2..=epoch).contains(&of) && after < entry.seq,
+        Some(SealStep::Met { .. }) => true,
+        _ => false,
+    }
+}
+
+/// The step that waits for those of `devices` that are still to report, as far as there is room.
+/// Unless they are `all` that there are, a seal that had more still has.
+fn wait_for<L: Ledger>(
+    ledger: &mut L,
+    since: Place,
+    devices: Vec<Awaited>,
+    all: bool,
+) -> Result<SealStep, L::Error> {
+    let (listed, had_more) = state(ledger)?.map_or((0, false), |it| (it.awaited.len(), it.more));
+    let room = limits::AWAITED.saturating_sub(listed);
+    let mut awaited = Vec::new();
+    for device in devices {
+        if awaited.len() <= room
+            && !awaited.contains(&device)
+            && is_unlisted(ledger, since.epoch, device)?
+        {
+            awaited.push(device);
+        }
+    }
+    let more = awaited.len() > room || had_more && !all;
+    awaited.truncate(room);
+    Ok(SealStep::Waits {
+        epoch: since.epoch,
+        after: since.seq,
+        awaited,
+        more,
+        missing: Vec::new(),
+    })
+}
+
+/// Who could make a closing, by the evidence of an edit that was lost. That edit may yet wait, or be void.
+fn shown_by<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+    action: &Action,
+) -> Result<Vec<Awaited>, L::Error> {
+    let did = run.run.author;
+    let core = ledger.page(PageKey::Core)?.core();
+    let core = core.expect("the core's key holds the core");
+    let members = match *action {
+        Action::HandOver { member } => vec![member],
+        Action::AssignRole { role, member, .. }
+            if core.role(&role).is_none_or(|(_, it)| closes(&it.spec)) =>
+        {
+            vec![member]
+        }
+        Action::ChangeRole { role, ref spec, .. } if closes(spec) => {
+            holders(ledger, |held| held.id == role)?
+        }
+        Action::Leave {} => return Ok(Vec::new()),
+        _ if action.class() == Class::Withdrawal || action.closes(did).is_none() => {
+            return Ok(Vec::new());
+        }
+        _ => Vec::new(),
+    };
+    let mut devices = devices_of(ledger, &members)?;
+    let key = Some(run.run.key);
+    devices.push(Awaited { did, key });
+    Ok(devices)
+}
+
+fn recalls_before(action: &Action, epoch: u32) -> bool {
+    matches!(action, Action::Recall { closings } if closings.unverified().is_ok_and(|it| it.epoch < epoch))
+}
+
+fn closes(role: &RoleSpec) -> bool {
+    role.permissions.iter().any(|it| CLOSING.contains(it))
+}
+
+/// The devices of all who can make a closing now.
+fn closers<L: Ledger>(ledger: &mut L) -> Result<Vec<Awaited>, L::Error> {
+    let members = holders(ledger, |role| closes(&role.spec))?;
+    devices_of(ledger, &members)
+}
+
+/// The owner, and the members who hold a role that is `wanted`.
+fn holders<L: Ledger>(
+    ledger: &mut L,
+    wanted: impl Fn(&Role) -> bool,
+) -> Result<Vec<Did>, L::Error> {
+    let core = ledger.page(PageKey::Core)?.core();
+    let core = core.expect("the core's key holds the core");
+    let roles = (0..)
+        .zip(&core.roles)
+        .filter_map(|(number, it)| wanted(it).then_some(number));
+    let (roles, owner, known) = (Vec::from_iter(roles), core.owner, core.known);
+    let row = ledger.page(PageKey::member(owner))?.member(owner);
+    let mut holders = Vec::from_iter(row.map(|it| it.did));
+    for page in (0..known.div_ceil(PAGE_ROWS)).take_while(|_| !roles.is_empty()) {
+        if let Page::Members(rows) = ledger.page(PageKey::Members(page))? {
+            let active = rows.iter().filter(|it| it.standing == Standing::Active);
+            let holding = active.filter(|it| it.roles.iter().any(|role| roles.contains(role)));
+            holders.extend(holding.map(|it| it.did));
+        }
+    }
+    Ok(holders)
+}
+
+/// The devices that each member has used here. A root key is none: it signs revocations, and is then
+/// put away.
+fn devices_of<L: Ledger>(ledger: &mut L, members: &[Did]) -> Result<Vec<Awaited>, L::Error> {
+    let mut devices = Vec::new();
+    for &did in members {
+        let mut keys = Vec::new();
+        for key in ledger.devices(&did)? {
+            let is_good =
+                Did::of(&key) != did && ledger.tombstone(&did, &Barred::Key(key))?.is_none();
+            keys.extend(is_good.then_some(Some(key)));
+        }
+        keys.extend(keys.is_empty().then_some(None));
+        devices.extend(keys.into_iter().map(|key| Awaited { did, key }));
+    }
+    Ok(devices)
+}

@@ -1,0 +1,99 @@
+//! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
+
+use crate::rules::Ledger;
+use crate::rules::decide::{Case, Halt, Ruling};
+use crate::{Action, Class, Effect, Reason, Wait};
+
+/// How long an edit that meets a seal is told to stay away.
+const DELAY_MS: u64 = 1000;
+
+pub(super) fn sealed<E>() -> Halt<E> {
+    Halt::Early(Wait::Sealed, DELAY_MS)
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// Decides a new edit by `usual` rules, unless the seal is in its way.
+    pub(in crate::rules) fn past_the_seal(
+        &mut self,
+        action: &Action,
+        usual: impl FnOnce(&mut Self) -> Ruling<Effect, L>,
+    ) -> Ruling<Effect, L> {
+        let is_sealed = (self.core()?.seal.as_ref()).is_some_and(|it| it.ended.is_none());
+        if !is_sealed || action.class() == Class::Withdrawal {
+            return usual(self);
+        }
+        if !self.tightens(action)? {
+            return Err(sealed());
+        }
+        match usual(self) {
+            // The joining or the role that it lacks may be on its way back.
+            Err(Halt::Rejected(it))
+                if matches!(
+                    it.reason,
+                    Reason::NotMember | Reason::NotPermitted | Reason::NoSuchMember
+                ) =>
+            {
+                Err(sealed())
+            }
+            other => other,
+        }
+    }
+
+    /// Once a seal has ended, a new entry's body is shown. So one that returns must wait for as long
+    /// as anyone is awaited.
+    pub(in crate::rules) fn return_past_the_seal(&mut self, action: &Action) -> Ruling<(), L> {
+        let seal = self.core()?.seal.as_ref();
+        let waits =
+            seal.is_some_and(|it| it.ended.is_some() && (it.more || !it.awaited.is_empty()));
+        match waits && action.content().is_some() {
+            true => Err(sealed()),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether an action can only take something from someone.
+    fn tightens(&mut self, action: &Action) -> Ruling<bool, L> {
+        Ok(match *action {
+            Action::Ban { on, .. } | Action::Hide { on, .. } => on,
+            Action::Approve { on, .. } | Action::AssignRole { on, .. } => !on,
+            Action::BanAndHide { .. }
+            | Action::Remove { .. }
+            | Action::Leave {}
+            | Action::RevokeInvite { .. }
+            | Action::ClearReaction { .. }
+            | Action::CloseChannel { .. } => true,
+            Action::Timeout {
+                ref member,
+                until,
+                lasts,
+            } => {
+                let number = self.number_of(member)?;
+                let old = number.map(|it| self.member(it).map(|row| row.timeout));
+                let old_ms = old.transpose()?.flatten().map_or(0, |it| it.until_ms);
+                self.end(until, lasts) > old_ms.max(self.now_ms)
+            }
+            Action::SetProfile { ref profile, .. } => {
+                let old = &self.core()?.profile;
+                let (old, new) = ((old.public, old.open), (profile.public, profile.open));
+                new != old && new.0 <= old.0 && new.1 <= old.1
+            }
+            Action::SetDoor {
+                approval,
+                joins_per_minute,
+            } => {
+                let old = self.core()?.door.joins_per_minute;
+                let is_lower = |new| new > 0 && (old == 0 || new <= old);
+                approval != Some(false) && joins_per_minute.is_none_or(is_lower)
+            }
+            Action::LimitChannel {
+                ref channel,
+                read_only,
+                slow,
+            } => {
+                let old = self.core()?.channel(channel).map_or(0, |(_, it)| it.slow);
+                read_only != Some(false) && slow.is_none_or(|slow| slow > 0 && slow >= old)
+            }
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,383 @@
+//! The seal: what it holds back, whom and what it waits for, and how it ends.
+
+use hearth_core::page::{Awaited, Seal, Waiver};
+use hearth_core::rules::Ledger;
+use hearth_core::*;
+
+use crate::losses::{Host, Kept};
+use crate::stage::{JOIN, did, key, profile, role};
+
+fn ban(name: &str, on: bool) -> Action {
+    let member = did(name);
+    Action::Ban { member, on }
+}
+
+fn is_sealed(answer: Answer) -> bool {
+    matches!(answer, Answer::Retry(it) if it.why == Wait::Sealed)
+}
+
+fn is_rejected(answer: Answer, reason: Reason) -> bool {
+    matches!(answer, Answer::Rejected(it) if it.reason == reason)
+}
+
+impl Host {
+    fn seal(&self) -> Option<&Seal> {
+        self.core().seal.as_deref()
+    }
+
+    fn awaited(&self) -> Vec<Did> {
+        let all = self.seal().into_iter().flat_map(|it| &it.awaited);
+        all.map(|it| it.did).collect()
+    }
+
+    fn report(&mut self, name: &str) -> Answer {
+        let (epoch, devices) = (self.trust().epoch, Vec::new());
+        self.attempt(name, Action::Report { epoch, devices })
+    }
+
+    fn report_moderators(&mut self) {
+        self.report("owner");
+        self.report("mod");
+    }
+
+    fn end_seal(&mut self, name: &str, waive: &[Waiver]) -> Answer {
+        let (epoch, waive) = (self.trust().epoch, waive.iter().copied().collect());
+        let (waive, by) = (Box::new(waive), None);
+        self.attempt(name, Action::EndSeal { epoch, waive, by })
+    }
+
+    /// The recall of a closing that was just saved.
+    fn word_on(&self, closing: &Kept) -> Action {
+        let (id, closes) = (closing.written.id, self.entry(self.head()).closes());
+        let closes = closes.expect("it is a closing");
+        let word = Closings {
+            v: FORMAT_VERSION,
+            group: self.group.unwrap(),
+            epoch: self.trust().epoch,
+            closings: vec![NamedClosing { id, closes }],
+        };
+        let closings = Signed::new(&word, &key("host")).into();
+        Action::Recall { closings }
+    }
+
+    /// Whether the body of a post is withheld, once it is back.
+    fn withholds(&mut self, post: &mut Kept) -> bool {
+        let Ok(decided) = self.ledger.decided(&post.written.id);
+        let answer = decided.map_or_else(|| self.submit(post), |it| it.verdict().into());
+        let Answer::Saved(seq) = answer else {
+            panic!("it is not saved: {answer:?}")
+        };
+        self.core().withholds(seq)
+    }
+
+    fn posts(&mut self, name: &str) -> Kept {
+        let post = self.post();
+        self.keep(name, post)
+    }
+}
+
+#[test]
+fn a_seal_takes_only_what_returns_or_tightens_until_the_moderators_have_reported() {
+    let mut host = Host::new();
+    let mut survivor = host.posts("ann");
+    host.keep("mod", ban("cy", true));
+    host.back_up();
+    let mut lost = host.posts("bob");
+    host.restore_sealed();
+
+    let (post, channel, member) = (host.post(), host.general, did("bob"));
+    let timeout = |lasts| Action::Timeout {
+        member,
+        until: 0,
+        lasts: Some(lasts),
+    };
+    let limit = |on| Action::LimitChannel {
+        channel,
+        read_only: Some(on),
+        slow: None,
+    };
+    let mut new = host.draft("ann", post);
+    assert!(is_sealed(host.submit(&mut new)));
+    assert!(is_sealed(host.attempt("eve", JOIN)));
+    assert_eq!(host.awaited(), [did("owner"), did("mod")]);
+    for tighter in [timeout(60_000), limit(true), ban("eve", true)] {
+        host.keep("mod", tighter);
+    }
+    for looser in [timeout(1000), timeout(0), limit(false), ban("cy", false)] {
+        assert!(is_sealed(host.attempt("mod", looser)));
+    }
+    assert!(
+        is_sealed(host.attempt("ann", ban("bob", true))),
+        "her role may be lost"
+    );
+    assert!(host.withholds(&mut lost) && !host.withholds(&mut survivor));
+
+    assert!(is_rejected(host.report("ann"), Reason::NoChange));
+    host.report("owner");
+    assert!(host.withholds(&mut lost));
+    host.report("mod");
+    assert_eq!(host.seal(), None);
+    assert!(!host.withholds(&mut lost));
+    assert!(is_rejected(host.submit(&mut new), Reason::ReadOnly));
+}
+
+#[test]
+fn a_seal_waits_for_a_moderator_whose_role_and_joining_are_both_lost() {
+    let mut host = Host::new();
+    host.keep("cy", JOIN);
+    let (role, member, on) = (host.moderators, did("cy"), true);
+    let mut promotion = host.keep("owner", Action::AssignRole { role, member, on });
+    host.restore_sealed();
+    assert_eq!(host.submit(&mut promotion).verdict(), None);
+    host.report_moderators();
+    assert_eq!(host.awaited(), [did("cy")]);
+    host.report("cy");
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_seal_waits_for_a_moderator_whose_promotion_has_no_proof() {
+    let mut host = Host::new();
+    let (role, member, on) = (host.moderators, did("ann"), true);
+    let promotion = host.keep("owner", Action::AssignRole { role, member, on });
+    host.restore_sealed();
+    assert!(is_sealed(host.replay(&promotion)));
+    assert!(is_sealed(
+        host.attempt("bob", Action::HandOver { member: did("bob") })
+    ));
+    host.report_moderators();
+    assert_eq!(host.awaited(), [did("ann")]);
+}
+
+#[test]
+fn someone_who_is_out_reports_before_their_role_is_back_and_cannot_hold_the_seal() {
+    let mut host = Host::new();
+    let (role, member, on) = (host.moderators, did("bob"), true);
+    let mut promotion = host.keep("owner", Action::AssignRole { role, member, on });
+    let mut banned = host.keep("owner", ban("bob", true));
+    host.restore_sealed();
+    host.take_back(&mut banned);
+    let (epoch, devices) = (host.trust().epoch, vec![key("made up").public()]);
+    host.keep("bob", Action::Report { epoch, devices });
+    host.take_back(&mut promotion);
+    host.report_moderators();
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_seal_waits_for_the_holders_of_a_role_that_could_ban_for_a_while() {
+    let mut host = Host::new();
+    let spec = role("regulars", 1, &[]);
+    let regulars = host.keep("owner", Action::CreateRole { spec }).written.id;
+    let (member, on) = (did("ann"), true);
+    host.keep(
+        "owner",
+        Action::AssignRole {
+            role: regulars,
+            member,
+            on,
+        },
+    );
+    host.back_up();
+    let change = |replaces, permissions| Action::ChangeRole {
+        role: regulars,
+        replaces,
+        spec: role("regulars", 1, permissions),
+    };
+    let mut given = host.keep("owner", change(regulars, &[Permission::Ban]));
+    let mut taken = host.keep("owner", change(given.written.id, &[]));
+    host.restore_sealed();
+    assert!(host.take_back(&mut taken) && !host.take_back(&mut given));
+    assert!(host.awaited().contains(&did("ann")));
+}
+
+#[test]
+fn a_report_has_the_seal_wait_for_its_members_other_devices_until_they_are_revoked() {
+    let mut host = Host::new();
+    host.restore_sealed();
+    let (epoch, laptop) = (host.trust().epoch, key("laptop").public());
+    let devices = vec![laptop];
+    host.keep("owner", Action::Report { epoch, devices });
+    host.report("mod");
+    let (did, key) = (did("owner"), Some(laptop));
+    assert_eq!(host.seal().unwrap().awaited, [Awaited { did, key }]);
+    let sig = Some(Device::revocation(&crate::stage::key("owner"), laptop).into());
+    host.keep("owner", Action::RevokeKey { key: laptop, sig });
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_missing_closing_is_met_by_itself_or_by_a_new_edit_that_is_as_strict() {
+    for is_back in [true, false] {
+        let mut host = Host::new();
+        let mut banned = host.keep("mod", ban("bob", true));
+        let recall = host.word_on(&banned);
+        let mut post = host.posts("ann");
+        host.restore_sealed();
+        host.keep("ann", recall.clone());
+        host.report_moderators();
+        host.keep("owner", Action::Remove { member: did("bob") });
+        assert!(host.withholds(&mut post), "a removal is less than a ban");
+        match is_back {
+            true => _ = host.take_back(&mut banned),
+            false => _ = host.keep("owner", ban("bob", true)),
+        }
+        assert_eq!(host.seal(), None);
+        assert!(is_rejected(host.attempt("ann", recall), Reason::NoChange));
+    }
+}
+
+#[test]
+fn an_earlier_removal_that_returns_does_not_meet_a_later_one() {
+    let mut host = Host::new();
+    let remove = Action::Remove { member: did("bob") };
+    let mut first = host.keep("owner", remove.clone());
+    host.keep("bob", JOIN);
+    let second = host.keep("mod", remove);
+    let recall = host.word_on(&second);
+    host.restore_sealed();
+    host.take_back(&mut first);
+    host.keep("ann", recall);
+    assert_eq!(host.seal().unwrap().missing[0].id, second.written.id);
+}
+
+#[test]
+fn a_closing_that_is_learned_of_later_seals_the_group_again() {
+    let mut host = Host::new();
+    let left = host.keep("bob", Action::Leave {});
+    let recall = host.word_on(&left);
+    host.restore_sealed();
+    host.report_moderators();
+    let mut new = host.posts("owner");
+    assert!(!host.withholds(&mut new));
+    host.keep("ann", recall);
+    let post = host.post();
+    assert!(host.withholds(&mut new) && is_sealed(host.attempt("ann", post)));
+}
+
+#[test]
+fn ending_a_seal_releases_nothing_until_all_is_waived_by_name() {
+    let mut host = Host::new();
+    let banned = host.keep("mod", ban("bob", true));
+    let recall = host.word_on(&banned);
+    let (mut early, mut late) = (host.posts("ann"), host.posts("ann"));
+    host.restore_sealed();
+    host.take_back(&mut early);
+    host.keep("ann", recall.clone());
+    host.report("owner");
+    assert!(is_rejected(host.end_seal("mod", &[]), Reason::NotPermitted));
+    host.end_seal("owner", &[]);
+    let mut new = host.posts("owner");
+    assert!(host.withholds(&mut early) && host.withholds(&mut new));
+
+    host.end_seal("owner", &[Waiver::Closing(banned.written.id)]);
+    assert!(is_rejected(host.attempt("ann", recall), Reason::NoChange));
+    assert!(host.withholds(&mut early) && !host.withholds(&mut new));
+    assert!(is_sealed(host.submit(&mut late)));
+    host.end_seal("owner", &[Waiver::Member(did("mod"))]);
+    assert!(!host.withholds(&mut early) && !host.withholds(&mut late));
+}
+
+#[test]
+fn an_owner_cannot_waive_their_own_ban_but_the_operator_can() {
+    let mut host = Host::new();
+    host.keep("owner", Action::HandOver { member: did("ann") });
+    let banned = host.keep("ann", ban("owner", true));
+    let (recall, name) = (host.word_on(&banned), Waiver::Closing(banned.written.id));
+    host.restore_sealed();
+    host.keep("bob", recall);
+    assert!(is_rejected(
+        host.end_seal("owner", &[name]),
+        Reason::NotPermitted
+    ));
+
+    let epoch = host.trust().epoch;
+    let signer = crate::stage::device("node").key;
+    let end = |by: &str, signer: &SecretKey| Action::EndSeal {
+        epoch,
+        waive: Box::new([name].into_iter().collect()),
+        by: Some(
+            SigningKey::issue(&key(by), 1, signer.clone())
+                .warrant()
+                .into(),
+        ),
+    };
+    for false_one in [end("node", &signer), end("host", &key("another"))] {
+        assert!(is_rejected(
+            host.attempt("node", false_one),
+            Reason::NotPermitted
+        ));
+    }
+    host.keep("node", end("host", &signer));
+    assert_eq!(host.seal().unwrap().missing, []);
+}
+
+#[test]
+fn a_backup_that_was_taken_under_a_seal_still_withholds_what_that_did() {
+    let mut host = Host::new();
+    let mut post = host.posts("ann");
+    host.restore_sealed();
+    host.take_back(&mut post);
+    host.report("owner");
+    host.back_up();
+    host.restore_sealed();
+    host.report("mod");
+    assert!(host.withholds(&mut post));
+    assert_eq!(host.awaited(), [did("owner")]);
+}
+
+#[test]
+fn a_seal_waits_for_more_moderators_than_it_can_list() {
+    let mut host = Host::new();
+    let names = Vec::from_iter((0..limits::AWAITED).map(|number| format!("mod {number}")));
+    for name in &names {
+        host.save(name, JOIN);
+        let (role, member, on) = (host.moderators, did(name), true);
+        host.save("owner", Action::AssignRole { role, member, on });
+    }
+    host.back_up();
+    host.restore_sealed();
+    host.report_moderators();
+    let (last, others) = names.split_last().unwrap();
+    others.iter().for_each(|name| _ = host.report(name));
+    assert_eq!(host.awaited(), [did(last)]);
+    host.report(last);
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_later_time_in_another_log_does_not_make_a_group_public() {
+    let mut host = Host::new();
+    let replaces = host.core().profile_version.unwrap().id;
+    let set = |public| Action::SetProfile {
+        replaces,
+        profile: Profile {
+            public,
+            about: "changed".into(),
+            ..profile(true)
+        },
+    };
+    host.keep("owner", set(false));
+    let newest = host.ledger.clone();
+    host.restore();
+    let mut in_between = host.keep("mod", set(true));
+    host.ledger = newest;
+    host.back_up();
+    host.restore();
+    assert!(!host.take_back(&mut in_between));
+    assert!(!host.core().profile.public);
+}
+
+#[test]
+fn an_edit_from_between_two_losses_follows_all_that_its_log_shares_whatever_the_clocks_say() {
+    let mut host = Host::new();
+    host.now_ms += 1_000_000;
+    host.keep("mod", ban("eve", true));
+    host.back_up();
+    host.restore();
+    host.now_ms -= 500_000;
+    let mut lifted = host.keep("mod", ban("eve", false));
+    host.restore();
+    assert!(host.take_back(&mut lifted));
+    assert_eq!(host.standing("eve"), Some(Standing::Left));
+}

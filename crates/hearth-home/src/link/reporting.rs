@@ -1,0 +1,254 @@
+//! This server's part in a group's seal: recalling closings to the host, and reporting.
+//!
+//! Neither is kept in the outbox. Each is made anew in every round of a [return](super::returning)
+//! that finds it necessary, and sending one twice does no harm.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use hearth_core::wire::Submission;
+use hearth_core::{
+    Action, Class, Did, Edit, EditId, Grounds, GroupId, Nonce, Seq, Verdict, Wait, limits,
+};
+use rusqlite::Connection;
+use tokio::time::{Instant, timeout};
+
+use super::returning::{PATIENCE, Pair};
+use super::{Link, Note};
+use crate::Error;
+use crate::home::{Home, now_us};
+use crate::store::edits::{self, Stored};
+use crate::store::{closings, members, returning};
+
+/// How often the disk is asked whether a member's own closings have their verdicts.
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
+
+impl Link {
+    /// Whether a member's new posts may not be handed to fellow members, since it is not certain who
+    /// those are.
+    pub(crate) fn is_in_doubt(&mut self, group: GroupId, member: Did) -> bool {
+        let (epoch, is_returning) = (self.host.epoch, self.returns.holds((group, member)));
+        let view = self.client().view(group).filter(|it| it.epoch() >= epoch);
+        let is_open = view
+            .and_then(|it| it.core())
+            .is_some_and(|it| it.seal.is_none());
+        is_returning || epoch > Some(1) && !is_open
+    }
+
+    /// Whether the seal in a group's view withholds the body that entry `seq` pins.
+    pub(crate) fn is_withheld(&self, group: GroupId, seq: Seq) -> bool {
+        let view = self.connection.peek().view(group);
+        view.and_then(|it| it.core())
+            .is_some_and(|it| it.withholds(seq))
+    }
+
+    /// Has the members here report whom a group's seal waits for. They may have finished their
+    /// return before the role that makes them matter was back.
+    pub(super) fn heed_seal(&mut self, group: GroupId) -> Option<()> {
+        let seal = self.connection.peek().view(group)?.core()?.seal.as_ref()?;
+        for awaited in &seal.awaited {
+            if let Some(device) = self.devices.get(&awaited.did)
+                && awaited.key.is_none_or(|key| key == device.key.public())
+            {
+                self.returns.hurry((group, awaited.did));
+            }
+        }
+        Some(())
+    }
+
+    /// A member who is put out of a sealed group will not see it if the seal comes to wait for them.
+    pub(super) fn report_on_parting(&mut self, group: GroupId, member: Did) {
+        if self.host.epoch > Some(1) && self.is_in_doubt(group, member) {
+            self.returns.hurry((group, member));
+        }
+    }
+
+    fn send_about_seal(&mut self, (group, author): Pair, action: Action) -> Result<EditId, Error> {
+        let device = self.devices.get(&author);
+        let device =
+            device.ok_or_else(|| Error::NotFound(format!("{author} does not live here")))?;
+        let edit = Edit {
+            created_us: now_us(),
+            nonce: Nonce(rand::random()),
+            after: None,
+            action,
+        };
+        let draft = device.draft(Some(group), &edit)?;
+        let run = device.seal(Some(group), [&draft].into_iter());
+        self.client().carry(Submission {
+            token: 0,
+            run,
+            bodies: Vec::new(),
+            backlog: true,
+            grounds: None,
+        })?;
+        self.errands.unanswered.insert(draft.id);
+        Ok(draft.id)
+    }
+
+    /// An edit that is queued with posts would wait behind them for the seal, which waits for it.
+    fn send_ahead(&mut self, stored: &Stored) -> Result<(), Error> {
+        let device = self.devices.get(&stored.author);
+        if let Some(device) = device.filter(|it| it.key.public() == stored.key)
+            && stored.edit.action.class() == Class::Ordinary
+        {
+            let grounds = Grounds::unchain(device, stored.id());
+            self.cancel(stored.group, &stored.author, stored.id());
+            self.carry(stored, None, false, Some(grounds))?;
+        }
+        Ok(())
+    }
+}
+
+impl Home {
+    /// Shows the host the closings that it may have lost. Returns those that it is still to be shown.
+    pub(super) async fn recall(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+    ) -> Result<Vec<EditId>, Error> {
+        let (group, author) = pair;
+        let known = self.db.read(move |db| closings::unrecalled(db, group));
+        let (ids, mut words) = known.await?;
+        if ids.is_empty() {
+            return Ok(ids);
+        }
+        let (mut missing, mut has_seals) = (HashSet::<_>::from_iter(ids.iter().copied()), false);
+        for ids in ids.chunks(limits::CALL_ITEMS) {
+            let found = self.ask_about(group, author, ids.to_vec(), |_, found| found);
+            let (found, report) = found.await?;
+            has_seals |= report.is_some();
+            let saved = found
+                .iter()
+                .filter(|it| matches!(it.verdict, Verdict::Saved(_)));
+            saved.for_each(|it| _ = missing.remove(&it.id));
+        }
+        words.retain(|word| {
+            let named = word.unverified().map_or(Vec::new(), |it| it.closings);
+            named.iter().any(|it| missing.contains(&it.id))
+        });
+        // A host that has no seals withholds nothing, so with it the closings themselves must be back.
+        let can_recall = has_seals || missing.is_empty() || !words.is_empty();
+        let recalls = words.into_iter().map(|it| Action::Recall {
+            closings: it.into(),
+        });
+        if !(can_recall && self.tell_seal(pair, epoch, recalls.collect()).await?) {
+            return Ok(missing.into_iter().collect());
+        }
+        // No newer epoch can reach the disk between this check and the write.
+        let _saving = self.saving.lock().await;
+        drop(self.link_in(epoch)?);
+        self.db
+            .write(move |db| closings::recalled(db, group))
+            .await?;
+        Ok(Vec::new())
+    }
+
+    /// Reports, if the host waits for that. Returns what stands in the way, if anything does.
+    pub(super) async fn report(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+    ) -> Result<Option<Vec<EditId>>, Error> {
+        let (group, author) = pair;
+        let ((), is_wanted) = self.ask_about(group, author, Vec::new(), |_, _| ()).await?;
+        if let Some(of) = epoch.filter(|_| is_wanted == Some(true)) {
+            let open = self.send_own_closings(pair, epoch).await?;
+            if !open.is_empty() {
+                return Ok(Some(open));
+            }
+            let known = self
+                .db
+                .read(move |db| members::devices(db, &author))
+                .await?;
+            let keys = known.iter().filter(|it| !it.revoked).map(|it| it.key);
+            let devices = keys.take(limits::REPORTED_DEVICES).collect();
+            let report = Action::Report { epoch: of, devices };
+            if !self.tell_seal(pair, epoch, vec![report]).await? {
+                return Ok(Some(Vec::new()));
+            }
+        }
+        self.link_in(epoch)?.note(Note::Reported(group, author));
+        self.unsaved.notify_one();
+        Ok(None)
+    }
+
+    /// Waits until the host has done what it can with each of a member's closings, since one that
+    /// is pending here may have been saved. Returns those that it has not.
+    async fn send_own_closings(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+    ) -> Result<Vec<EditId>, Error> {
+        let (deadline, mut is_first) = (Instant::now() + PATIENCE, true);
+        loop {
+            let settled = self.settled.notified();
+            let pending = self.db.read(move |db| pending_closings(db, pair)).await?;
+            let mut open = Vec::new();
+            {
+                let mut link = self.link_in(epoch)?;
+                for (stored, returns) in pending {
+                    if is_first && !returns {
+                        link.send_ahead(&stored)?;
+                    }
+                    let is_answered = match link.retry(&stored.id()).map(|it| it.why) {
+                        Some(Wait::Sealed) => true,
+                        Some(Wait::Waiting) => !returns || empowers(&stored.edit.action),
+                        _ => false,
+                    };
+                    open.extend((!is_answered).then_some(stored.id()));
+                }
+            }
+            if open.is_empty() || Instant::now() > deadline {
+                return Ok(open);
+            }
+            is_first = false;
+            timeout(LOOK_PERIOD, settled).await.ok();
+        }
+    }
+
+    /// Sends edits about the seal, and says whether the host has dealt with them all.
+    async fn tell_seal(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        actions: Vec<Action>,
+    ) -> Result<bool, Error> {
+        let sent: Vec<_> = {
+            let mut link = self.link_in(epoch)?;
+            let each = actions.into_iter().map(|it| link.send_about_seal(pair, it));
+            each.collect::<Result<_, _>>()?
+        };
+        let is_over = |link: &mut Link| sent.iter().all(|id| link.has_answered(id)).then_some(());
+        self.until(Instant::now() + PATIENCE, is_over).await;
+        let mut link = self.link_in(epoch)?;
+        let is_open =
+            |id: &&EditId| link.errands.unanswered.contains(id) || link.retry(id).is_some();
+        let open = Vec::from_iter(sent.iter().filter(is_open).copied());
+        open.iter().for_each(|&id| link.cancel(pair.0, &pair.1, id));
+        Ok(open.is_empty())
+    }
+}
+
+/// Whether an action may let someone make closings. The seal waits for them once the host has seen it.
+fn empowers(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::HandOver { .. } | Action::AssignRole { .. } | Action::ChangeRole { .. }
+    )
+}
+
+/// A member's pending closings, and their returning edits that empower others, each with whether it
+/// is returning. Their own leaving is left out, since it must follow their posts.
+fn pending_closings(db: &Connection, (group, author): Pair) -> Result<Vec<(Stored, bool)>, Error> {
+    let mut found = Vec::new();
+    for stored in edits::pending_in(db, &author, group)? {
+        let action = &stored.edit.action;
+        let closes = action.closes(author).is_some() && stored.moves_to().is_none();
+        if closes || empowers(action) {
+            let returns = returning::holds(db, stored.id())?;
+            found.extend((closes || returns).then_some((stored, returns)));
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,265 @@
+//! One member's outbox against a host that has lost some edits, under a virtual clock.
+
+use hearth_core::PublicKey;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const GROUP: GroupId = GroupId([9; 20]);
+const STEP: Duration = Duration::from_millis(100);
+const MINUTE: Duration = Duration::from_secs(60);
+/// Edits from this number on are other members'.
+const FOREIGN: usize = 1 << 20;
+
+fn id(number: usize) -> EditId {
+    let mut id = [0; 28];
+    id[..8].copy_from_slice(&(number as u64).to_be_bytes());
+    EditId(id)
+}
+
+fn number(id: EditId) -> usize {
+    id.created_us() as usize
+}
+
+/// Each of the member's edits follows the one before it, and may name another.
+struct Scene {
+    waits: Waits,
+    now: Instant,
+    names: Vec<Option<usize>>,
+    /// The first edit is a join, without which the host would reject the others.
+    begins_with_join: bool,
+    /// The edit that the host puts off for a reason of its own.
+    held: Option<usize>,
+    /// What the client sends at each step, and whether unchained.
+    client: BTreeMap<usize, bool>,
+    saved: BTreeSet<usize>,
+    order: Vec<usize>,
+    stranded: BTreeSet<usize>,
+    /// How many edits have been read from the disk.
+    loads: usize,
+    calls: usize,
+}
+
+impl Scene {
+    fn new(names: impl IntoIterator<Item = Option<usize>>) -> Self {
+        let names = Vec::from_iter(names);
+        Self {
+            waits: Waits::default(),
+            now: Instant::now(),
+            client: (0..names.len()).map(|it| (it, false)).collect(),
+            names,
+            begins_with_join: false,
+            held: None,
+            saved: BTreeSet::new(),
+            order: Vec::new(),
+            stranded: BTreeSet::new(),
+            loads: 0,
+            calls: 0,
+        }
+    }
+
+    fn local(&self, edit: usize) -> Local {
+        match edit >= FOREIGN || self.saved.contains(&edit) {
+            true => Local::Other,
+            false if self.stranded.contains(&edit) => Local::Refused,
+            false => Local::Pending,
+        }
+    }
+
+    fn answer(&mut self, edit: usize, is_unchained: bool) {
+        let after = edit.checked_sub(1).filter(|_| !is_unchained);
+        let mut needs = after.into_iter().chain(self.names[edit]);
+        let (why, awaited) = match needs.find(|it| !self.saved.contains(it)) {
+            Some(awaited) => (Wait::Waiting, Some(id(awaited))),
+            None if self.held == Some(edit) => (Wait::Suspended, None),
+            None => {
+                assert!(!self.begins_with_join || edit == 0 || self.saved.contains(&0));
+                self.client.remove(&edit);
+                self.saved.insert(edit);
+                self.order.push(edit);
+                return self.waits.end(self.now, GROUP, id(edit));
+            }
+        };
+        let retry = Retry {
+            why,
+            delay_ms: 0,
+            edit: awaited,
+        };
+        let pair = (GROUP, Did::of(&PublicKey([1; 32])));
+        self.waits.hear(self.now, pair, id(edit), retry);
+    }
+
+    fn facts(&self, edit: usize) -> Facts {
+        let joins = |edit| self.begins_with_join && edit == 0;
+        Facts {
+            id: id(edit),
+            after: (edit.checked_sub(1)).map(|it| (id(it), self.local(it), joins(it))),
+            names: Vec::from_iter(self.names[edit].map(|it| (id(it), self.local(it)))),
+            unnamed: Awaited::Right,
+            moves: joins(edit),
+            joins: joins(edit),
+            can_unchain: true,
+            returns: false,
+            is_stranded: self.stranded.contains(&edit),
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        for (edit, is_unchained) in self.client.clone() {
+            self.answer(edit, is_unchained);
+        }
+        let unreviewed = self.waits.take_unreviewed(self.now).into_iter();
+        let all = Vec::from_iter(unreviewed.map(|it| self.facts(number(it))));
+        let named = all.iter().flat_map(|it| &it.names).map(|it| it.0);
+        let is_missing =
+            |it: &_| self.waits.misses_any(GROUP) && !self.saved.contains(&number(*it));
+        let missing = named.filter(is_missing).collect();
+        self.loads += all.len();
+        for facts in all {
+            self.waits.review(self.now, &facts, &missing);
+        }
+        for asked in self.waits.poll(self.now).into_values() {
+            self.calls += 1;
+            for id in asked {
+                let saved = self.saved.contains(&number(id)).then_some(true);
+                self.waits.polled(self.now, GROUP, id, saved);
+            }
+        }
+        for (_, id) in self.waits.take_stopped() {
+            self.client.remove(&number(id));
+        }
+        (self.stranded).extend(self.waits.take_stranded().into_iter().map(number));
+        for (id, is_unchained) in self.waits.take_woken() {
+            self.loads += 1;
+            assert_eq!(self.client.insert(number(id), is_unchained), None);
+        }
+    }
+
+    fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.step();
+        }
+    }
+}
+
+#[test]
+fn only_what_needs_a_lost_edit_is_stranded_and_the_rest_is_saved_in_order() {
+    for seed in 0..100 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut scene = Scene::new((0..60).map(|edit| match rng.random_range(0..6) {
+            0 | 1 => Some(FOREIGN + rng.random_range(0..5)),
+            2 if edit > 0 => Some(rng.random_range(0..edit)),
+            _ => None,
+        }));
+        let mut lost = BTreeSet::new();
+        for (edit, name) in scene.names.iter().enumerate() {
+            lost.extend(
+                name.filter(|it| *it >= FOREIGN || lost.contains(it))
+                    .map(|_| edit),
+            );
+        }
+        let innocent = Vec::from_iter((0..60).filter(|it| !lost.contains(it)));
+        scene.run(MINUTE / 6);
+        assert_eq!(scene.order, innocent, "seed {seed}");
+        scene.run(2 * MINUTE);
+        assert_eq!(scene.stranded, lost, "seed {seed}");
+        assert!(scene.client.is_empty());
+
+        // No entry tells of their return, as when the member may not read the group.
+        scene.saved.extend(FOREIGN..FOREIGN + 5);
+        scene.run(MINUTE);
+        assert_eq!(scene.order.len(), 60, "seed {seed}");
+        assert!(scene.waits.waiters.is_empty() && scene.waits.next_due().is_none());
+    }
+}
+
+#[test]
+fn a_long_chain_of_replies_to_lost_posts_is_read_a_few_times_and_then_never() {
+    const REPLIES: usize = 2000;
+    let replies = (0..REPLIES).map(|it| Some(FOREIGN + it / 2));
+    let mut scene = Scene::new(replies.chain([None; 20]));
+    scene.run(Duration::from_secs(3));
+    assert_eq!(scene.order.len(), 20);
+    assert!(scene.loads < 3 * REPLIES, "{}", scene.loads);
+
+    scene.run(60 * MINUTE);
+    let before = (scene.loads, scene.calls);
+    scene.run(60 * MINUTE);
+    assert_eq!((scene.loads, scene.stranded.len()), (before.0, REPLIES));
+    assert!(scene.calls - before.1 < 20, "{}", scene.calls - before.1);
+
+    scene.saved.insert(FOREIGN + 7);
+    scene.waits.end(scene.now, GROUP, id(FOREIGN + 7));
+    scene.run(Duration::from_secs(2));
+    assert_eq!(scene.order[20..], [14, 15]);
+    assert!(scene.loads < before.0 + 10);
+}
+
+#[test]
+fn nothing_passes_a_join_that_waits_for_its_invite() {
+    let mut scene = Scene::new([Some(FOREIGN), Some(FOREIGN + 1), None, None]);
+    scene.begins_with_join = true;
+    scene.run(2 * MINUTE);
+    assert_eq!(scene.stranded.len(), 4);
+    scene.saved.insert(FOREIGN);
+    scene.run(MINUTE);
+    assert_eq!(scene.order, [0, 2, 3]);
+}
+
+#[test]
+fn an_edit_that_waits_for_one_which_the_host_puts_off_is_not_lost() {
+    let mut scene = Scene::new([Some(FOREIGN), None, Some(1), None]);
+    scene.held = Some(1);
+    scene.run(5 * MINUTE);
+    assert_eq!(scene.stranded, [0].into());
+    scene.held = None;
+    scene.run(Duration::from_secs(2));
+    assert_eq!(scene.order, [1, 2, 3]);
+}
+
+#[test]
+fn an_edit_that_is_reviewed_while_the_one_it_names_is_being_tried_is_lost_with_that() {
+    let (mut waits, mut now) = (Waits::default(), Instant::now());
+    let wait = |waits: &mut Waits, now, edit, named: Option<usize>| {
+        let retry = Retry {
+            why: Wait::Waiting,
+            delay_ms: 100,
+            edit: named.map(id),
+        };
+        waits.hear(now, (GROUP, Did::of(&PublicKey([1; 32]))), id(edit), retry);
+    };
+    let review = |waits: &mut Waits, now| {
+        for edit in waits.take_unreviewed(now) {
+            let facts = Facts {
+                id: edit,
+                after: None,
+                names: Vec::from_iter((edit == id(1)).then_some((id(0), Local::Pending))),
+                unnamed: Awaited::Right,
+                moves: false,
+                joins: false,
+                can_unchain: true,
+                returns: false,
+                is_stranded: false,
+            };
+            waits.review(now, &facts, &BTreeSet::new());
+        }
+    };
+    wait(&mut waits, now, 0, None);
+    review(&mut waits, now + GRACE);
+    now += 2 * PAUSES.0;
+    waits.poll(now);
+    wait(&mut waits, now, 1, Some(0));
+    review(&mut waits, now + GRACE);
+    for _ in 0..90 {
+        now += Duration::from_secs(1);
+        wait(&mut waits, now, 0, None);
+        review(&mut waits, now + GRACE);
+        for awaited in waits.poll(now + GRACE).into_values().flatten() {
+            waits.polled(now + GRACE, GROUP, awaited, None);
+        }
+    }
+    assert_eq!(waits.take_stranded(), [id(0), id(1)]);
+}

@@ -1,0 +1,302 @@
+//! Sending a rejected edit again.
+//!
+//! The new edit asks for what the member meant, in the group as it is now. It names the copies of
+//! whatever else was sent again, and changes only the parts of a profile or role that the old one
+//! changed. One that could only be rejected again, be a duplicate or undo a later edit is refused.
+
+use hearth_client::Writing;
+use hearth_core::page::Core;
+use hearth_core::{
+    Action, Content, EditId, Effect, GroupId, PostUri, Profile, Reason, RoleSpec, Verdict,
+};
+
+use super::texts::{Composed, Matter};
+use super::{REFRESH_PATIENCE, writing};
+use crate::Error;
+use crate::api::{Resend, Written};
+use crate::home::Home;
+use crate::members::Member;
+use crate::store::edits::{self, Fate, Stored};
+use crate::store::{resends, web};
+use crate::views::CONFIRM_PATIENCE;
+
+/// What would be sent in place of a rejected edit.
+pub(crate) struct Again {
+    pub(crate) group: GroupId,
+    composed: Composed,
+    /// The parts of a profile or role in which it replaces a change that was made since.
+    pub(crate) overwrites: Vec<&'static str>,
+}
+
+impl Again {
+    pub(crate) fn action(&self) -> &Action {
+        &self.composed.0.action
+    }
+}
+
+impl Home {
+    pub(crate) async fn resend(&self, member: &Member, request: Resend) -> Result<Written, Error> {
+        let _turn = member.turn.lock().await;
+        let again = self.again(member, request).await?;
+        if let Action::Found { profile, .. } = again.action() {
+            return (self.found(member, profile.clone(), again.composed.0.nonce)).await;
+        }
+        let edits = self.submit(member, again.group, again.composed).await?;
+        Ok(edits.into())
+    }
+
+    /// What [`Home::resend`] would send.
+    pub(crate) async fn again(&self, member: &Member, request: Resend) -> Result<Again, Error> {
+        let stored = self.own_edit(member, request.edit).await?;
+        if stored.stands() {
+            return Err(Error::Invalid(
+                "this edit is saved or still pending; only a rejected one can be sent again".into(),
+            ));
+        }
+        let stored = self.db.read(move |db| resends::latest(db, stored)).await?;
+        if stored.stands() {
+            return Err(Error::Invalid(format!(
+                "this edit was sent again already, as {}; see `hearth outbox`",
+                stored.id()
+            )));
+        }
+        self.check_not_superseded(member, &stored).await?;
+        let (group, mut action) = (stored.group, stored.edit.action.clone());
+        if let (
+            Action::Post {
+                channel, parent, ..
+            },
+            Some(name),
+        ) = (&mut action, &request.channel)
+        {
+            (*channel, *parent) = (self.channel_id(member, group, name).await?, None);
+        }
+        for id in objects(&mut action) {
+            *id = self.standing_copy(member, *id).await?;
+        }
+        let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
+        let mut overwrites = Vec::new();
+        let (again, parts) = match action {
+            Action::Post { channel, .. } => self.repost(member, &stored, channel, action).await?,
+            Action::Revise { post, .. } => {
+                let (owner, old) = (member.did, stored.clone());
+                let matter = self.db.read(move |db| Matter::of(db, &old)).await?;
+                let text = matter.ok_or_else(retracted)?.text;
+                (self.revision(member, group, PostUri { owner, post }, text)).await?
+            }
+            Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
+                return Err(Error::Invalid(
+                    "this kind of edit cannot be sent again; repeat its command instead".into(),
+                ));
+            }
+            Action::Join { .. } if needs_approval => (writing(Action::RequestJoin {}), Vec::new()),
+            Action::SetProfile { .. }
+            | Action::ChangeRole { .. }
+            | Action::RenameChannel { .. } => {
+                let base = self.base(member, &stored).await?;
+                let core = self.current_outlook(member, group, REFRESH_PATIENCE);
+                overwrites = rebase(&mut action, base, &core.await?)?;
+                (writing(action), Vec::new())
+            }
+            action => (writing(action), Vec::new()),
+        };
+        let nonce = Some(resends::nonce_after(stored.id()));
+        Ok(Again {
+            group,
+            composed: (Writing { nonce, ..again }, parts),
+            overwrites,
+        })
+    }
+
+    /// The edit that now stands for one that is named: itself, or the member's copy of it.
+    async fn standing_copy(&self, member: &Member, id: EditId) -> Result<EditId, Error> {
+        let did = member.did;
+        let own = self.db.read(move |db| {
+            let own = edits::get(db, id)?.filter(|it| it.author == did);
+            own.map(|it| resends::latest(db, it)).transpose()
+        });
+        match own.await? {
+            None => Ok(id),
+            Some(last) if last.stands() => Ok(last.id()),
+            Some(last) => Err(Error::Invalid(format!(
+                "this builds on an edit of yours that is rejected; send that again first ({})",
+                last.id()
+            ))),
+        }
+    }
+
+    /// A post is sent again with the same record. Its hash is all that tells a device which has not
+    /// heard from this one that the post in the group is this copy.
+    async fn repost(
+        &self,
+        member: &Member,
+        stored: &Stored,
+        channel: EditId,
+        action: Action,
+    ) -> Result<Composed, Error> {
+        let (did, id, old) = (member.did, stored.id(), stored.clone());
+        let found = self.db.read(move |db| {
+            let record = old.record(db)?.ok_or_else(retracted)?;
+            Ok((old.parts(db, Some(&record))?, record))
+        });
+        let (parts, record) = found.await?;
+        let visit = self.visit(member, stored.group, REFRESH_PATIENCE).await?;
+        let cid = Content::of(&record.bytes).cid;
+        if let Some(post) = self.own_post_with(visit, cid, channel).await {
+            self.db.write(move |db| web::dismiss(db, &did, id)).await?;
+            return Err(Error::Invalid(format!(
+                "this post was sent again already, on another of your devices, and is saved as {post}"
+            )));
+        }
+        let core = self.outlook(member, stored.group).await?;
+        if core.is_some_and(|it| {
+            it.channel(&channel)
+                .is_some_and(|(_, it)| it.closed.is_some())
+        }) {
+            return Err(Error::Invalid(
+                "the channel is closed for good; send the post to another channel".into(),
+            ));
+        }
+        let again = Writing {
+            uncached: record.uncached,
+            body: Some(record.bytes),
+            ..writing(action)
+        };
+        Ok((again, parts))
+    }
+
+    /// The version of a profile or role that an edit was written on.
+    pub(super) async fn base(&self, member: &Member, of: &Stored) -> Result<Base, Error> {
+        let (Action::SetProfile { replaces, .. } | Action::ChangeRole { replaces, .. }) =
+            of.edit.action
+        else {
+            return Ok(Base::None);
+        };
+        let own = self.db.read(move |db| edits::get(db, replaces)).await?;
+        match own.map(|it| it.edit.action) {
+            Some(Action::Found { profile, .. } | Action::SetProfile { profile, .. }) => {
+                return Ok(Base::Profile(profile));
+            }
+            Some(Action::CreateRole { spec } | Action::ChangeRole { spec, .. }) => {
+                return Ok(Base::Role(spec));
+            }
+            _ => {}
+        }
+        let visit = self.visit(member, of.group, CONFIRM_PATIENCE).await?;
+        match self.entry_of(visit, replaces).await.map(|it| it.effect) {
+            Some(Effect::Found { profile, .. } | Effect::Profile { profile }) => {
+                Ok(Base::Profile(profile))
+            }
+            Some(Effect::Role { spec, .. }) => Ok(Base::Role(spec)),
+            _ => Err(Error::Unavailable(
+                "the host cannot say now what this was written on, so it could undo someone's \
+                 change; try again later, or make the change anew"
+                    .into(),
+            )),
+        }
+    }
+}
+
+/// What an edit that sets a whole object found there. The difference is what its author changed.
+pub(super) enum Base {
+    None,
+    Profile(Profile),
+    Role(RoleSpec),
+}
+
+/// The objects that an action names, but for the versions that it replaces.
+pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
+    match action {
+        Action::RevokeInvite { invite: a }
+        | Action::RenameChannel { channel: a, .. }
+        | Action::CloseChannel { channel: a }
+        | Action::LimitChannel { channel: a, .. }
+        | Action::ChangeRole { role: a, .. }
+        | Action::AssignRole { role: a, .. }
+        | Action::Unpin { post: a, .. }
+        | Action::Hide { post: a, .. }
+        | Action::ClearReaction { post: a, .. }
+        | Action::React { post: a, .. }
+        | Action::Revise { post: a, .. } => vec![a],
+        Action::Pin {
+            post: a, below: b, ..
+        }
+        | Action::MovePin {
+            post: a, below: b, ..
+        }
+        | Action::Post {
+            channel: a,
+            parent: b,
+            ..
+        } => [a].into_iter().chain(b).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Builds an action on the present version of its object. Returns the parts where it replaces a
+/// change that came after its `base`.
+fn rebase(action: &mut Action, base: Base, core: &Core) -> Result<Vec<&'static str>, Error> {
+    let gone = || Error::NotFound("the group does not have what this changes".into());
+    let mut merge = Merge::default();
+    match (action, base) {
+        (Action::SetProfile { replaces, profile }, Base::Profile(base)) => {
+            let now = &core.profile;
+            *replaces = core.profile_version.ok_or_else(gone)?.id;
+            merge.part("Name", &mut profile.name, &base.name, &now.name);
+            merge.part("About", &mut profile.about, &base.about, &now.about);
+            merge.part("Public", &mut profile.public, &base.public, &now.public);
+            merge.part("Open", &mut profile.open, &base.open, &now.open);
+        }
+        (
+            Action::ChangeRole {
+                role,
+                replaces,
+                spec,
+            },
+            Base::Role(base),
+        ) => {
+            let (_, now) = core.role(role).ok_or_else(gone)?;
+            *replaces = now.version.id;
+            merge.part("Name", &mut spec.name, &base.name, &now.spec.name);
+            merge.part("Rank", &mut spec.rank, &base.rank, &now.spec.rank);
+            let holds = |it: &_| {
+                let [mine, base, now] =
+                    [&*spec, &base, &now.spec].map(|of| of.permissions.contains(it));
+                if mine == base { now } else { mine }
+            };
+            spec.permissions = hearth_core::Permission::ALL
+                .into_iter()
+                .filter(holds)
+                .collect();
+        }
+        (
+            Action::RenameChannel {
+                channel, replaces, ..
+            },
+            _,
+        ) => {
+            let (_, now) = core.channel(channel).ok_or_else(gone)?;
+            *replaces = now.version.id;
+        }
+        _ => return Err(gone()),
+    }
+    Ok(merge.0)
+}
+
+/// The parts that both sides of a merge have changed.
+#[derive(Default)]
+struct Merge(Vec<&'static str>);
+
+impl Merge {
+    fn part<T: Clone + PartialEq>(&mut self, name: &'static str, mine: &mut T, base: &T, now: &T) {
+        if mine == base {
+            *mine = now.clone();
+        } else if now != base && now != mine {
+            self.0.push(name);
+        }
+    }
+}
+
+fn retracted() -> Error {
+    Error::NotFound("the post is retracted, so its text is gone; write a new one".into())
+}

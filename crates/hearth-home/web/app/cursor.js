@@ -1,0 +1,63 @@
+// Text goes only where it was begun.
+//
+// A page arrives some time after it is asked for, and until then the last one is still shown. So
+// asking takes the cursor out of its field, and going back into a field calls the move off. A new
+// page takes the cursor only if the member has typed nothing since, and has not lost the server.
+
+import { on, one } from "./dom.js";
+import { askAfresh } from "./live.js";
+import { stay } from "./place.js";
+
+const FIELD = "#app :is(input, select, textarea)";
+
+/** The field that was last offered the cursor. @type {Element | null} */
+let offered = null;
+let mayTake = true;
+/** Counts what shows that the member is busy with something. */
+let strokes = 0;
+
+export function handleCursor() {
+  for (const type of /** @type {const} */ (["focusin", "input"])) {
+    on(type, FIELD, (field) => {
+      holdCursor();
+      if (stay(field.closest("dialog") !== null)) askAfresh();
+    });
+  }
+  /** @param {KeyboardEvent} event */
+  const typed = ({ key, altKey, ctrlKey, metaKey }) => {
+    if (key.length !== 1 || altKey || ctrlKey || metaKey) return;
+    strokes += 1;
+    holdCursor();
+  };
+  document.addEventListener("keydown", typed, { capture: true });
+  document.addEventListener("input", () => strokes++);
+  document.addEventListener("pointerdown", () => {
+    mayTake = true;
+  });
+}
+
+/** The member has asked for another page. */
+export function releaseCursor() {
+  const field = one(`${FIELD}:focus`);
+  field?.blur();
+  if (field) offered = null;
+  mayTake = true;
+}
+
+/** Nothing takes the cursor, until the member asks for something again. */
+export function holdCursor() {
+  mayTake = false;
+}
+
+/** Puts the cursor in a new page's field. On a phone, that would cover half of it with a keyboard. */
+export function offerCursor() {
+  const field = one("#thread [data-focus]") ?? one("#main [data-focus]");
+  if (field !== offered && mayTake && matchMedia("(pointer: fine)").matches) field?.focus();
+  offered = field;
+}
+
+/** @returns {() => boolean} Whether the member has neither typed nor left the page since this call. */
+export function whileIdle() {
+  const [address, before] = [location.hash, strokes];
+  return () => address === location.hash && before === strokes;
+}

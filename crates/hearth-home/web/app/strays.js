@@ -1,0 +1,37 @@
+// A text that leaves the page unsaved, with its dialog or its form, waits in the tray. It goes back
+// into its field when that is shown again.
+
+import { all, on, one } from "./dom.js";
+import { carryOver, isField, isUnsaved } from "./fields.js";
+import { confirmLeavingIf, fillTray } from "./tray.js";
+
+/** The fields that were typed in, by what they hold. @type {Map<string, import("./fields.js").Field>} */
+const typed = new Map();
+
+export function handleStrays() {
+  on(
+    "input",
+    "[data-keep]",
+    (field) => isField(field) && typed.set(`${field.dataset.keep}`, field),
+  );
+  confirmLeavingIf(() => [...typed.values()].some(isUnsaved));
+}
+
+export function showStrays() {
+  const rows = [];
+  for (const [key, field] of [...typed].filter(([, field]) => !field.isConnected)) {
+    const isRetracted = one(`[id$="-${key}"] .placeholder:is(.retracted, .pending)`);
+    const [again] = all(`[data-keep="${key}"]`).filter(isField);
+    const Discard = () => {
+      typed.delete(key);
+      showStrays();
+    };
+    if (isRetracted || !isUnsaved(field)) typed.delete(key);
+    else if (again) typed.set(key, carryOver(field, again));
+    else {
+      const about = `${field.dataset.about} that was not saved`;
+      rows.push({ key, about, text: field.value, files: [], actions: { Discard } });
+    }
+  }
+  fillTray("strays", rows);
+}

@@ -1,0 +1,66 @@
+// What became of the edits that a press made, in words.
+
+import { call } from "./api.js";
+
+/**
+ * @typedef {"saved" | "pending" | "rejected"} Tone
+ * @typedef {{ id: string, group: string, status: Tone, why: string | null, message: string | null }} Edit
+ * @typedef {object} Outcome Of one request.
+ * @property {string} [name] What it changes, if others may be made beside it.
+ * @property {Edit[]} edits
+ * @property {string} [refusal] Why the personal server did not take it.
+ */
+
+/** How long to wait for a verdict, before saying that there is none yet. */
+const VERDICT_MS = 2500;
+/** The worst comes first. @type {Tone[]} */
+const TONES = ["rejected", "pending", "saved"];
+
+/**
+ * The last thousand of these edits, as they stand after a short wait.
+ * @param {Edit[]} edits
+ * @returns {Promise<{ edits: Edit[] }>}
+ */
+export async function verdictsOn(edits) {
+  if (edits.length === 0) return { edits };
+  const input = { edits: edits.slice(-1000).map((edit) => edit.id), wait_ms: VERDICT_MS };
+  return /** @type {{ edits: Edit[] }} */ (await call("settle", input));
+}
+
+/** @param {Outcome} outcome */
+export function isRejected(outcome) {
+  return describe(outcome).tone === "rejected";
+}
+
+/**
+ * One sentence if all fared alike, or else one for each. There is none if no edit was made.
+ * @param {Outcome[]} outcomes
+ */
+export function sumUp(outcomes) {
+  const each = outcomes.map(describe);
+  if (each.every(({ words }) => words === each[0].words)) return each[0];
+  const words = each.map(({ words }, at) => `${outcomes[at].name}: ${words}`).join("\n");
+  return { words, tone: worst(each.map(({ tone }) => tone)) };
+}
+
+/**
+ * @param {Outcome} outcome
+ * @returns {{ words: string, tone: Tone }}
+ */
+function describe({ edits, refusal }) {
+  if (refusal) return { words: refusal, tone: "rejected" };
+  const tones = edits.map(({ status, why }) => (why === "done" ? "saved" : status));
+  const tone = worst(tones);
+  const edit = edits[tones.indexOf(tone)];
+  if (!edit) return { words: "", tone };
+  if (edit.why === "done") return { words: `Done. ${edit.message}`, tone };
+  if (tone === "saved") return { words: "Saved", tone };
+  const count = tones.filter((it) => it === tone).length;
+  const share = count < edits.length ? `: ${count} of ${edits.length}` : "";
+  return { words: `${tone === "pending" ? "Pending" : "Rejected"}${share}. ${edit.message}`, tone };
+}
+
+/** @param {Tone[]} tones */
+function worst(tones) {
+  return TONES.find((tone) => tones.includes(tone)) ?? "saved";
+}

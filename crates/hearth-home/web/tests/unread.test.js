@@ -1,0 +1,115 @@
+// What counts as read, and the counts and dates that stand beside posts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
+import { dev, signIn, together } from "./harness/scene.js";
+
+const PHONE = { viewport: { width: 390, height: 760 } };
+
+/** A group of Ash's that Birch has joined, with nobody looking. Its first post is Birch's. */
+async function unwatched() {
+  const { group, ash, birch } = await together();
+  await Promise.all([ash.page.close(), birch.page.close()]);
+  const root = (await dev.b.run("post", group, "general", "which glaze?")).uri;
+  /** @type {(text: string, ...more: string[]) => Promise<string>} */
+  const say = async (...words) => (await dev.a.run("post", group, "general", ...words)).uri;
+  return { group, root, say };
+}
+
+test("posts that arrive behind a thread or the menu on a phone stay unread", async () => {
+  const { group, say } = await unwatched();
+  const phone = await signIn(dev.b, PHONE);
+  await phone.go(`group=${group}&thread=0`);
+  await phone.page.locator("#thread .post").waitFor();
+  await say("the kiln is hot");
+  await phone.badge("1");
+  await say("@Birch come and see");
+  await phone.badge("@1");
+  await phone.press("Close the thread");
+  await phone.page.locator("#new").waitFor();
+  await phone.badge("");
+
+  await phone.page.locator(".open-menu").click();
+  await phone.page.locator("#menu.open").waitFor();
+  await say("too late");
+  await phone.badge("1");
+});
+
+test("a channel is read beside a thread once the screen is wide enough", async () => {
+  const { group, say } = await unwatched();
+  const tab = await signIn(dev.b, PHONE);
+  await tab.go(`group=${group}&thread=0`);
+  await tab.page.locator("#thread .post").waitFor();
+  await say("the kiln is hot");
+  await tab.badge("1");
+  await tab.page.setViewportSize({ width: 1081, height: 760 });
+  await tab.sees("the kiln is hot");
+  await tab.badge("");
+});
+
+test("replies that are read in an old thread are read, and nothing else is", async () => {
+  const { group, root, say } = await unwatched();
+  const chatter = Array.from({ length: 160 }, (_, number) => `post ${number}`);
+  await dev.b.postAll(group, chatter);
+  await say("tenmoku", "--reply-to", root);
+  await say("the kiln is hot");
+  await say("or celadon", "--reply-to", root);
+  const tab = await signIn(dev.b);
+  await tab.go(`group=${group}&page=members`);
+  await tab.badge("@2");
+  await tab.go(`group=${group}&at=0&thread=0`);
+  await tab.sees("or celadon");
+  await tab.badge("1");
+
+  await tab.page.close();
+  const other = await signIn(dev.b);
+  await other.go(`group=${group}&page=members`);
+  await other.badge("1");
+});
+
+test("a mention counts as soon as a revision adds it, and a reply once it is shown again", async () => {
+  const { group, root, say } = await unwatched();
+  const tab = await signIn(dev.b);
+  await tab.go(`group=${group}&page=members`);
+  const post = await say("who has the key?");
+  await tab.badge("1");
+  await dev.a.run("revise", post, "@Birch has the key");
+  await tab.badge("@1");
+  await dev.a.run("revise", post, "I have the key");
+  await tab.badge("1");
+  const reply = await say("tenmoku", "--reply-to", root);
+  await tab.badge("@1");
+  await dev.a.run("hide", reply);
+  await tab.badge("1");
+  await dev.a.run("unhide", reply);
+  await tab.badge("@1");
+});
+
+test("a post and its thread give one count of replies, however far off those are", async () => {
+  const { group, root, say } = await unwatched();
+  const reply = await say("tenmoku", "--reply-to", root);
+  const chatter = Array.from({ length: 160 }, (_, number) => `post ${number}`);
+  await dev.b.postAll(group, chatter);
+  await say("it runs", "--reply-to", await say("on what clay?", "--reply-to", reply));
+  const tab = await signIn(dev.b);
+  await tab.go(`group=${group}&at=0`);
+  for (const [text, count] of Object.entries({ "which glaze?": 3, tenmoku: 2 })) {
+    await tab.post(text).getByText(`${count} replies`).click();
+    await tab.page.locator("#thread .divider", { hasText: `${count} replies` }).waitFor();
+    assert.equal(await tab.page.locator("#thread .post").count(), count + 1);
+  }
+});
+
+test("posts get their date when the day ends", async () => {
+  const { ash } = await together();
+  await ash.say("good night");
+  await ash.until("good night", "saved");
+  const time = ash.post("good night").locator("time");
+  const posted = new Date((await time.getAttribute("datetime")) ?? "");
+  const isDated = async () => (await time.innerText()).includes(`${posted.getFullYear()}`);
+  await ash.page.clock.setSystemTime(posted);
+  await eventually("it has no date", async () => !(await isDated()));
+  await ash.page.clock.setSystemTime(posted.getTime() + 25 * 3600_000);
+  await eventually("it is dated", isDated);
+});

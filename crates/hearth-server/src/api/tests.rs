@@ -1,0 +1,117 @@
+//! A connection's turns, with parts that say what they are told.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use hearth_core::wire::{ProblemCode, ServerMessage};
+use hearth_core::{FORMAT_VERSION, PublicKey};
+use parking_lot::Mutex;
+use tokio::io::DuplexStream;
+use tokio::time::Instant;
+use tokio_websockets::{ClientBuilder, WebSocketStream};
+
+use super::*;
+
+#[derive(Clone, Default)]
+struct Puppet(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    unsent: Option<Vec<u8>>,
+    waker: Option<Waker>,
+    is_over: bool,
+}
+
+impl Puppet {
+    fn say(&self, bytes: &[u8]) {
+        let state = &mut *self.0.lock();
+        state.unsent = Some(bytes.into());
+        state.waker.take().expect("it was asked").wake();
+    }
+}
+
+impl Part for Puppet {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        Some(message)
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        let state = &mut *self.0.lock();
+        state.waker = Some(cx.waker().clone());
+        (state.unsent.take()).map_or(Poll::Pending, |it| Poll::Ready(it.into()))
+    }
+
+    fn poll_end(&mut self, _: &mut Context) -> Poll<Problem> {
+        match self.0.lock().is_over {
+            true => Poll::Ready(ProblemCode::Unavailable.because("it is over")),
+            false => Poll::Pending,
+        }
+    }
+}
+
+impl Service for [Puppet; 2] {
+    fn hello(&self) -> Hello {
+        Hello {
+            v: FORMAT_VERSION,
+            host: PublicKey([1; 32]),
+            challenge: Default::default(),
+            credit: 0,
+            epoch: None,
+            warrant: None,
+            revoked: Vec::new(),
+            node: None,
+            pieces: false,
+        }
+    }
+
+    fn parts(&self) -> Vec<Box<dyn Part>> {
+        self.iter().map(|it| Box::new(it.clone()) as _).collect()
+    }
+
+    fn routes(&self) -> Router {
+        Router::new()
+    }
+}
+
+async fn greeted() -> (WebSocketStream<DuplexStream>, [Puppet; 2]) {
+    let ((near, far), parts) = (tokio::io::duplex(1024), <[Puppet; 2]>::default());
+    let service = parts.clone();
+    tokio::spawn(async move { connection::serve(far, &service, None).await });
+    let mut client = ClientBuilder::new().take_over(near);
+    next(&mut client).await;
+    (client, parts)
+}
+
+async fn next(client: &mut WebSocketStream<DuplexStream>) -> Vec<u8> {
+    client.next().await.unwrap().unwrap().as_payload().to_vec()
+}
+
+#[tokio::test]
+async fn a_part_that_woke_while_the_socket_was_full_is_heard_afterwards() {
+    let (mut client, [long, short]) = greeted().await;
+    long.say(&[1; 100_000]);
+    tokio::task::yield_now().await;
+    short.say(&[2]);
+    assert_eq!(next(&mut client).await.len(), 100_000);
+    assert_eq!(next(&mut client).await, [2]);
+}
+
+#[tokio::test]
+async fn a_part_that_must_end_stops_anothers_message() {
+    let (mut client, [busy, ending]) = greeted().await;
+    ending.0.lock().is_over = true;
+    busy.say(&[1]);
+    let last = ServerMessage::decode(&next(&mut client).await);
+    assert!(matches!(last, Ok(Some(ServerMessage::Error(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_client_is_pinged_and_then_dropped() {
+    let (start, (client, _parts)) = (Instant::now(), greeted().await);
+    let (mut stream, mut bytes) = (client.into_inner(), Vec::new());
+    tokio::io::copy(&mut stream, &mut bytes).await.unwrap();
+    assert_eq!(bytes, [0x89, 0]);
+    assert_eq!(start.elapsed(), Duration::from_secs(180));
+}

@@ -1,0 +1,91 @@
+//! No body outlives the epoch in which it was cached.
+//!
+//! A new epoch is the operator's word that the end of a log may be lost, and a retraction may be
+//! among that. So every cache is emptied, as if it had been restored from a backup, and owners offer
+//! their live bodies again.
+//!
+//! Safety: the caches give and take nothing from the moment that the node hears of the epoch until
+//! they are empty. Their epoch is the name of a file, which is changed only after that, so a crash
+//! or an absence does not spare them. Whatever comes from another node names its epoch too.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+use hearth_store::disk::Disk;
+
+use super::Bodies;
+
+const MARK: &str = "epoch-";
+
+/// The epoch of all that the caches hold, or 0 until the node has heard of any.
+pub(super) struct CacheEpoch {
+    disk: Arc<dyn Disk>,
+    number: AtomicU32,
+}
+
+impl CacheEpoch {
+    /// A folder with no mark is taken to be of the epoch that the node was last `known` to be in.
+    pub(super) fn open(disk: Arc<dyn Disk>, known: u32) -> io::Result<Self> {
+        let names = disk.list()?;
+        let marks = (names.iter()).filter_map(|name| name.strip_prefix(MARK)?.parse().ok());
+        let (marked, number) = (marks.max(), AtomicU32::new(0));
+        let this = Self { disk, number };
+        match marked {
+            Some(epoch) => this.number.store(epoch, SeqCst),
+            None if known > 0 => this.set(known),
+            None => {}
+        }
+        Ok(this)
+    }
+
+    /// Whether the caches hold bodies from before `epoch`.
+    pub(super) fn is_before(&self, epoch: u32) -> bool {
+        (1..epoch).contains(&self.number.load(SeqCst))
+    }
+
+    /// A mark that cannot be changed only has the next start empty the caches again.
+    fn set(&self, epoch: u32) {
+        let (old, new) = (self.number.swap(epoch, SeqCst), format!("{MARK}{epoch}"));
+        let renamed = self.disk.rename(&format!("{MARK}{old}"), &new);
+        let marked = renamed.or_else(|_| self.disk.create(&new).map(drop));
+        if let Err(error) = marked.and_then(|()| self.disk.sync()) {
+            tracing::warn!(%error, "cannot note the epoch of the cached bodies");
+        }
+    }
+}
+
+impl Bodies {
+    /// Whether bodies that were found in `epoch` may be cached, or given out. Ask after taking a
+    /// ticket: the caches are emptied only once this has become false.
+    pub(super) fn is_in(&self, epoch: u32) -> bool {
+        epoch == self.node.epoch() && !self.epoch.is_before(epoch)
+    }
+
+    /// Brings the caches into each new epoch.
+    pub(super) async fn keep_to_the_epoch(self: Arc<Self>) {
+        let mut catalogs = self.node.watch_catalog();
+        loop {
+            let epoch = catalogs.borrow_and_update().epoch() as u32;
+            if epoch > self.epoch.number.load(SeqCst) {
+                let this = self.clone();
+                let entered = tokio::task::spawn_blocking(move || this.enter(epoch));
+                if let Ok(Err(error)) = entered.await {
+                    return self.fail(error);
+                }
+            }
+            if catalogs.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn enter(&self, epoch: u32) -> io::Result<()> {
+        if self.epoch.is_before(epoch) {
+            tracing::warn!(epoch, "a new epoch has begun; dropping the cached bodies");
+            self.discard_all()?;
+        }
+        self.epoch.set(epoch);
+        Ok(())
+    }
+}

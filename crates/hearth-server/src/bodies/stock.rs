@@ -1,0 +1,57 @@
+//! What a [`Door`] is opened on. No other part of the server is given the bodies that are here.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearth_core::wire::Problem;
+use hearth_core::{Blob, EditId, GroupId};
+use hearth_replica::ShardId;
+use hearth_store::bodies::Shelf;
+
+use super::{Bodies, parts};
+use crate::door::access::unreadable;
+use crate::door::{Door, Stock};
+
+struct OfShard<'a> {
+    bodies: &'a Bodies,
+    shard: ShardId,
+    epoch: u32,
+    records: Option<Arc<Shelf>>,
+}
+
+impl Bodies {
+    /// A group's door as it is now, unless this replica may not answer.
+    pub(crate) fn door(&self, shard: ShardId, id: GroupId) -> Result<Door<'_>, Problem> {
+        let group = self.node.machine().group(shard, id).map_err(unreadable)?;
+        if !self.node.route(shard).answers {
+            return Err(unreadable("it is being rebuilt"));
+        }
+        let catalog = self.node.catalog();
+        let stock = OfShard {
+            bodies: self,
+            shard,
+            epoch: catalog.epoch() as u32,
+            records: self.cache.shelf(shard).ok(),
+        };
+        Door::open(id, group, catalog, stock)
+    }
+}
+
+impl Stock for OfShard<'_> {
+    fn is_caught_up(&self) -> bool {
+        self.bodies.caught_up.has(self.shard) && self.bodies.is_in(self.epoch)
+    }
+
+    fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>> {
+        self.bodies.transit.peek(edits)
+    }
+
+    fn cached(&self, post: &EditId, part: Option<u8>) -> Option<Bytes> {
+        match part {
+            None => self.records.as_ref()?.get(post),
+            Some(place) => {
+                (self.bodies.parts.shelf(self.shard).ok()?).get(&parts::part_id(post, place))
+            }
+        }
+    }
+}

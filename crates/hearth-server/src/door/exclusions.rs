@@ -1,0 +1,133 @@
+//! Whether a follower who was let in may still read.
+//!
+//! To judge [`access`](super::access) for each frame would cost a read for each reader, and a relay
+//! a call. So a feed notes the few entries that can shut someone out, and only those whom one
+//! concerns are judged again.
+
+use std::collections::VecDeque;
+
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{Did, Effect, Entry, Seq, Standing};
+
+/// An entry after which some reader may have lost access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Exclusion {
+    seq: Seq,
+    /// The member who went, or revoked a key. If absent, the group became private.
+    member: Option<Did>,
+}
+
+/// A reader must be judged again, because of this entry or of ones that are forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Doubt(pub(crate) Option<Exclusion>);
+
+/// One reader may be sent the entries up to some number. No frame is encoded for anyone without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Admitted(Seq);
+
+/// What a group's newest entries say about who may read.
+pub(crate) struct Exclusions {
+    /// The last entry noted.
+    head: Seq,
+    /// Whether the group is public as of `head`.
+    public: bool,
+    /// Every exclusion after `forgotten`, in order.
+    list: VecDeque<Exclusion>,
+    /// The newest exclusion that may have been forgotten.
+    forgotten: Seq,
+}
+
+impl Exclusions {
+    /// It goes on from entry `head`.
+    pub(crate) fn new(head: Seq, public: bool) -> Self {
+        Self {
+            head,
+            public,
+            list: VecDeque::new(),
+            forgotten: head,
+        }
+    }
+
+    pub(crate) fn is_public(&self) -> bool {
+        self.public
+    }
+
+    /// Whoever could read as of this entry or a later one is in no doubt.
+    pub(crate) fn newest(&self) -> Seq {
+        self.list.back().map_or(self.forgotten, |newest| newest.seq)
+    }
+
+    /// Takes the next entry.
+    pub(crate) fn note(&mut self, entry: &Entry) {
+        self.head = entry.seq;
+        let member = match &entry.effect {
+            Effect::Profile { profile } => {
+                let was_public = std::mem::replace(&mut self.public, profile.public);
+                if !was_public || profile.public {
+                    return;
+                }
+                None
+            }
+            _ if self.public => return,
+            Effect::Standing {
+                did,
+                from: Some(Standing::Active),
+                ..
+            } => Some(*did),
+            Effect::RevokeKey { .. } => Some(entry.author),
+            _ => return,
+        };
+        let seq = entry.seq;
+        self.list.push_back(Exclusion { seq, member });
+    }
+
+    /// Lets go of those up to entry `seq`.
+    pub(crate) fn forget(&mut self, seq: Seq) {
+        while let Some(old) = self.list.pop_front_if(|old| old.seq <= seq) {
+            self.forgotten = old.seq;
+        }
+    }
+
+    /// Judges a reader, anonymous or `member`, who could read as of entry `checked`.
+    pub(crate) fn admit(&self, checked: Seq, member: Option<&Did>) -> Result<Admitted, Doubt> {
+        if checked < self.forgotten {
+            return Err(Doubt(None));
+        }
+        let unseen = self.list.partition_point(|seen| seen.seq <= checked);
+        let concerns = |it: &&Exclusion| it.member.is_none_or(|gone| Some(&gone) == member);
+        match self.list.range(unseen..).find(concerns) {
+            Some(exclusion) => Err(Doubt(Some(*exclusion))),
+            None => Ok(Admitted(checked.max(self.head))),
+        }
+    }
+}
+
+impl Exclusion {
+    /// The entry's number.
+    pub(crate) fn seq(self) -> Seq {
+        self.seq
+    }
+
+    /// What a reader whom it shut out may still be sent. A member gets the entry itself, so that
+    /// their view can say why. The entry that makes a group private is itself private.
+    pub(crate) fn parting(self) -> Admitted {
+        Admitted(self.seq - Seq::from(self.member.is_none()))
+    }
+}
+
+impl Admitted {
+    /// The last entry that the reader may be sent.
+    pub(crate) fn until(self) -> Seq {
+        self.0
+    }
+
+    /// Refuses a frame that reaches further.
+    pub(crate) fn check(self, last: Seq) -> Result<(), Problem> {
+        if last > self.0 {
+            return Err(ProblemCode::Unavailable.because(
+                "the server behind this one sent too long a frame; follow the group again",
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! Entries on their way into a frame, with the bodies that may go with them.
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use hearth_core::log::frame::Outgoing;
+use hearth_core::{Blob, ChannelNo, Entry, Frame, GroupId, Section, Seq, SigningKey};
+use hearth_replica::machine::Entries;
+
+use super::{Cleared, Door, Refusal, Version};
+
+/// A frame ends with the entry that takes it past this size.
+const FRAME_BYTES: usize = 512 << 10;
+
+/// Consecutive entries.
+pub(crate) struct Unsealed {
+    entries: Entries,
+    /// One for each entry, which is absent if that pins no body, or none at all.
+    bodies: Vec<Option<Result<Bytes, Refusal>>>,
+}
+
+impl Door<'_> {
+    /// Gives entries those of their bodies that are here and may be shown.
+    ///
+    /// A post's state is dearer to read than its body, and the cache changes with the log. But
+    /// entries can be read a moment before the cache has seen them. So it is taken at its word that a
+    /// post stands only for a frame that `leads` its feed, which has then passed on no later retraction.
+    pub(crate) fn attach(&self, entries: Entries, leads: bool) -> Unsealed {
+        if !self.stock.is_caught_up() {
+            return Unsealed::bare(entries);
+        }
+        let all = entries.entries();
+        let withdrawn: HashSet<_> = all.iter().filter_map(Entry::withdraws).collect();
+        let in_transit = self.stock.in_transit(&mut all.iter().map(|it| &it.id));
+        let (mut doubtful, mut posts) = (Vec::new(), Vec::new());
+        let mut body_of = |place, mut version: Version, in_transit: Option<(Blob, _)>| {
+            let post = version.shown.reference.uri.post;
+            version.is_withdrawn = withdrawn.contains(&post);
+            self.permits(&version)?;
+            let is_sure = leads && in_transit.is_none();
+            let cached = || (self.stock.cached(&post, None)).filter(|it| version.shown.matches(it));
+            let body = in_transit.map(|(body, _)| body.0).or_else(cached);
+            if body.is_some() && !is_sure {
+                doubtful.push(place);
+                posts.push(post);
+            }
+            body.ok_or(Refusal::NotAtHand)
+        };
+        let held = all.iter().zip(in_transit).enumerate();
+        let mut bodies = Vec::from_iter(held.map(|(place, (entry, in_transit))| {
+            Some(body_of(place, Version::made_by(entry)?, in_transit))
+        }));
+        for (place, now) in doubtful.into_iter().zip(self.current(&posts)) {
+            match now {
+                Ok(now) if now.version == all[place].id => {}
+                Ok(_) => bodies[place] = Some(Err(Refusal::Replaced)),
+                Err(refusal) => bodies[place] = Some(Err(refusal)),
+            }
+        }
+        Unsealed { entries, bodies }
+    }
+}
+
+impl Unsealed {
+    /// Entries with no bodies.
+    pub(crate) fn bare(entries: Entries) -> Self {
+        let bodies = Vec::new();
+        Self { entries, bodies }
+    }
+
+    /// Whether a body that readers would ask for may yet come.
+    pub(crate) fn lacks_a_body(&self) -> bool {
+        let mut lacking = HashSet::default();
+        for (entry, body) in self.entries.entries().iter().zip(&self.bodies) {
+            match (entry.content(), body) {
+                (Some((post, _)), Some(Err(Refusal::NotAtHand))) => lacking.insert(post),
+                (Some((post, _)), _) => lacking.remove(&post),
+                (None, _) => false,
+            };
+        }
+        !lacking.is_empty()
+    }
+
+    /// The frame of as many as fit in one, unless there are none.
+    pub(crate) fn seal(
+        &self,
+        group: GroupId,
+        epoch: u32,
+        host: &SigningKey,
+    ) -> Option<Cleared<Frame>> {
+        let mut size_bytes = 0;
+        let entries = self.entries.outgoing().enumerate();
+        let outgoing = entries.map_while(move |(place, entry)| {
+            let body = (self.bodies.get(place)).and_then(|body| body.as_ref()?.as_deref().ok());
+            let fits = size_bytes < FRAME_BYTES;
+            size_bytes += entry.bytes.len() + body.map_or(0, <[u8]>::len);
+            fits.then_some(Outgoing { body, ..entry })
+        });
+        Frame::seal(group, epoch, outgoing, host).map(Cleared)
+    }
+}
+
+impl Cleared<Frame> {
+    /// Takes out the body of entry `seq`.
+    pub(crate) fn drop_body(&mut self, channel: ChannelNo, seq: Seq) {
+        let mut sections = self.0.sections.iter_mut();
+        if let Some(section) = sections.find(|section| section.channel == Some(channel)) {
+            let mut bodies = section.bodies().unwrap_or_default();
+            bodies.retain(|(pinned_by, _)| *pinned_by != seq);
+            section.bodies = Section::pack_bodies(bodies);
+        }
+    }
+}

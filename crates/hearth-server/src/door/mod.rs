@@ -1,0 +1,161 @@
+//! The one way out for a body, or for a fact about a private group.
+//!
+//! Replies and frames are encoded only as [`Cleared`], which nothing outside this module can make.
+//! They are built without bodies. A [`Door`], which knows the group's state and is alone in reading
+//! the node's [`Stock`], then attaches those that the [`rule`] permits.
+//!
+//! | Question | Decided by |
+//! |---|---|
+//! | May this version's body leave? | [`rule`], for [`frames`], [`replies`] and other nodes alike |
+//! | Which bodies must a waiting frame lose? | [`Withdrawal`] |
+//! | May this asker have a reply? | [`access`], after the bodies are attached |
+//! | May this follower have a frame? | [`Exclusions`], which gives the [`Admitted`] that sending takes |
+//! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared |
+//!
+//! Safety: a door is opened after the posts or entries were read, so it knows all that they do. It
+//! is never kept across a wait. Whoever waits for a body opens another, and all is judged again.
+
+pub(crate) mod access;
+mod exclusions;
+mod frames;
+mod replies;
+mod rule;
+mod shown;
+pub(crate) mod upstream;
+mod withdrawal;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hearth_core::wire::Problem;
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::{Blob, EditId, GroupId, Page, PageKey};
+use hearth_replica::catalog::Catalog;
+use hearth_replica::machine::GroupReader;
+
+use self::access::unreadable;
+pub(crate) use self::exclusions::{Admitted, Doubt, Exclusion, Exclusions};
+pub(crate) use self::frames::Unsealed;
+pub(crate) use self::replies::{Answer, Draft};
+pub(crate) use self::rule::{Refusal, Version};
+pub(crate) use self::shown::Shown;
+pub(crate) use self::withdrawal::Withdrawal;
+
+/// One request is given bodies until they reach this size.
+pub(crate) const REQUEST_BYTES: usize = 8 << 20;
+
+/// Bodies from other nodes or from owners, each checked against its CID and not yet judged.
+pub(crate) type Fetched = HashMap<BodyRef, Body>;
+
+/// A reply or a frame that has been through a door.
+#[derive(Clone)]
+pub(crate) struct Cleared<T>(T);
+
+impl<T> Cleared<T> {
+    /// For encoding, or for this server's own use. There is no way back.
+    pub(crate) fn into_inner(self) -> T {
+        self.0
+    }
+
+    #[cfg(test)]
+    pub(crate) fn for_test(inner: T) -> Self {
+        Self(inner)
+    }
+}
+
+impl<T> Deref for Cleared<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// The bodies that a node has for one shard, whatever has become of their posts.
+pub(crate) trait Stock {
+    /// Whether the replica has caught up, and the cache is of the present epoch. Until then either may
+    /// have missed a retraction that readers have seen.
+    fn is_caught_up(&self) -> bool;
+    /// The body that came with each edit, and whether it is uncached, while it is in transit.
+    fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>>;
+    /// A post's cached record, or one of its parts. This may read the disk.
+    fn cached(&self, post: &EditId, part: Option<u8>) -> Option<Bytes>;
+}
+
+/// One group on this node, at one moment.
+pub(crate) struct Door<'a> {
+    id: GroupId,
+    group: GroupReader,
+    core: Arc<Page>,
+    catalog: Arc<Catalog>,
+    stock: Box<dyn Stock + 'a>,
+}
+
+impl<'a> Door<'a> {
+    pub(crate) fn open(
+        id: GroupId,
+        group: GroupReader,
+        catalog: Arc<Catalog>,
+        stock: impl Stock + 'a,
+    ) -> Result<Self, Problem> {
+        let (_, mut pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
+        Ok(Self {
+            id,
+            group,
+            core: pages.remove(0),
+            catalog,
+            stock: Box::new(stock),
+        })
+    }
+
+    /// Those of `wanted` that are here and may still be shown, for another node.
+    pub(crate) fn lend(&self, wanted: &[Shown]) -> Vec<(Shown, Body)> {
+        // Most are not here either, and an old post's state is dearer to read than its body.
+        let none = Fetched::default();
+        let is_here = |shown: &&Shown| self.bodies(&[**shown], &none)[0].is_ok();
+        let here = wanted.iter().filter(is_here).map(|shown| (*shown, ()));
+        let current = self.still_current(here.collect()).into_iter();
+        let current = within(REQUEST_BYTES, current.map(|(shown, ())| shown), |it| it);
+        let bodies = current.iter().zip(self.bodies(&current, &none));
+        Vec::from_iter(bodies.filter_map(|(shown, body)| Some((*shown, body.ok()?))))
+    }
+
+    /// The body of each version that the rule has just permitted. This may read the disk.
+    fn bodies(&self, permitted: &[Shown], fetched: &Fetched) -> Vec<Result<Body, Refusal>> {
+        if !self.stock.is_caught_up() {
+            return vec![Err(Refusal::NotAtHand); permitted.len()];
+        }
+        let edits = &mut permitted.iter().map(|shown| &shown.version);
+        let body = |(shown, in_transit): (&Shown, Option<(Blob, bool)>)| {
+            let uri = shown.reference.uri;
+            let cached = || Some((Blob(self.stock.cached(&uri.post, shown.part)?), false));
+            let here = in_transit.filter(|_| shown.part.is_none()).or_else(cached);
+            let here = here.filter(|(bytes, _)| shown.matches(bytes));
+            let here = here.map(|(bytes, uncached)| Body {
+                uri,
+                bytes,
+                uncached,
+            });
+            let body = here.or_else(|| fetched.get(&shown.reference).cloned());
+            body.map(|body| shown.label(body)).ok_or(Refusal::NotAtHand)
+        };
+        let in_transit = self.stock.in_transit(edits);
+        permitted.iter().zip(in_transit).map(body).collect()
+    }
+}
+
+/// The first of `items`, as far as their bodies fit in `most_bytes`.
+fn within<T>(
+    most_bytes: usize,
+    items: impl Iterator<Item = T>,
+    shown: impl Fn(&T) -> &Shown,
+) -> Vec<T> {
+    let mut size_bytes = 0;
+    let fits = |item: &T| {
+        size_bytes += shown(item).size as usize;
+        size_bytes <= most_bytes
+    };
+    items.take_while(fits).collect()
+}

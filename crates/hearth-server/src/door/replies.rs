@@ -1,0 +1,199 @@
+//! Gives a reply its bodies, and then judges its asker.
+
+use foldhash::HashSet;
+use hearth_core::wire::call::{Absence, Bodies, Body, BodyRef, GetParts, Groups, Part, PlacedBody};
+use hearth_core::wire::{Call, Problem, Reply};
+use hearth_core::{Blob, Cid, PostAt, limits};
+
+use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
+use crate::read::Asker;
+
+/// Bytes of bodies in a view, whose pages need room too.
+const VIEW_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 4;
+
+/// A reply without its bodies.
+pub(crate) struct Draft {
+    pub(crate) reply: Reply,
+    /// The posts in it that should bring theirs, as of the same number, most wanted first.
+    pub(crate) posts: Vec<(PostAt, Version)>,
+}
+
+impl From<Reply> for Draft {
+    fn from(reply: Reply) -> Self {
+        let posts = Vec::new();
+        Self { reply, posts }
+    }
+}
+
+/// A reply with the bodies that were at hand.
+pub(crate) struct Answer {
+    pub(crate) reply: Cleared<Reply>,
+    /// What it would hold too, if that were fetched.
+    pub(crate) missing: Vec<Shown>,
+    /// The records, or the parts, that the other replicas are to cache.
+    pub(crate) warmed: Vec<(Shown, Blob)>,
+}
+
+/// The bodies for one reply.
+struct Search<'a> {
+    door: &'a Door<'a>,
+    fetched: &'a Fetched,
+    missing: Vec<Shown>,
+    warmed: Vec<(Shown, Blob)>,
+}
+
+impl Door<'_> {
+    /// The answer to `call`, unless `asker` may not have it. The replica may be `stale`.
+    pub(crate) fn answer(
+        &self,
+        call: &Call,
+        Draft { mut reply, posts }: Draft,
+        fetched: &Fetched,
+        asker: &Asker,
+        stale: bool,
+    ) -> Result<Answer, Problem> {
+        let mut search = Search {
+            door: self,
+            fetched,
+            missing: Vec::new(),
+            warmed: Vec::new(),
+        };
+        let posts = posts.into_iter();
+        let posts = posts.map(|(at, it)| (at, self.permits(&it).map(|()| it.shown)));
+        match (call, &mut reply) {
+            (_, Reply::GetPosts(page)) => {
+                for (at, _, body) in search.find(posts, usize::MAX) {
+                    if let Ok(place) = page.posts.binary_search_by_key(&at.index, |it| it.index) {
+                        page.posts[place].fill(body.bytes);
+                    }
+                }
+            }
+            (_, Reply::GetView(view)) => {
+                let placed = |(at, _, body): (_, _, Body)| PlacedBody {
+                    at,
+                    bytes: body.bytes,
+                    uncached: body.uncached,
+                };
+                view.bodies = Vec::from_iter(search.find(posts, VIEW_BYTES).map(placed));
+                // A first view waits for no body.
+                search.missing.clear();
+            }
+            (Call::GetBodies(get), Reply::GetBodies(found)) => {
+                let named = self.named(&get.refs);
+                let absent = get.refs.iter().zip(&named).filter_map(|(&body, judged)| {
+                    let why = judged.err()?.told()?;
+                    Some(Absence { body, why })
+                });
+                found.absent = absent.collect();
+                let named = named.into_iter().map(|it| ((), it));
+                let is_offer = access::is_own(call, asker);
+                for ((), shown, body) in search.find(named, REQUEST_BYTES) {
+                    if is_offer && !body.uncached && fetched.contains_key(&shown.reference) {
+                        search.warmed.push((shown, body.bytes.clone()));
+                    }
+                    found.bodies.push(body);
+                }
+            }
+            (Call::GetParts(get), Reply::GetParts(found)) => found.parts = search.parts(get),
+            (_, Reply::GetVerdicts(found)) if !call.needs_access() => {
+                access::withhold_head(&self.group, asker, found);
+            }
+            _ => {}
+        }
+        // Last, since what was just read may have been posted after the asker's access ended.
+        if let Some(end) = access::check_call(&self.group, call, asker, stale)? {
+            match &mut reply {
+                Reply::GetBodies(found) => (found.seq, found.absent) = (end, Vec::new()),
+                Reply::GetParts(found) => found.seq = end,
+                _ => return Err(access::unknown_group(stale)),
+            }
+        }
+        // A replica that has not caught up would give out nothing that it fetched.
+        search.missing.retain(|_| self.stock.is_caught_up());
+        Ok(Answer {
+            reply: Cleared(reply),
+            missing: search.missing,
+            warmed: search.warmed,
+        })
+    }
+}
+
+impl Search<'_> {
+    /// The bodies of those versions that are permitted and at hand. It notes the missing ones.
+    fn find<T, I: Iterator<Item = (T, Result<Shown, Refusal>)>>(
+        &mut self,
+        judged: I,
+        most_bytes: usize,
+    ) -> impl Iterator<Item = (T, Shown, Body)> + use<T, I> {
+        let permitted = judged.filter_map(|(label, shown)| Some((label, shown.ok()?)));
+        let permitted = within(most_bytes, permitted, |(_, shown)| shown);
+        let versions = Vec::from_iter(permitted.iter().map(|(_, shown)| *shown));
+        let bodies = self.door.bodies(&versions, self.fetched);
+        let mut found = Vec::new();
+        for ((label, shown), body) in permitted.into_iter().zip(bodies) {
+            match body {
+                Ok(body) => found.push((label, shown, body)),
+                Err(_) => self.missing.push(shown),
+            }
+        }
+        found.into_iter()
+    }
+
+    /// Those of the parts that the post's current record pins.
+    fn parts(&mut self, get: &GetParts) -> Vec<Part> {
+        let named = self.door.named(&[get.post]).into_iter().map(|it| ((), it));
+        let Some(((), version, record)) = self.find(named, REQUEST_BYTES).next() else {
+            return Vec::new();
+        };
+        let pinned = version.parts(&record);
+        let asked = |cid| pinned.iter().find(|it| it.reference.cid == cid);
+        let asked = get.parts.iter().copied().filter_map(asked);
+        let found = self.find(asked.map(|shown| ((), Ok(*shown))), REQUEST_BYTES);
+        let part = |((), shown, body): (_, Shown, Body)| {
+            if get.warm && !body.uncached {
+                self.warmed.push((shown, body.bytes.clone()));
+            }
+            Part {
+                cid: shown.reference.cid,
+                bytes: (!get.warm).then_some(body.bytes),
+            }
+        };
+        found.map(part).collect()
+    }
+}
+
+impl Cleared<Reply> {
+    /// A list of groups, each of which has answered a stranger's call.
+    pub(crate) fn listing(groups: Groups) -> Self {
+        Self(Reply::ListGroups(groups.into()))
+    }
+
+    /// What a reply to several readers' `getBodies` says of one reader's `refs`.
+    pub(crate) fn narrowed(&self, refs: &[BodyRef]) -> Self {
+        let Reply::GetBodies(all) = &self.0 else {
+            return self.clone();
+        };
+        let (refs, posts): (HashSet<_>, HashSet<_>) = refs.iter().map(|it| (*it, it.uri)).unzip();
+        let is_asked = |Body { uri, bytes, .. }: &&Body| {
+            posts.contains(uri)
+                && refs.contains(&BodyRef {
+                    uri: *uri,
+                    cid: Cid::of(bytes),
+                })
+        };
+        Self(Reply::GetBodies(Box::new(Bodies {
+            bodies: all.bodies.iter().filter(is_asked).cloned().collect(),
+            absent: Vec::from_iter(
+                all.absent
+                    .iter()
+                    .copied()
+                    .filter(|it| refs.contains(&it.body)),
+            ),
+            ..**all
+        })))
+    }
+
+    pub(crate) fn mark_stale(&mut self) {
+        self.0.mark_stale();
+    }
+}

@@ -1,0 +1,126 @@
+//! Whether a body may leave. Every reason that it may not is in [`Door::permits`].
+//!
+//! A new reason goes there. If an entry can bring it about for bodies that have already left in a
+//! frame, that entry is a [`Withdrawal`](super::Withdrawal) too.
+
+use hearth_core::page::{Mark, Wrapper};
+use hearth_core::wire::call::{Absent, BodyRef};
+use hearth_core::{EditId, Entry, PostUri, Seq};
+
+use super::{Door, Shown};
+
+/// Why a body is not given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    /// Its post is retracted or hidden, or a ban hides its owner's posts.
+    Withdrawn,
+    /// Its post has another version now.
+    Replaced,
+    /// The operator or the group's seal keeps it back, though its post stands.
+    Withheld,
+    /// This node does not have it, or cannot tell whether it may be shown. Only this is worth a
+    /// wait or a search.
+    NotAtHand,
+}
+
+impl Refusal {
+    /// What the reader is told, if asking again soon cannot help.
+    pub(super) fn told(self) -> Option<Absent> {
+        match self {
+            Self::Withdrawn => Some(Absent::Withdrawn),
+            Self::Replaced => Some(Absent::Replaced),
+            Self::Withheld => Some(Absent::Withheld),
+            Self::NotAtHand => None,
+        }
+    }
+}
+
+/// One version of a post, as far as the rule needs to know it.
+#[derive(Clone, Copy)]
+pub(crate) struct Version {
+    pub(super) shown: Shown,
+    /// The entry that made it.
+    seq: Seq,
+    /// Whether the post is known to be retracted or hidden.
+    pub(super) is_withdrawn: bool,
+}
+
+impl Version {
+    /// A post's current version.
+    pub(crate) fn current(wrapper: &Wrapper, mark: Option<&Mark>) -> Self {
+        let (edit, content) = wrapper.current(mark);
+        let revised = mark.and_then(|mark| mark.revision.as_ref()?.history.last());
+        Self {
+            shown: Shown::record(wrapper.uri(), edit, content),
+            seq: revised.copied().unwrap_or(wrapper.seq),
+            is_withdrawn: mark.is_some_and(|mark| mark.retracted.or(mark.hidden).is_some()),
+        }
+    }
+
+    /// The version that an entry made. An entry does not say what has become of it since.
+    pub(super) fn made_by(entry: &Entry) -> Option<Self> {
+        let ((post, content), owner) = (entry.content()?, entry.author);
+        Some(Self {
+            shown: Shown::record(PostUri { owner, post }, entry.id, content),
+            seq: entry.seq,
+            is_withdrawn: false,
+        })
+    }
+}
+
+impl Door<'_> {
+    /// The rule. It runs for every post of every frame, so it reads nothing but the door's fields.
+    pub(crate) fn permits(&self, version: &Version) -> Result<(), Refusal> {
+        let core = self.core.core().ok_or(Refusal::NotAtHand)?;
+        let PostUri { owner, post } = &version.shown.reference.uri;
+        if version.is_withdrawn || core.hides(owner).is_some() {
+            return Err(Refusal::Withdrawn);
+        }
+        if core.withholds(version.seq) || self.catalog.orders().withhold(&self.id, post) {
+            return Err(Refusal::Withheld);
+        }
+        Ok(())
+    }
+
+    /// Each post's current version, if the rule permits it. This may read the disk.
+    pub(crate) fn current(&self, posts: &[EditId]) -> Vec<Result<Shown, Refusal>> {
+        let judge = |version: Option<Version>| {
+            let version = version.ok_or(Refusal::NotAtHand)?;
+            self.permits(&version).map(|()| version.shown)
+        };
+        self.versions(posts).into_iter().map(judge).collect()
+    }
+
+    fn versions(&self, posts: &[EditId]) -> Vec<Option<Version>> {
+        let Some(Ok((_, found))) = (!posts.is_empty()).then(|| self.group.posts(posts)) else {
+            return vec![None; posts.len()];
+        };
+        let found = found.into_iter();
+        Vec::from_iter(found.map(|it| it.map(|it| Version::current(&it.wrapper, it.mark.as_ref()))))
+    }
+
+    /// Each version that a reader names, if it is its post's current one and the rule permits it.
+    pub(crate) fn named(&self, refs: &[BodyRef]) -> Vec<Result<Shown, Refusal>> {
+        let posts = Vec::from_iter(refs.iter().map(|asked| asked.uri.post));
+        let judge = |(asked, now): (&BodyRef, Option<Version>)| {
+            // With another owner in it, a URI names no post.
+            let now = now.filter(|now| now.shown.reference.uri == asked.uri);
+            let now = now.ok_or(Refusal::NotAtHand)?;
+            self.permits(&now)?;
+            (now.shown.reference == *asked)
+                .then_some(now.shown)
+                .ok_or(Refusal::Replaced)
+        };
+        refs.iter().zip(self.versions(&posts)).map(judge).collect()
+    }
+
+    /// Those of `items` whose posts the rule still permits, at the same version.
+    pub(crate) fn still_current<T>(&self, mut items: Vec<(Shown, T)>) -> Vec<(Shown, T)> {
+        let posts = Vec::from_iter(items.iter().map(|(it, _)| it.reference.uri.post));
+        let mut states = self.current(&posts).into_iter();
+        items.retain(
+            |(then, _)| matches!(states.next(), Some(Ok(now)) if now.version == then.version),
+        );
+        items
+    }
+}

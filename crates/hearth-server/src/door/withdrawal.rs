@@ -1,0 +1,31 @@
+//! The entries that take back bodies which have been through the door.
+//!
+//! A frame is cleared once, and then shared by readers for up to half a minute, on relays too. So
+//! whoever keeps one hears of each later entry, and takes out what that entry withdraws.
+
+use hearth_core::page::SealStep;
+use hearth_core::{Did, EditId, Entry};
+
+/// The bodies that may no longer be sent after some entry.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Withdrawal {
+    /// Those of one post.
+    Post(EditId),
+    /// Those of all one member's posts.
+    Owner(Did),
+    /// All of them, since the group is sealed again.
+    All,
+}
+
+impl Withdrawal {
+    pub(crate) fn by(entry: &Entry) -> Option<Self> {
+        let owner = || entry.hides_all().copied().map(Self::Owner);
+        let all = matches!(entry.seal_step(), Some(SealStep::Waits { .. })).then_some(Self::All);
+        entry.withdraws().map(Self::Post).or_else(owner).or(all)
+    }
+
+    /// Every withdrawal that takes back a body of this post.
+    pub(crate) fn of(post: EditId, owner: Did) -> impl Iterator<Item = Self> {
+        [Self::Post(post), Self::Owner(owner), Self::All].into_iter()
+    }
+}

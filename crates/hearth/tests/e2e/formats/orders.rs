@@ -1,0 +1,76 @@
+//! The operator's orders, and the backup that follows. Release 0.1.0 had neither.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{Expected, NODE, releases_with};
+use crate::following::{Backup, until_caught_up};
+use crate::harness::{Dev, Fields};
+
+fn releases() -> impl Iterator<Item = (Dev, Expected)> {
+    releases_with(".", "backup")
+}
+
+impl Dev {
+    /// Checks that the purge, the suspension and the revocation of a relay are in force.
+    #[track_caller]
+    fn check_orders(&self) {
+        let status: Value = serde_json::from_str(&self.look(NODE, "/status").unwrap()).unwrap();
+        let count = |key: &str| status[key].as_array().unwrap().len();
+        let found = json!([status["purged"], count("suspended"), count("revokedRelays")]);
+        assert_eq!(found, json!([1, 1, 1]), "{status}");
+    }
+
+    fn lose_the_records_of_orders(&self) {
+        fs::remove_dir_all(self.file("orders")).ok();
+        fs::remove_file(self.file("authority/orders.json")).ok();
+    }
+}
+
+#[test]
+fn a_following_backups_folder_alone_gives_the_same_roots_and_orders() {
+    for (mut dev, expected) in releases() {
+        dev.lose_the_records_of_orders();
+        dev.start_from_backup("backup", "authority/host.key");
+        dev.check_log(&expected);
+        dev.check_orders();
+        dev.check_no_errors(NODE);
+    }
+}
+
+#[test]
+fn a_following_backups_folder_is_taken_up_where_it_ended() {
+    for (mut dev, expected) in releases() {
+        dev.add_lone_node(NODE);
+        dev.start_node();
+        dev.check_orders();
+        fs::remove_dir_all(dev.file("backup")).unwrap();
+        fs::rename(dev.file("backup-behind"), dev.file("backup")).unwrap();
+        let follower = Backup::of_nodes(&dev, "", &[NODE]);
+        let member = dev.add_reader(&expected.phrase);
+        let post = member.ok(&["post", &expected.public, "general", "after the upgrade"]);
+        until_caught_up(&dev, NODE);
+        drop(follower);
+        dev.check_no_errors("backup");
+
+        dev.kill("reader");
+        dev.kill(NODE);
+        dev.processes.clear();
+        dev.start_from_backup("backup", "authority/host.key");
+        let verdicts = dev.verdicts(&expected.public, &[post.text("id").into()]);
+        assert_eq!(verdicts.len(), 1);
+    }
+}
+
+#[test]
+fn each_record_of_orders_brings_them_to_a_backup_that_is_older() {
+    for lost in ["orders", "authority/orders.json"] {
+        for (mut dev, _) in releases() {
+            let lost = dev.file(lost);
+            (fs::remove_file(&lost).or_else(|_| fs::remove_dir_all(&lost))).unwrap();
+            dev.start_from_backup("early.backup", "authority/host.key");
+            dev.check_orders();
+        }
+    }
+}

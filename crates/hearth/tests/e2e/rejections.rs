@@ -1,0 +1,251 @@
+//! What is sent in place of a rejected edit, and what a member is told of one.
+
+use std::fs;
+
+use hearth_home::api::{DecideRetractions, ListRetractions};
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, REJECTED, eventually};
+
+/// Makes edits of `b`'s that a timeout rejects, and then lifts it.
+fn rejected<const N: usize>(a: &Cli, b: &Cli, group: &str, commands: [&[&str]; N]) -> [Value; N] {
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    let edits = commands.map(|command| b.expect(REJECTED, command));
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    edits
+}
+
+/// A group of `a`'s, in which `b` has these permissions.
+fn with_deputy(a: &Cli, b: &Cli, permissions: &str) -> String {
+    let group = a.found_with(&[b]);
+    a.ok(&[
+        "role",
+        "create",
+        &group,
+        "Deputy",
+        "--rank",
+        "9",
+        "--permissions",
+        permissions,
+    ]);
+    a.ok(&["role", "give", &group, "Deputy", &b.did()]);
+    group
+}
+
+fn resend(member: &Cli, edit: &Value) -> Value {
+    member.ok(&["resend", &edit.text("id")])
+}
+
+#[track_caller]
+fn refuses(member: &Cli, edit: &Value, because: &str) {
+    let refusal = member.fails(&["resend", &edit.text("id")]);
+    assert!(refusal.contains(because), "{refusal}");
+}
+
+#[test]
+fn the_last_edit_written_wins_in_whatever_order_they_are_sent_again() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &with_deputy(&a, &b, "profile");
+    let [one, two] = &["one", "two"].map(|text| b.post(group, text));
+    let pairs = [
+        [&["revise", one, "older"][..], &["revise", one, "newer"]],
+        [&["name", group, "Older"], &["name", group, "Newer"]],
+        [
+            &["group", "set", group, "--about", "older"],
+            &["group", "set", group, "--about", "newer"],
+        ],
+    ];
+    for pair in pairs {
+        let [older, newer] = rejected(&a, &b, group, pair);
+        resend(&b, &newer);
+        refuses(&b, &older, "again later");
+    }
+    let in_order = [
+        &["revise", two, "older"][..],
+        &["revise", two, "newer"],
+        &["group", "set", group, "--name", "Potters"],
+    ];
+    let edits = rejected(&a, &b, group, in_order);
+    // A later change of another part is no obstacle.
+    b.ok(&["group", "set", group, "--about", "newest"]);
+    edits.iter().for_each(|edit| drop(resend(&b, edit)));
+    assert_eq!(a.texts(group), ["newer", "newer"]);
+    let shown = a.fresh(&["group", "show", group]);
+    assert_eq!([&shown["name"], &shown["about"]], ["Potters", "newest"]);
+}
+
+#[test]
+fn what_builds_on_a_rejected_post_follows_its_copy() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let [post] = rejected(&a, &b, group, [&["post", group, "general", "first try"]]);
+    let uri = &post.text("uri");
+    let revision = b.expect(REJECTED, &["revise", uri, "second try"]);
+    let reply = b.expect(
+        REJECTED,
+        &["post", group, "general", "a reply", "--reply-to", uri],
+    );
+    refuses(&b, &reply, "send that again first");
+    [post, revision, reply]
+        .iter()
+        .for_each(|edit| drop(resend(&b, edit)));
+    assert_eq!(a.texts(group), ["second try", "a reply"]);
+    assert_eq!(
+        a.fresh(&["read", group, "general"])["posts"][1]["parent"],
+        0
+    );
+}
+
+#[test]
+fn a_post_to_a_closed_channel_makes_no_copies_and_its_file_can_be_saved() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let [file, copy] = &["plan", "copy"].map(|name| dev.dir().join(name).display().to_string());
+    fs::write(file, "a plan".repeat(20_000)).unwrap();
+    a.ok(&["channel", "close", group, "general"]);
+    let post = b.expect(
+        REJECTED,
+        &["post", group, "general", "late", "--attach", file],
+    );
+    refuses(&b, &post, "another channel");
+    assert_eq!(b.records(group), ["late"]);
+    b.ok(&["save", &post.text("uri"), copy]);
+    assert!(fs::read(copy).unwrap() == fs::read(file).unwrap());
+}
+
+#[test]
+fn a_change_that_lost_a_conflict_is_shown_and_sent_on_top_of_the_winner() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &with_deputy(&a, &b, "profile,roles,channels,hide,ban,pin");
+    a.ok(&[
+        "role",
+        "create",
+        group,
+        "Warden",
+        "--rank",
+        "1",
+        "--permissions",
+        "hide,ban",
+    ]);
+    b.fresh(&["group", "show", group]);
+    dev.go_offline("home-b");
+    let edits = [
+        b.queue(&["group", "set", group, "--about", "Wood and clay"]),
+        b.queue(&[
+            "role",
+            "change",
+            group,
+            "Warden",
+            "--permissions",
+            "hide,ban,pin",
+        ]),
+        b.queue(&["channel", "rename", group, "general", "hall"]),
+    ];
+    a.ok(&[
+        "group", "set", group, "--public", "false", "--name", "Potters",
+    ]);
+    a.ok(&[
+        "role",
+        "change",
+        group,
+        "Warden",
+        "--name",
+        "Guard",
+        "--permissions",
+        "hide",
+    ]);
+    a.ok(&["channel", "rename", group, "general", "lobby"]);
+    dev.go_online("home-b");
+    for edit in &edits {
+        assert_eq!(b.verdict(edit)["reason"], "conflict");
+        resend(&b, edit);
+    }
+    assert!(b.run(&["outbox"]).out.contains("Wood and clay"));
+
+    let shown = a.fresh(&["group", "show", group]);
+    assert_eq!(
+        [&shown["name"], &shown["about"]],
+        ["Potters", "Wood and clay"]
+    );
+    assert_eq!(shown["public"], false);
+    let acts = a.fresh(&["audit-log", group, "--limit", "5"]);
+    let told = [
+        "renamed lobby to hall",
+        "changed the role Guard: added Pin",
+        "changed the profile of Potters: rewrote About",
+        "renamed general to lobby",
+        "changed the role Warden: renamed it to Guard, took away Ban",
+    ];
+    assert_eq!(acts.column("entries", "summary"), told);
+}
+
+#[test]
+fn the_audit_log_tells_only_what_changed() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["group", "door", group, "--approval", "true"]);
+    a.ok(&["group", "set", group, "--about", "By approval"]);
+    a.ok(&["channel", "limit", group, "general", "--slow", "5s"]);
+    let told = [
+        "changed the limits of general: 5 s between a member's posts",
+        "changed the profile of Saltmarsh Makers: rewrote About",
+        "set joining to need approval",
+    ];
+    let acts = b.fresh(&["audit-log", group, "--limit", "3"]);
+    assert_eq!(acts.column("entries", "summary"), told);
+}
+
+#[test]
+fn a_device_that_has_not_heard_of_a_resend_finds_it_in_the_group() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["channel", "create", group, "side"]);
+    let [post] = rejected(&a, &b, group, [&["post", group, "side", "only once"]]);
+    let laptop = dev.add_paired(&b, "laptop");
+    dev.kill("laptop");
+    b.ok(&["resend", &post.text("id"), "--channel", "general"]);
+    dev.kill("home-b");
+    dev.restart("laptop");
+    laptop.fresh(&["group", "show", group]);
+    refuses(&laptop, &post, "sent again already");
+}
+
+#[test]
+fn retracting_a_rejected_post_is_done_and_a_hiding_ban_is_named() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let saved = &b.post(group, "spam");
+    a.ok(&["ban", group, &b.did(), "--hide-posts"]);
+    let post = b.expect(REJECTED, &["post", group, "general", "regretted"]);
+    assert_eq!(b.ok(&["retract", &post.text("uri")])["why"], "done");
+    assert_eq!(b.records(group), ["spam"]);
+    let reason = a.expect(REJECTED, &["unhide", saved]).text("message");
+    assert!(reason.contains("lifting that ban"), "{reason}");
+}
+
+#[test]
+fn only_the_retractions_that_were_shown_are_signed_again() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let posts = ["seen", "unseen"].map(|text| a.post(group, text));
+    let laptop = dev.add_paired(&a, "laptop");
+    dev.go_offline("laptop");
+    a.ok(&["device", "revoke", &laptop.ok(&["whoami"]).text("device")]);
+    let [seen, _] = posts.map(|uri| laptop.queue(&["retract", &uri]));
+    eventually("both are offered", || {
+        laptop.run(&["peer", "sync"]);
+        a.api().call(&ListRetractions {}).unwrap().edits.len() == 2
+    });
+    let (sign, only) = (true, Some(vec![seen.text("id").parse().unwrap()]));
+    a.api().call(&DecideRetractions { sign, only }).unwrap();
+    a.ok(&["flush"]);
+    assert_eq!(a.texts(group), ["(retracted)", "unseen"]);
+}

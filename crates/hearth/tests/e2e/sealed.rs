@@ -1,0 +1,174 @@
+//! Sealed groups, as members, owners and the operator meet them.
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, REJECTED, Ran, eventually};
+use crate::keys::add_device;
+
+impl Dev {
+    /// Runs a command of the operator's on the first node, which may be a restored one.
+    fn on_seals(&self, args: &[&str]) -> Ran {
+        let restored = self.dir().join("restored/node-1/config.toml");
+        let config = Some(restored).filter(|it| it.exists());
+        let config = config.unwrap_or_else(|| self.config("node-1"));
+        let config = format!("--config={}", config.display());
+        Cli::new(self.dir()).run(&[&["cluster"], args, &[&config]].concat())
+    }
+
+    /// What `hearth cluster seals` says.
+    fn seals(&self, group: &str) -> String {
+        self.on_seals(&["seals", group]).out
+    }
+
+    /// Has the operator end a group's seal, and waive all that it waits for.
+    pub(crate) fn waive_seal(&self, group: &str) {
+        eventually("nothing is sealed", || {
+            let listed = self.seals(group);
+            let names = listed
+                .lines()
+                .filter_map(|it| it.strip_prefix("  ")?.split(' ').next());
+            let waive = names.flat_map(|name| ["--waive", name]);
+            let args = Vec::from_iter(["unseal", group].into_iter().chain(waive));
+            self.on_seals(&args).out.contains("Nothing is sealed")
+        });
+    }
+}
+
+/// The names of all that a member sees the seal wait for.
+fn wanted(member: &Cli, group: &str) -> Vec<Value> {
+    match &member.run(&["group", "show", group, "--json"]).json()["seal"] {
+        Value::Null => Vec::new(),
+        seal => seal.column("waits_for", "name"),
+    }
+}
+
+#[test]
+fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
+    let mut dev = Dev::start();
+    let (owner, author) = dev.members();
+    let banned = dev.add_home("banned");
+    let group = &owner.found_private_with(&[&author, &banned]);
+    let idle = &owner.found_with(&[]);
+    author.post(group, "survives");
+    dev.back_up_host();
+    let ban = owner.ok(&["ban", group, &banned.did()]).text("id");
+    let lost = author.ok(&["post", group, "general", "lost"]);
+    let owner = owner.did();
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    eventually("it is back", || author.edit(&lost)["why"] == "withheld");
+    assert_eq!(wanted(&author, group), [owner.clone(), ban.clone()]);
+    assert!(
+        dev.seals(group)
+            .contains(&format!("{ban}  the ban of {}", banned.did()))
+    );
+    assert!(
+        dev.seals(idle)
+            .contains("None of its members has been back")
+    );
+    let new = author.queue(&["post", group, "general", "new"]);
+    eventually("it waits", || author.edit(&new)["why"] == "sealed");
+    let refused = author.expect(REJECTED, &["group", "unseal", group]);
+    assert_eq!(refused["reason"], "not_permitted");
+
+    assert_eq!(dev.on_seals(&["unseal", "--all"]).code, 0);
+    assert_eq!(author.verdict(&new)["status"], "saved");
+    assert!(dev.seals(idle).contains("takes writes"));
+    let away = "(unavailable)";
+    eventually("only what survived is shown", || {
+        banned.run(&["read", group]).code == 0 && banned.texts(group) == ["survives", away, away]
+    });
+
+    assert_eq!(
+        dev.on_seals(&["unseal", group, "--waive", &author.did()])
+            .code,
+        1
+    );
+    assert_eq!(dev.on_seals(&["unseal", group, "--waive", &ban]).code, 0);
+    eventually("the new post is shown", || {
+        banned.texts(group) == ["survives", away, "new"]
+    });
+    assert_eq!(dev.on_seals(&["unseal", group, "--waive", &owner]).code, 0);
+    eventually("all is shown", || {
+        banned.texts(group) == ["survives", "lost", "new"]
+    });
+    assert_eq!(author.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_seal_waits_for_each_of_the_owners_devices_and_a_ban_passes_what_waits() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let laptop = dev.add_home("laptop");
+    add_device(&owner, &laptop);
+    let post = &laptop.post(group, "from the laptop");
+    owner.ok(&["hide", post]);
+    dev.back_up_host();
+    dev.kill("laptop");
+    dev.lose_all_since_the_backup();
+
+    eventually("one device is left", || {
+        dev.seals(group).matches("a report from").count() == 1
+    });
+    assert_eq!(wanted(&member, group), [owner.did()]);
+    let unhide = owner.queue(&["unhide", post]);
+    eventually("it waits", || owner.edit(&unhide)["why"] == "sealed");
+    owner.ok(&["ban", group, &member.did()]);
+
+    owner.ok(&["group", "unseal", group, "--waive", &owner.did()]);
+    assert_eq!(owner.verdict(&unhide)["status"], "saved");
+    assert_eq!(wanted(&owner, group), [""; 0]);
+}
+
+#[test]
+fn a_member_who_only_saw_someone_leave_keeps_new_posts_from_them_and_from_their_peers() {
+    let mut dev = Dev::start();
+    let (owner, leaver) = dev.members();
+    let group = &owner.found_private_with(&[&leaver]);
+    dev.back_up_host();
+    let before = dev.dir().join("before");
+    dev.kill("home-b");
+    crate::formats::copy(&dev.process("home-b").dir, &before);
+    dev.restart("home-b");
+    let left = leaver.ok(&["leave", group]);
+    eventually("the owner has the host's word on it", || {
+        !dev.files_holding("home-a", "closes").is_empty()
+    });
+    // The leaver's server forgets that, so it is as good as one that keeps it back.
+    dev.kill("home-b");
+    std::fs::remove_dir_all(&dev.process("home-b").dir).unwrap();
+    std::fs::rename(before, &dev.process("home-b").dir).unwrap();
+    dev.lose_all_since_the_backup();
+    dev.restart("home-b");
+
+    eventually("it is missing", || {
+        wanted(&owner, group) == [left.text("id")]
+    });
+    let post = owner.queue(&["post", group, "general", "between us"]);
+    eventually("it waits", || owner.edit(&post)["why"] == "sealed");
+    leaver.fresh(&["members", group]);
+    assert_eq!(owner.add_peer(&leaver)["given"], 1);
+    assert!(dev.files_holding("home-b", "between us").is_empty());
+
+    owner.ok(&["remove", group, &leaver.did()]);
+    assert_eq!(owner.verdict(&post)["status"], "saved");
+    assert_eq!(owner.texts(group), ["between us"]);
+    assert!(dev.files_holding("home-b", "between us").is_empty());
+}
+
+#[test]
+fn a_closing_that_is_queued_behind_a_post_is_in_force_before_the_seal_ends() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    dev.back_up_host();
+    dev.go_offline("home-a");
+    let post = owner.queue(&["post", group, "general", "first"]);
+    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+    let [post, private] = [post, private].map(|it| owner.verdict(&it)["seq"].as_u64().unwrap());
+    assert!(private < post);
+}
