@@ -35,6 +35,17 @@ async def until(condition: Callable[[], Awaitable[bool]], what: str) -> None:
         raise Stuck(f"waited {RECOVERY_S:.0f} s for {what}") from None
 
 
+def claim_network() -> tuple[str, socket.socket]:
+    """A loopback /24 that no other run takes while the socket is open."""
+    claim = socket.socket(type=socket.SOCK_DGRAM)
+    for _ in range(1000):
+        network = f"127.{201 + secrets.randbelow(50)}.{secrets.randbelow(256)}"
+        with suppress(OSError):
+            claim.bind((f"{network}.1", 7699))
+            return network, claim
+    raise OSError("no loopback network is free")
+
+
 def free_ports(ip: str, wanted: int) -> list[int]:
     with ExitStack() as stack:
         sockets = [stack.enter_context(socket.create_server((ip, 0))) for _ in range(wanted)]
@@ -112,7 +123,7 @@ class Node:
 
 
 class Cluster:
-    """Its addresses are in a random 127.x.y.0/24, so runs at the same time cannot meet."""
+    """Its addresses are in a 127.x.y.0/24 that it has claimed, so runs cannot meet."""
 
     def __init__(self, world: World, hearth: Path, folder: Path, flags: list[str]) -> None:
         self.world, self.hearth, self.folder, self.flags = world, str(hearth), folder, flags
@@ -122,7 +133,7 @@ class Cluster:
         self.replicas = 0
         self._policy: list[str] = []
         self._relay_credentials = folder / "relay.toml"
-        self._network = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
+        self._network, self._claim = claim_network()
         self._numbers = count(1)
         self._relay_ports = free_ports(f"{self._network}.254", 2)
         folder.mkdir()
@@ -237,6 +248,7 @@ class Cluster:
         self.links.close()
         for process in self.processes():
             process.close()
+        self._claim.close()
 
     def _plan_node(self) -> Node:
         number = next(self._numbers)

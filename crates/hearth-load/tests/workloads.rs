@@ -9,12 +9,12 @@ mod homes;
 #[path = "workloads/reports.rs"]
 mod reports;
 
-use std::net::TcpListener;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 
-use hearth_load::cluster::{Cluster, Spec, Volume};
+use hearth_load::cluster::{Cluster, Spec, Volume, claim_port};
 use hearth_load::peers;
 use hearth_load::workload::Workload;
 use serde_json::Value;
@@ -344,6 +344,5 @@ fn copies_with_coordinators_of_their_own_check_alone_and_pool_their_results() {
 }
 
 fn free_address() -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    listener.local_addr().unwrap().to_string()
+    claim_port(Ipv4Addr::LOCALHOST.into()).unwrap().to_string()
 }

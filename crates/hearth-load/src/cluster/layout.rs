@@ -1,7 +1,7 @@
 //! A cluster's addresses and certificate, chosen once and kept in its folder.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::Command;
 
@@ -9,14 +9,12 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::Spec;
+use super::ports::claim_port;
 use super::process::run_to_end;
 
 const FILE: &str = "layout.json";
 pub(crate) const CERTIFICATE: &str = "certificate.pem";
 pub(super) const KEY: &str = "key.pem";
-
-/// Below the ports that systems hand out, so that none is taken while its node is down.
-const PORTS: std::ops::Range<u16> = 10_000..32_000;
 
 const MOST_RELAYS: u8 = 32;
 
@@ -51,11 +49,10 @@ impl Layout {
             relays <= MOST_RELAYS.into(),
             "too many relays for one machine"
         );
-        let mut ports = Ports(layout.nodes.iter().flat_map(Addresses::all).collect());
         layout.relays.clear();
         for ip in layout.relay_ips().take(relays) {
-            layout.relays.push(ports.free(ip)?);
-            layout.relay_metrics.push(ports.free(ip)?);
+            layout.relays.push(claim_port(ip)?);
+            layout.relay_metrics.push(claim_port(ip)?);
         }
         Ok(layout)
     }
@@ -97,12 +94,11 @@ impl Layout {
             true => Ipv4Addr::new(127, 0, subnet, number),
             false => Ipv4Addr::LOCALHOST,
         });
-        let mut ports = Ports(self.nodes.iter().flat_map(Addresses::all).collect());
         let addresses = Addresses {
-            client: ports.free(ip)?,
-            peer: ports.free(ip)?,
-            admin: ports.free(ip)?,
-            proxy: spec.proxies.map(|_| ports.free(ip)).transpose()?,
+            client: claim_port(ip)?,
+            peer: claim_port(ip)?,
+            admin: claim_port(ip)?,
+            proxy: spec.proxies.map(|_| claim_port(ip)).transpose()?,
         };
         self.nodes.push(addresses);
         Ok(addresses)
@@ -157,20 +153,5 @@ impl std::fmt::Display for Addresses {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let all: Vec<_> = self.all().map(|address| address.to_string()).collect();
         f.write_str(&all.join(","))
-    }
-}
-
-/// The addresses given out so far.
-#[derive(Default)]
-struct Ports(Vec<SocketAddr>);
-
-impl Ports {
-    fn free(&mut self, ip: IpAddr) -> Result<SocketAddr> {
-        let mut draws =
-            std::iter::repeat_with(|| SocketAddr::new(ip, rand::random_range(PORTS))).take(1000);
-        let free =
-            draws.find(|address| !self.0.contains(address) && TcpListener::bind(address).is_ok());
-        self.0.extend(free);
-        free.with_context(|| format!("cannot listen on any port of {ip}"))
     }
 }

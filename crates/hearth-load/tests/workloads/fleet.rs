@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use std::fs;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::process::{Command, Output};
 
 use serde_json::Value;
@@ -20,11 +21,18 @@ fn last_line(output: &Output) -> String {
     printed.lines().last().unwrap_or_default().into()
 }
 
+/// A network 127.200.N.0/24 that no other copy of this test takes while the socket is open.
+fn claim_subnet() -> (u8, UdpSocket) {
+    let claim = |subnet| UdpSocket::bind((Ipv4Addr::new(127, 200, subnet, 1), 7699)).ok();
+    let free = (1..=u8::MAX).find_map(|subnet| Some((subnet, claim(subnet)?)));
+    free.unwrap()
+}
+
 #[test]
 fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     let bench = Bench::new();
     let folder = bench.folder.path();
-    let subnet = rand::random_range(1..=u8::MAX);
+    let (subnet, _claim) = claim_subnet();
     let roles = ["node", "node", "node", "relay", "load", "load"];
     let machines = roles.iter().zip(1..).map(|(role, number)| {
         format!(
@@ -50,11 +58,19 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     assert_eq!(majority["nodes"].as_array().unwrap().len(), 2);
     assert!(number(&majority["at_s"]) >= 4.0 && number(&majority["ready_after_s"]) > 0.0);
     assert!(number(&metric(&report(6), "verdict_ms", "steady")["max"]) >= 1000.0);
-    let (first, second) = (report(5), "/work_by_second/1/processes");
-    for name in ["node-1", "relay-1"] {
-        let spent = &first.pointer(second).unwrap()[name];
-        assert!(number(&spent["counts"]["packets_sent"]) > 0.0, "{name}");
-        assert!(!spent["threads"].as_object().unwrap().is_empty(), "{name}");
+    let first = report(5);
+    let seconds = first["work_by_second"].as_array().unwrap();
+    for name in ["node-1", "node-2", "node-3", "relay-1"] {
+        let is_gauged = |second: &Value| {
+            let spent = &second["processes"][name];
+            let threads = spent["threads"].as_object();
+            spent["counts"]["packets_sent"].as_f64() > Some(0.0)
+                && threads.is_some_and(|threads| !threads.is_empty())
+        };
+        // A node has no threads while it is down, and any node may be the leader that is killed.
+        let (early, late) = seconds.split_at(6);
+        assert!(early.iter().any(is_gauged), "{name}");
+        assert!(late.iter().any(is_gauged), "{name}, after its restarts");
         assert!(
             number(&first["work"]["processes"][name]["gbit_s"]) > 0.0,
             "{name}"
