@@ -46,9 +46,8 @@ preallocates its files, and we do not. We keep ours for the first table, and bec
 
 - **One frame for each job, one job at a time.** Whatever arrives during a sync goes into the next frame. Only
   the last frame can be torn, and a later frame's header proves that an earlier frame was synced.
-- **A mark in a second file,** written after each sync and not itself synced. Syncing it would put a second
-  sync on every edit's path. The cost: after a power cut it can lag, and damage to the very last frame then
-  passes for a torn write. A peer's memory catches that case (`disks-that-lie.md`).
+- **A mark in a second file,** written after each sync. At first it was not itself synced, to keep a second
+  sync off every edit's path. That lost edits (`bugs/last-frame-flip.md`).
 - **Salted header checksums,** so that a member's bytes cannot pass for a later frame.
 - **Small values at the head of every segment, and rewriting of stragglers,** so that no idle shard pins one.
 - **Compaction by size, not by flush.** The log keeps 128 MiB, or 1 GiB while a peer is away, so a short

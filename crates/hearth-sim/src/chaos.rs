@@ -175,8 +175,7 @@ impl Chaos {
 
     fn harm<M: Machine>(&mut self, cluster: &mut Cluster<M>, fault: Fault, id: NodeId) {
         let others = self.harmed.iter().filter(|other| **other != id).count();
-        // A file that is harmed right after a power cut can pass for a torn write.
-        if others >= cluster.settings().replicas / 2 || cluster.view(id).is_none() {
+        if others >= cluster.settings().replicas / 2 {
             return;
         }
         self.harmed.insert(id);
@@ -186,9 +185,11 @@ impl Chaos {
             }
             (Fault::RollBack, Some(image)) => cluster.swap_disk(id, image.copy()),
             (Fault::Damage, _) => {
-                let damage =
-                    [Damage::Flip, Damage::Cut, Damage::Remove][self.rng.random_range(0..3)];
-                cluster.damage(id, "", damage);
+                if self.rng.random() {
+                    cluster.cut_power(id);
+                }
+                let damage = Damage::VARIANTS.choose(&mut self.rng);
+                cluster.damage(id, "", *damage.expect("there are kinds"));
             }
             _ => cluster.swap_disk(id, MemoryDisk::default()),
         }

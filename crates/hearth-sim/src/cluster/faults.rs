@@ -1,16 +1,20 @@
 //! All that can be done to a node, its disk and its links.
 
+use std::io;
+use std::ops::Range;
+
 use hearth_replica::NodeId;
-use hearth_store::disk::{Disk, MemoryDisk};
+use hearth_store::disk::{Disk, File, MemoryDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use strum::VariantArray;
 
 use super::network::Arrival;
 use super::process::Process;
 use super::{Cluster, Machine, Weather};
 
 /// Harm to one file.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, VariantArray)]
 pub enum Damage {
     /// One bit is flipped.
     Flip,
@@ -18,6 +22,8 @@ pub enum Damage {
     Cut,
     /// It is removed.
     Remove,
+    /// One bit is flipped in the last frame of the write-ahead log, where a power cut may tear.
+    FlipLastFrame,
 }
 
 impl<M: Machine> Cluster<M> {
@@ -188,24 +194,49 @@ impl<M: Machine> Cluster<M> {
         let disk = self.disk(id).clone();
         let mut paths = disk.paths();
         paths.retain(|path| path.starts_with(prefix));
+        if let Damage::FlipLastFrame = damage {
+            paths.retain(|path| path.starts_with("wal/0"));
+            paths.drain(..paths.len().saturating_sub(1));
+        }
         let Some(path) = paths.choose(&mut self.rng) else {
             return;
         };
         let mut harm = || {
             let file = disk.open(path)?;
-            let offset = self.rng.random_range(0..file.size_bytes()?.max(1));
+            let offset = self.rng.random_range(match damage {
+                Damage::FlipLastFrame => last_frame(&*file)?,
+                _ => 0..file.size_bytes()?.max(1),
+            });
             tracing::info!("{damage:?} at byte {offset} of {path} on node {id}");
             match damage {
-                Damage::Flip if file.size_bytes()? > 0 => {
+                Damage::Flip | Damage::FlipLastFrame if offset < file.size_bytes()? => {
                     let mut byte = [0];
                     file.read_at(offset, &mut byte)?;
                     file.write_at(offset, &[byte[0] ^ 1 << self.rng.random_range(0..8)])?;
                 }
-                Damage::Flip | Damage::Cut => file.truncate(offset)?,
+                Damage::Flip | Damage::FlipLastFrame | Damage::Cut => file.truncate(offset)?,
                 Damage::Remove => disk.remove(path)?,
             }
             file.sync()
         };
         harm().expect("the disk is sound");
     }
+}
+
+/// Where a segment's last frame lies. Each begins with its number and the size of its body.
+fn last_frame(segment: &dyn File) -> io::Result<Range<u64>> {
+    const HEADER_BYTES: u64 = 20;
+    let (mut last, mut next) = (0..1, None);
+    let (mut start, mut number, mut size) = (0, [0; 8], [0; 4]);
+    while start + HEADER_BYTES <= segment.size_bytes()? {
+        segment.read_at(start, &mut number)?;
+        segment.read_at(start + 8, &mut size)?;
+        let number = u64::from_le_bytes(number);
+        let end = start + HEADER_BYTES + u64::from(u32::from_le_bytes(size));
+        if next.is_some_and(|next| next != number) || end > segment.size_bytes()? {
+            break;
+        }
+        (last, start, next) = (start..end, end, Some(number.wrapping_add(1)));
+    }
+    Ok(last)
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod clocks;
 mod disks;
 mod failover;
+mod forgetting;
 mod replication;
 
 use hearth_replica::consensus::{Refusal, ReplicaStatus};

@@ -67,6 +67,13 @@ impl<'a> Frame<'a> {
         claimed.is_some_and(|it| later.contains(&it)) && header(bytes, salt).is_some()
     }
 
+    /// Whether `bytes` start with this frame's number, or with the rest of its header.
+    pub(super) fn resembles(bytes: &[u8], salt: u32, number: u64) -> bool {
+        let number = number.to_le_bytes();
+        let rest = bytes.get(number.len()..HEADER_BYTES).unwrap_or_default();
+        bytes.starts_with(&number) || header(&[&number, rest].concat(), salt).is_some()
+    }
+
     pub(super) fn size_bytes(&self) -> usize {
         HEADER_BYTES + self.body.len()
     }

@@ -73,7 +73,7 @@ pub struct Load {
     pub max_bytes: usize,
 }
 
-/// One turn's work. Its changes become durable together, with one sync, or not at all.
+/// One turn's work. Its changes become durable together, or not at all.
 #[derive(Clone, Debug, Default)]
 pub struct Job {
     /// Made in order.
@@ -87,7 +87,7 @@ pub struct Job {
 /// The result of a [`Job`].
 #[derive(Clone, Debug, Default)]
 pub struct Done {
-    /// The whole job, if the disk had no room for it. Nothing of it was done.
+    /// The whole job, if the disk had no room for it. It must be run again.
     pub refused: Option<Job>,
     /// The answer to each load. Indexes that the log does not hold give no items.
     pub loaded: Vec<Items>,

@@ -1,7 +1,9 @@
 //! The mark: a small file, apart from the segments, that says how far they were synced.
 //!
-//! It is written after each sync, so it never claims too much, and is not itself synced then, so
-//! it costs an edit no wait. Writes alternate between two slots, so a torn one leaves the other.
+//! It is written after a frame is synced, so it never claims too much. It is itself synced before
+//! the job is done, so it covers all that was promised. Nothing inside a segment could do that,
+//! since a damaged last frame looks just like a torn one. Writes alternate between two slots, so a
+//! torn one leaves the other.
 
 use std::io;
 
@@ -28,8 +30,8 @@ pub(super) struct Mark {
 }
 
 impl Mark {
-    /// The newer of the file's valid slots.
-    pub(super) fn read(file: &dyn File) -> Result<Option<Self>, Error> {
+    /// The newer of the file's valid slots, and whether the other is valid too.
+    pub(super) fn read(file: &dyn File) -> Result<Option<(Self, bool)>, Error> {
         let size_bytes = file.size_bytes()?;
         let mut marks = Vec::new();
         for offset in SLOT_OFFSETS {
@@ -54,12 +56,14 @@ impl Mark {
             });
         }
         let age = |mark: &Self| (mark.frame, mark.first_segment);
-        Ok(marks.into_iter().max_by_key(age))
+        let is_whole = marks.len() == SLOT_OFFSETS.len();
+        Ok(marks.into_iter().max_by_key(age).zip(Some(is_whole)))
     }
 
-    /// Writes one slot, without a sync.
+    /// Writes and syncs one slot.
     pub(super) fn write(&self, file: &dyn File) -> io::Result<()> {
-        file.write_at(SLOT_OFFSETS[self.frame as usize % 2], &self.slot())
+        file.write_at(SLOT_OFFSETS[self.frame as usize % 2], &self.slot())?;
+        file.sync()
     }
 
     /// Writes and syncs each slot in turn, so that no older mark can come back.

@@ -1,4 +1,4 @@
-//! The write-ahead log: one row of files for all of a node's shards, so that one sync serves all.
+//! The write-ahead log: one row of files for all of a node's shards, so that its syncs serve all.
 //!
 //! It holds each shard's items, and a few small values such as votes. Work comes as [`Job`]s, one
 //! at a time; whatever piles up during one sync goes into the next job. A job is one checksummed
@@ -187,12 +187,12 @@ impl Wal {
         }
         let (mark, mark_file) = self.files.mark();
         if mark.fingerprint == self.fingerprint {
-            // A copy-on-write file system may lack room even for this. The mark then lags.
-            fitted(mark.write(mark_file))?;
-        } else {
-            mark.fingerprint = self.fingerprint;
-            mark.write_durably(mark_file)?;
+            // A copy-on-write file system may lack room even for this. The frame then stays, as
+            // after a crash, and the job is done again.
+            return Ok(fitted(mark.write(mark_file))?.is_some());
         }
+        mark.fingerprint = self.fingerprint;
+        mark.write_durably(mark_file)?;
         Ok(true)
     }
 

@@ -1,9 +1,10 @@
 //! Reading the segments back, and telling a torn tail from damage.
 //!
 //! A frame is written only after the one before it is synced. So a crash can spoil just one frame,
-//! the last, and nothing was promised on the strength of it. A bad or missing frame is taken for
-//! that one only if nothing shows that it was synced: not the mark, not a later frame header, and
-//! not a later segment. Everything else is damage.
+//! the last, and nothing is promised on the strength of it until the mark names it.
+//!
+//! A bad or missing frame is taken for that one only if nothing shows that it was synced: not the
+//! mark, not a later frame header, and not a later segment. Everything else is damage.
 //!
 //! The last segment's file may have been an older segment's. What is left of that has lower frame
 //! numbers, and counts as a torn tail.
@@ -77,7 +78,7 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
         return damaged(format!("the file {} is missing", mark::NAME));
     }
     let mark_file = disk.open(mark::NAME)?;
-    let Some(mark) = Mark::read(&*mark_file)? else {
+    let Some((mark, is_mark_whole)) = Mark::read(&*mark_file)? else {
         return damaged(format!("the file {} is cut or altered", mark::NAME));
     };
     let mut files = Files {
@@ -91,7 +92,12 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
             return damaged(format!("the file {} is missing", Segment::name(expected)));
         }
         let is_last = Some(&number) == live.last();
-        replay(disk, &mut files, number, is_last, &mut last_frame)?;
+        let tail = match (is_last, is_mark_whole) {
+            (false, _) => Tail::Whole,
+            (true, true) => Tail::MayBeTorn,
+            (true, false) => Tail::MayBeOld,
+        };
+        replay(disk, &mut files, number, tail, &mut last_frame)?;
     }
     let last_frame = last_frame.unwrap_or(0);
     if last_frame < mark.frame {
@@ -110,12 +116,24 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
     Ok(Some(files))
 }
 
+/// What may follow a segment's last good frame.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tail {
+    /// Nothing, as there is a later segment.
+    Whole,
+    /// What an older segment left, but no part of the next frame. A slot of the mark is lost, and
+    /// may have named that.
+    MayBeOld,
+    /// Also part of the next frame.
+    MayBeTorn,
+}
+
 /// Adds one segment to `files`.
 fn replay(
     disk: &dyn Disk,
     files: &mut Files,
     number: u64,
-    is_last: bool,
+    tail: Tail,
     last_frame: &mut Option<u64>,
 ) -> Result<(), Error> {
     let (name, mark) = (Segment::name(number), files.mark);
@@ -138,11 +156,16 @@ fn replay(
     if end < bytes.len() || end == 0 {
         let bad_frame = last_frame.unwrap_or(0) + 1;
         let is_later = |at| Frame::starts_after(&bytes[at..], mark.salt, bad_frame);
-        if !is_last || bad_frame <= mark.frame || (end..bytes.len()).any(is_later) {
+        let may_be_synced = match tail {
+            Tail::Whole => true,
+            Tail::MayBeOld => Frame::resembles(&bytes[end..], mark.salt, bad_frame),
+            Tail::MayBeTorn => false,
+        };
+        if may_be_synced || bad_frame <= mark.frame || (end..bytes.len()).any(is_later) {
             return Err(damaged_at(end));
         }
     }
-    if is_last {
+    if tail != Tail::Whole {
         if end == 0 {
             return Ok(disk.remove(&name)?);
         }

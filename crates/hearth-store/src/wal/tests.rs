@@ -10,6 +10,8 @@ use crate::ShardId;
 use crate::disk::{MemoryDisk, RealDisk};
 
 const SMALL_SEGMENT_BYTES: u64 = 1_000;
+/// The size of a frame with one item.
+const LAST_FRAME_BYTES: u64 = 93;
 const BUSY: ShardId = ShardId(0);
 const IDLE: ShardId = ShardId(1);
 
@@ -163,6 +165,35 @@ fn harm_to_the_mark_never_costs_an_item_silently() {
         flip(&flipped, mark::NAME, offset);
         cut.open(mark::NAME).unwrap().truncate(offset).unwrap();
         assert!(!is_reported(&flipped) && is_reported(&cut));
+    }
+}
+
+#[test]
+fn harm_to_the_last_frame_is_reported_after_a_power_cut() {
+    for seed in 0..50 {
+        let (disk, mut rng) = (written_disk(), StdRng::seed_from_u64(seed));
+        disk.lose_power(&mut rng);
+        let name = Segment::name(3);
+        let size_bytes = disk.open(&name).unwrap().size_bytes().unwrap();
+        let offset = size_bytes - rng.random_range(1..=LAST_FRAME_BYTES);
+        let (flipped, cut) = (disk.image(), disk.image());
+        flip(&flipped, &name, offset);
+        cut.open(&name).unwrap().truncate(offset).unwrap();
+        assert!(is_reported(&flipped) && is_reported(&cut), "seed {seed}");
+    }
+}
+
+#[test]
+fn harm_to_the_last_frame_is_reported_though_the_slot_that_names_it_is_harmed_too() {
+    let (disk, name) = (written_disk(), Segment::name(3));
+    let size_bytes = disk.open(&name).unwrap().size_bytes().unwrap();
+    for offset in size_bytes - LAST_FRAME_BYTES..size_bytes {
+        for slot_offset in [0, 4_096] {
+            let harmed = disk.image();
+            flip(&harmed, &name, offset);
+            flip(&harmed, mark::NAME, slot_offset);
+            assert!(is_reported(&harmed), "byte {offset}");
+        }
     }
 }
 
