@@ -83,6 +83,10 @@ pub struct PeerList {
     pub peers: Vec<PeerInfo>,
     /// How many edits this server carries for others that have no verdict yet.
     pub carrying: usize,
+    /// The member's own devices with which no sync has reached its end since they were paired or
+    /// added. They may hold records that this server lacks.
+    #[serde(default)]
+    pub unfinished: Vec<PublicKey>,
 }
 
 /// One peer.

@@ -295,6 +295,14 @@ impl Link {
             self.files.observe(group, entry);
             self.waits.see(now, group, entry);
             match entry.effect {
+                // The entry came on anyone's pass. A ban in advance must not tell a housemate the id.
+                Effect::Standing { did, to, .. }
+                    if self.seat(group, &did).is_none()
+                        && did != author
+                        && to != Standing::Active => {}
+                Effect::Hide {
+                    post, on: false, ..
+                } => self.notes.push(Note::Reshown(group, post)),
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {
                     self.learn_standing(group, did, to, seq);
                     if to != Standing::Active {

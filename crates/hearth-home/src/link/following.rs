@@ -306,7 +306,8 @@ impl Link {
     fn note_last_channels(&mut self, group: GroupId, member: Did) {
         let core = self.view_for(group, &member).and_then(View::core);
         if let Some(core) = core.filter(|core| !core.profile.public) {
-            let channels = core.channels.clone();
+            let (channels, name) = (core.channels.clone(), core.profile.name.clone());
+            self.notes.push(Note::LastName(group, member, name));
             self.notes.push(Note::LastChannels(group, member, channels));
         }
     }

@@ -28,6 +28,7 @@ use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
+use crate::store::uploads;
 use crate::store::{attestations, closings, journal, members, parcels, peers, records, returning};
 
 /// How often changed views are written, and how long to wait after the disk failed.
@@ -68,6 +69,10 @@ pub(crate) enum Note {
     Forgotten(GroupId, Did),
     /// A member loses sight of a group that has these channels.
     LastChannels(GroupId, Did, Vec<Channel>),
+    /// A member has seen that a group has this name.
+    LastName(GroupId, Did, String),
+    /// A post is no longer hidden, and the host's caches have dropped its files.
+    Reshown(GroupId, EditId),
     /// No member here may see a group any more.
     ViewLost(GroupId),
     Retracted(GroupId, PostUri),
@@ -260,6 +265,10 @@ impl Batch {
                 Note::LastChannels(group, member, channels) => {
                     groups::put_last_channels(db, *group, member, channels)?;
                 }
+                Note::LastName(group, member, name) => {
+                    groups::put_last_name(db, *group, member, name)?;
+                }
+                Note::Reshown(group, post) => uploads::renew(db, *group, *post)?,
                 Note::ViewLost(group) => groups::erase_view(db, *group)?,
                 Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,

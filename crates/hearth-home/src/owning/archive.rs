@@ -9,6 +9,7 @@ use hearth_core::wire::call::Body;
 use hearth_core::{Action, Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
+use super::believing::{is_believed, is_suspect};
 use crate::Error;
 use crate::api::{
     Archive, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS,
@@ -18,7 +19,7 @@ use crate::home::Home;
 use crate::link::{Link, Note};
 use crate::members::Member;
 use crate::peers::whole_item;
-use crate::store::edits::{self, Fate, Stored};
+use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::{attestations, closings, offers, returning};
 use crate::store::{members, records, settings};
@@ -143,6 +144,8 @@ pub(crate) struct Checked {
     /// Each with whether its body is for a private group.
     pub(crate) edits: Vec<Prepared>,
     pub(crate) attestations: Vec<Signed<Attestation>>,
+    /// The posts that are said to be retracted, where only the host's word will do.
+    pub(crate) doubted: Vec<(GroupId, PostUri)>,
     /// The groups in which some of those edits have to be brought back after a loss.
     pub(crate) returning: HashSet<(GroupId, Did)>,
 }
@@ -236,9 +239,11 @@ impl Checked {
         self.devices
             .iter()
             .try_for_each(|device| members::note_device(db, did, device))?;
-        self.tombstones
-            .iter()
-            .try_for_each(|(group, uri)| records::retract(db, *group, uri))?;
+        for Prepared { stored, .. } in &self.edits {
+            if let Action::RevokeKey { key, .. } = stored.edit.action {
+                members::note_device(db, did, &KnownDevice::revoked(key))?;
+            }
+        }
         self.memberships
             .iter()
             .try_for_each(|membership| groups::put_membership(db, membership))?;
@@ -257,7 +262,14 @@ impl Checked {
             if is_outdated && edit.stored.took_effect() {
                 edit.stored.fate = Fate::Pending;
             }
-            if edit.store(db)? {
+            let (group, is_suspect) = (edit.stored.group, is_suspect(db, &edit.stored)?);
+            let is_unsent = edit.stored.fate == Fate::Pending && !is_returning;
+            if is_suspect && is_unsent && !edits::exists(db, id)? {
+                edit.stored.fate = Fate::Refused(DISOWNED.into());
+            }
+            let retracted = edit.stored.retracts().map(|uri| (group, uri));
+            self.tombstones.extend(retracted);
+            if edit.store_only(db)? {
                 let stored = &mut edit.stored;
                 stored.withheld = closings::withhold(db, stored.group)?;
                 if is_returning {
@@ -265,10 +277,20 @@ impl Checked {
                     offers::add(db, id)?;
                     self.returning.insert((stored.group, stored.author));
                 }
-                let sent = edit.stored.fate == Fate::Pending;
-                edit.record = sent.then(|| edit.stored.record(db)).transpose()?.flatten();
                 added.push(edit);
             }
+        }
+        for (group, uri) in std::mem::take(&mut self.tombstones) {
+            if records::is_retracted(db, group, &uri)? || is_believed(db, group, &uri)? {
+                records::retract(db, group, &uri)?;
+                self.tombstones.push((group, uri));
+            } else {
+                self.doubted.push((group, uri));
+            }
+        }
+        for edit in &mut added {
+            let sent = edit.stored.fate == Fate::Pending;
+            edit.record = sent.then(|| edit.stored.record(db)).transpose()?.flatten();
         }
         Ok((self, added))
     }
@@ -281,6 +303,9 @@ impl Checked {
         for &(group, uri) in &self.tombstones {
             link.erase(group, uri);
         }
+        for &(group, uri) in &self.doubted {
+            link.doubt_records(group, uri.owner, 0);
+        }
         for &(group, author) in &self.returning {
             link.resume_return(group, author);
             link.has_new_offers = true;
@@ -290,9 +315,6 @@ impl Checked {
             imported.edits += 1;
             let Stored { group, author, .. } = edit.stored;
             link.keep_seat(group, author);
-            if let Some(uri) = edit.stored.retracts() {
-                link.erase(group, uri);
-            }
             // Its sender may not have heard of a retraction. A pending post waits for its verdict.
             match (&edit.stored.edit.action, edit.stored.seq()) {
                 (Action::Post { .. }, Some(seq)) => link.doubt_records(group, author, seq),

@@ -2,6 +2,7 @@
 //! can take everything back.
 
 mod archive;
+mod believing;
 mod devices;
 mod retract_all;
 mod revoking;

@@ -36,7 +36,7 @@ impl Home {
         let did = member.did;
         let memberships = self.link.lock().memberships(&did);
         let groups = match &request.group {
-            Some(name) => vec![self.group_named(member, name).await?],
+            Some(name) => vec![self.past_group_named(member, name).await?],
             None if memberships.is_empty() => {
                 return Err(Error::NotFound(
                     "this server knows none of your groups; name each by its id".into(),

@@ -168,16 +168,22 @@ impl Home {
 
     pub(crate) async fn list_peers(&self, member: &Member) -> Result<PeerList, Error> {
         let contacts = self.contacts_of(member.did, true).await?;
-        let carrying = self.link.lock().cargo.open();
+        let (did, carrying) = (member.did, self.link.lock().cargo.open());
+        let unfinished = self.db.read(move |db| peers::unfinished(db, &did)).await?;
         let schedule = self.peers.schedule.lock();
         let peers = contacts.iter().map(|it| schedule.describe(it)).collect();
-        Ok(PeerList { peers, carrying })
+        Ok(PeerList {
+            peers,
+            carrying,
+            unfinished,
+        })
     }
 
     pub(crate) async fn sync_peers(self: &Arc<Self>, member: &Member) -> Result<PeerList, Error> {
         let contacts = self.contacts_of(member.did, false).await?;
         let meetings = join_all(contacts.iter().map(|contact| self.meet(contact))).await;
-        let carrying = self.link.lock().cargo.open();
+        let (did, carrying) = (member.did, self.link.lock().cargo.open());
+        let unfinished = self.db.read(move |db| peers::unfinished(db, &did)).await?;
         let schedule = self.peers.schedule.lock();
         let met = contacts.iter().zip(meetings);
         let peers = met.map(|(it, last)| PeerInfo {
@@ -187,6 +193,7 @@ impl Home {
         Ok(PeerList {
             peers: peers.collect(),
             carrying,
+            unfinished,
         })
     }
 }

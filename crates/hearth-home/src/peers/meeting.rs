@@ -181,6 +181,11 @@ impl Resident {
         }
         if peer.did == did {
             self.sync_own(session, peer).await?;
+            let unfinished = db.read(move |db| peers::unfinished(db, &did)).await;
+            if unfinished.map_err(io::Error::from)?.contains(&peer.key) {
+                let finished = db.write(move |db| peers::finish(db, peer)).await;
+                finished.map_err(io::Error::from)?;
+            }
         }
         let ear = session.line().ear();
         let groups = session.sync_groups(self, peer, chosen.is_some());

@@ -135,6 +135,26 @@ pub(crate) fn last_channels(
     Ok(found.pop().unwrap_or_default())
 }
 
+/// Remembers the name that a member saw a group have.
+pub(crate) fn put_last_name(
+    db: &Connection,
+    group: GroupId,
+    member: &Did,
+    name: &str,
+) -> Result<(), Error> {
+    let sql = "UPDATE memberships SET last_name = ? WHERE grp = ? AND member = ?";
+    execute(db, sql, (name, group.0, member.as_str())).map(drop)
+}
+
+/// What [`put_last_name`] stored, for each of a member's groups.
+pub(crate) fn last_names(db: &Connection, member: &Did) -> Result<HashMap<GroupId, String>, Error> {
+    let sql = "SELECT grp, last_name FROM memberships WHERE member = ? AND last_name NOT NULL";
+    let names = rows(db, sql, [member.as_str()], |row| {
+        Ok((GroupId(row.get(0)?), row.get(1)?))
+    })?;
+    Ok(names.into_iter().collect())
+}
+
 /// A group's saved view.
 pub(crate) fn view(db: &Connection, group: GroupId) -> Result<Option<Vec<u8>>, Error> {
     let sql = "SELECT substr(bytes, 1, size) FROM views JOIN slots USING (slot) WHERE grp = ?";

@@ -107,6 +107,12 @@ pub(crate) fn revoked(
     })
 }
 
+/// Whether a member's device is known to be revoked.
+pub(crate) fn is_revoked(db: &Connection, member: &Did, key: PublicKey) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM devices WHERE member = ? AND key = ? AND revoked";
+    Ok(db.prepare_cached(sql)?.exists((member.as_str(), key.0))?)
+}
+
 /// The members who have more than one device that is not revoked.
 pub(crate) fn with_several_devices(db: &Connection) -> Result<Vec<Did>, Error> {
     let sql = "SELECT member FROM devices WHERE NOT revoked GROUP BY member HAVING count(*) > 1";

@@ -32,7 +32,7 @@ pub(crate) fn all(db: &Connection) -> Result<Vec<Chosen>, Error> {
 
 /// Adds a peer, or gives one a new address.
 pub(crate) fn put(db: &Connection, member: &Did, card: &Card, guarded: bool) -> Result<(), Error> {
-    let sql = "INSERT INTO peers VALUES (?1, ?2, ?3, NULL, ?4)
+    let sql = "INSERT INTO peers VALUES (?1, ?2, ?3, NULL, ?4, 1)
                ON CONFLICT DO UPDATE SET endpoint = ?3, guarded = ?4";
     execute(
         db,
@@ -59,6 +59,19 @@ pub(crate) fn chosen(db: &Connection, member: &Did, key: PublicKey) -> Result<Op
 pub(crate) fn identify(db: &Connection, peer: Peer) -> Result<(), Error> {
     let sql = "UPDATE peers SET did = ? WHERE key = ? AND did IS NULL";
     execute(db, sql, (peer.did.as_str(), peer.key.0)).map(drop)
+}
+
+/// The member's own devices among their peers, with which no sync has yet reached its end.
+pub(crate) fn unfinished(db: &Connection, member: &Did) -> Result<Vec<PublicKey>, Error> {
+    let sql = "SELECT key FROM peers WHERE member = ?1 AND unfinished
+               AND (did = ?1 OR key IN (SELECT key FROM devices WHERE member = ?1))";
+    rows(db, sql, [member.as_str()], |row| Ok(PublicKey(row.get(0)?)))
+}
+
+/// Notes that a sync with one of those has.
+pub(crate) fn finish(db: &Connection, peer: Peer) -> Result<(), Error> {
+    let sql = "UPDATE peers SET unfinished = 0 WHERE key = ? AND member = ?";
+    execute(db, sql, (peer.key.0, peer.did.as_str())).map(drop)
 }
 
 /// Removes one of a member's peers, and returns whether there was one.

@@ -1,6 +1,6 @@
 //! The edits whose attachments the host's caches have yet to get.
 
-use hearth_core::EditId;
+use hearth_core::{EditId, GroupId};
 use rusqlite::Connection;
 
 use super::{execute, rows};
@@ -14,8 +14,17 @@ pub(crate) fn remove(db: &Connection, id: EditId) -> Result<(), Error> {
     execute(db, "DELETE FROM uploads WHERE id = ?", [id.0]).map(drop)
 }
 
-/// Those that are no longer pending, oldest first.
+/// Owes a post's files again. A post with a single record has none.
+pub(crate) fn renew(db: &Connection, group: GroupId, post: EditId) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO uploads SELECT id FROM edits
+               WHERE post = ?1 AND grp = ?2 AND seq NOT NULL AND NOT withdraws
+               AND (SELECT count(*) FROM records WHERE records.post = ?1) > 1";
+    execute(db, sql, (post.0, group.0)).map(drop)
+}
+
+/// Those that have verdicts, newest first.
 pub(crate) fn due(db: &Connection) -> Result<Vec<EditId>, Error> {
-    let sql = "SELECT id FROM uploads CROSS JOIN edits USING (id) WHERE NOT pending ORDER BY id";
+    let sql = "SELECT id FROM uploads CROSS JOIN edits USING (id)
+               WHERE coalesce(seq, reason) NOT NULL ORDER BY id DESC";
     rows(db, sql, [], |row| Ok(EditId(row.get(0)?)))
 }

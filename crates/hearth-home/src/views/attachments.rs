@@ -183,6 +183,10 @@ impl Home {
                 ))
             })?;
             portion.took(asked.elapsed());
+            // A node that is cut off cannot pass the parts on to the other replicas.
+            if all.warm && reply.stale {
+                return Err(unavailable());
+            }
             let mut parts = reply.parts;
             parts.retain(|part| {
                 let is_right = |bytes: &Blob| Cid::of(bytes) == part.cid;

@@ -1,7 +1,6 @@
 //! A member's groups, and what each is made of.
 
 use hearth_core::page::{Core, PAGE_ROWS};
-use hearth_core::text::same;
 use hearth_core::wire::ProblemCode;
 use hearth_core::{GroupId, PageKey};
 
@@ -17,31 +16,6 @@ use crate::members::Member;
 use crate::store::edits;
 
 impl Home {
-    /// The group that a member means by an id, or by the name of one of their groups.
-    pub(crate) async fn group_named(&self, member: &Member, text: &str) -> Result<GroupId, Error> {
-        if let Ok(id) = text.parse() {
-            return Ok(id);
-        }
-        let mut groups = self.groups(member).await?.groups;
-        groups.retain(|group| group.name.as_ref().is_some_and(|name| same(name, text)));
-        if groups
-            .iter()
-            .any(|group| group.name.as_deref() == Some(text))
-        {
-            groups.retain(|group| group.name.as_deref() == Some(text));
-        }
-        match &groups[..] {
-            [only] => Ok(only.group),
-            [] => Err(Error::NotFound(format!(
-                "\"{text}\" is neither a group's id (32 letters and digits) nor the name of one of \
-                 your groups; see `hearth group list`"
-            ))),
-            _ => Err(Error::Invalid(format!(
-                "several of your groups are called \"{text}\"; use an id from `hearth group list`"
-            ))),
-        }
-    }
-
     pub(crate) async fn groups(&self, member: &Member) -> Result<Groups, Error> {
         let mut groups = Vec::new();
         let memberships = self.link.lock().memberships(&member.did);

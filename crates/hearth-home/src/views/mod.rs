@@ -14,6 +14,7 @@ mod invites;
 mod locate;
 mod moderation;
 pub(crate) mod names;
+mod naming;
 mod posts;
 mod standing;
 

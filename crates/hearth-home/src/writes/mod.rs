@@ -10,6 +10,7 @@ mod offering;
 mod outbox;
 mod outlook;
 mod resending;
+mod revising;
 mod superseding;
 mod texts;
 mod warming;
@@ -77,10 +78,15 @@ impl Prepared {
     /// Stores the edit, and returns whether it is new. A retraction erases its post's records at once,
     /// unless it is known to be a revoked device's.
     pub(crate) fn store(&self, db: &Connection) -> Result<bool, Error> {
-        let (stored, group) = (&self.stored, self.stored.group);
-        if let Some(uri) = stored.retracts() {
-            records::retract(db, group, &uri)?;
+        if let Some(uri) = self.stored.retracts() {
+            records::retract(db, self.stored.group, &uri)?;
         }
+        self.store_only(db)
+    }
+
+    /// The same, but it erases nothing.
+    pub(crate) fn store_only(&self, db: &Connection) -> Result<bool, Error> {
+        let (stored, group) = (&self.stored, self.stored.group);
         if let Action::RevokeKey { key, sig } = &stored.edit.action {
             members::note_revocation(db, &stored.author, *key, sig.as_deref().copied())?;
         }
@@ -89,7 +95,7 @@ impl Prepared {
             for bytes in self.parts.iter().cloned() {
                 records::put(db, group, &Body { bytes, ..*record })?;
             }
-            if !(self.parts.is_empty() || record.uncached) && stored.fate == Fate::Pending {
+            if !(self.parts.is_empty() || record.uncached) && stored.stands() {
                 uploads::add(db, stored.id())?;
             }
         }

@@ -3,55 +3,21 @@
 use hearth_client::Writing;
 use hearth_core::page::Core;
 use hearth_core::{
-    Action, Attachment, Blob, Content, EditId, GroupId, Invalid, PostUri, Record, Salt, limits,
-    text,
+    Action, Attachment, Blob, Content, EditId, GroupId, Invalid, Record, Salt, limits, text,
 };
 use rusqlite::Connection;
 
 use super::outlook::channel_in;
-use super::{REFRESH_PATIENCE, writing};
+use super::writing;
 use crate::Error;
 use crate::api::File;
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{self, Fate, Stored};
-use crate::store::{groups, records};
+use crate::store::edits::Stored;
+use crate::store::groups;
 use crate::views::CONFIRM_PATIENCE;
 
 impl Home {
-    /// What a revision keeps of a post that another device wrote, and has the parts of.
-    async fn shown_matter(
-        &self,
-        member: &Member,
-        group: GroupId,
-        uri: PostUri,
-    ) -> Result<Matter, Error> {
-        let shown = async {
-            let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
-            match self.place_of(visit, uri.post).await {
-                Some(at) => self.record_at(visit, at, uri).await,
-                None => Err(Error::Unavailable(String::new())),
-            }
-        };
-        let record = match shown.await {
-            Ok((_, record)) => record,
-            // The host will say why it cannot be revised.
-            Err(Error::NotFound(_) | Error::Forbidden(_)) => return Ok(Matter::default()),
-            Err(_) => {
-                return Err(Error::Unavailable(
-                    "this server cannot read the post now, so a revision could lose its \
-                     attachments; try again when `hearth read` shows it, or retract it and post anew"
-                        .into(),
-                ));
-            }
-        };
-        Ok(record.map_or_else(Matter::default, |record| Matter {
-            attachments: record.attachments,
-            uncached: record.uncacheable,
-            ..Matter::default()
-        }))
-    }
-
     /// A post does not wait for the host if its channel is known to be open.
     pub(super) async fn channel_id(
         &self,
@@ -82,65 +48,6 @@ impl Home {
                     .map_err(|_| unseen)
             }
         }
-    }
-
-    /// A revision replaces the member's pending one, or else the newest version that is known.
-    pub(super) async fn revision(
-        &self,
-        member: &Member,
-        group: GroupId,
-        uri: PostUri,
-        text: String,
-    ) -> Result<Composed, Error> {
-        let (post, own) = (
-            uri.post,
-            PostUri {
-                owner: member.did,
-                ..uri
-            },
-        );
-        let known = self.db.read(move |db| {
-            let mut versions = edits::of_post(db, &own)?;
-            versions
-                .retain(|stored| stored.group == group && stored.edit.action.content().is_some());
-            let first = versions.first().map(|first| Matter::of(db, first));
-            let is_retracted = records::is_retracted(db, group, &own)?;
-            let first = first.transpose()?.flatten();
-            Ok((versions, first.or(is_retracted.then(Matter::default))))
-        });
-        let (versions, first) = known.await?;
-        // Versions from other devices come in the order of their clocks, which may be wrong.
-        let is_last = |stored: &&Stored| {
-            let replaces = |other: &Stored| matches!(other.edit.action, Action::Revise { replaces, .. } if replaces == stored.id());
-            stored.fate == Fate::Pending
-                && !versions
-                    .iter()
-                    .any(|other| other.stands() && replaces(other))
-        };
-        let replaces = match versions.iter().rfind(is_last) {
-            Some(pending) => pending.id(),
-            None => {
-                let shown = match self.visit(member, group, REFRESH_PATIENCE).await {
-                    Ok(visit) => self.version_of(visit, post).await,
-                    Err(_) => None,
-                };
-                let saved = |stored: &Stored| Some((stored.id(), stored.seq()?));
-                let newest = versions.iter().filter_map(saved).chain(shown);
-                newest
-                    .max_by_key(|(_, seq)| *seq)
-                    .map_or(post, |(id, _)| id)
-            }
-        };
-        let kept = match first {
-            Some(first) => first,
-            None if uri != own => Matter::default(),
-            None => self.shown_matter(member, group, uri).await?,
-        };
-        Matter { text, ..kept }.pinned(|content| Action::Revise {
-            post,
-            replaces,
-            content,
-        })
     }
 }
 

@@ -1,55 +1,70 @@
 //! Getting a saved post's attachments into the host's caches, so that its owner can go offline.
+//!
+//! An upload is owed, on disk, until a host that could confirm its answer has taken every part, or
+//! the version is no longer the post's. One that fails is tried ever more rarely, and never given up.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::{BodyRef, GetParts};
+use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts};
 use hearth_core::{Cid, EditId, Record};
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::home::Home;
 use crate::store::{edits, uploads};
 
-/// How long to wait before an upload is tried again.
+/// The pause before an upload is tried again: a part of the time for which it has failed.
 const RETRY: Duration = Duration::from_secs(5);
-/// How often one is tried while connected. A post that is hidden or revised never succeeds, and a
-/// reader's call brings the parts as well as this does.
-const TRIES: u8 = 5;
+const LONGEST_RETRY: Duration = Duration::from_secs(600);
+const RETRY_DIVISOR: u32 = 8;
+/// The uploads that are tried before newer ones are looked for.
+const ROUND: usize = 16;
+
+/// When an upload first failed, and when it is tried next.
+#[derive(Clone, Copy)]
+struct Failing {
+    since: Instant,
+    next: Instant,
+}
 
 impl Home {
     /// Uploads whatever is due, for ever.
     pub(crate) async fn keep_warming(self: Arc<Self>) {
-        let mut tries = HashMap::new();
+        let mut failing = HashMap::new();
         loop {
             let settled = self.settled.notified();
-            if let Err(error) = self.warm_due(&mut tries).await {
-                tracing::error!("{error}");
-            }
-            if tries.is_empty() {
+            let has_more = self.warm_due(&mut failing).await;
+            if has_more.inspect_err(|error| tracing::error!("{error}")) != Ok(true) {
                 tokio::time::timeout(RETRY, settled).await.ok();
-                // On a busy server verdicts come all the time.
-                tokio::time::sleep(Duration::from_millis(50)).await;
-            } else {
-                tokio::time::sleep(RETRY).await;
             }
+            // On a busy server verdicts come all the time.
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 
-    async fn warm_due(&self, tries: &mut HashMap<EditId, u8>) -> Result<(), Error> {
-        for id in self.db.read(uploads::due).await? {
-            let done = self.warm_edit(id).await?;
-            if self.link.lock().trouble().is_some() {
-                break;
-            }
-            let count = tries.entry(id).or_default();
-            *count += 1;
-            if done || *count == TRIES {
-                tries.remove(&id);
-                self.db.write(move |db| uploads::remove(db, id)).await?;
-            }
+    /// Makes one round, and returns whether more are due.
+    async fn warm_due(&self, failing: &mut HashMap<EditId, Failing>) -> Result<bool, Error> {
+        if self.link.lock().trouble().is_some() {
+            failing.clear();
+            return Ok(false);
         }
-        Ok(())
+        let (mut due, now) = (self.db.read(uploads::due).await?, Instant::now());
+        due.retain(|id| failing.get(id).is_none_or(|it| it.next <= now));
+        due.sort_by_key(|id| failing.get(id).map(|it| it.next));
+        for &id in due.iter().take(ROUND) {
+            if self.warm_edit(id).await? {
+                failing.remove(&id);
+                self.db.write(move |db| uploads::remove(db, id)).await?;
+                continue;
+            }
+            let since = failing.get(&id).map_or_else(Instant::now, |it| it.since);
+            let pause = (since.elapsed() / RETRY_DIVISOR).clamp(RETRY, LONGEST_RETRY);
+            let next = Instant::now() + pause;
+            failing.insert(id, Failing { since, next });
+        }
+        Ok(due.len() > ROUND)
     }
 
     /// Returns whether nothing more is to be done for this edit.
@@ -58,7 +73,7 @@ impl Home {
             let Some(stored) = edits::get(db, id)?.filter(|stored| stored.seq().is_some()) else {
                 return Ok(None);
             };
-            Ok(stored.record(db)?.map(|record| (stored, record)))
+            Ok((stored.record(db)?.filter(|it| !it.uncached)).map(|record| (stored, record)))
         });
         let Some((stored, record)) = saved.await? else {
             return Ok(true);
@@ -77,6 +92,13 @@ impl Home {
             parts: cids.collect(),
             warm: true,
         };
-        Ok(self.fetch_parts(&member, all, |_| Ok(())).await.is_ok())
+        if self.fetch_parts(&member, all, |_| Ok(())).await.is_ok() {
+            return Ok(true);
+        }
+        // The server that made a later version owes its files.
+        let (group, refs) = (stored.group, vec![post]);
+        let reply = self.call(&member.device, GetBodies { group, refs }).await;
+        let absent = reply.into_iter().filter(|it| !it.stale);
+        Ok((absent.flat_map(|it| it.absent)).any(|it| it.why == Absent::Replaced))
     }
 }

@@ -56,6 +56,7 @@ impl Command {
                 session.show(&outbox, |outbox| show_edits(&outbox.edits))
             }
             Self::Flush => {
+                super::peers::catch_up(session)?;
                 let (status, limit) = (Some(Status::Pending), None);
                 session.report_all(session.home.call(&ListOutbox { status, limit })?.edits)
             }

@@ -99,11 +99,20 @@ impl Command {
                 ..
             } => {
                 let name = name.unwrap_or_else(|| "me".into());
-                session.show(&home.call(&AcceptPairing { code, name })?, |paired| {
+                let paired = home.call(&AcceptPairing { code, name })?;
+                session.show(&paired, |paired| {
                     let (did, name) = (paired.identity.did, &paired.identity.name);
                     output::line(format!("This server now signs for {did}, as {name}."))?;
                     show_peer(&paired.peer)
-                })
+                })?;
+                let is_broken = paired.peer.last.is_none_or(|it| it.error.is_some());
+                if is_broken {
+                    output::note(
+                        "The first sync broke off, so some of your records may be missing here. \
+                         Keep the other server until `hearth flush` succeeds on this one.",
+                    );
+                }
+                Ok(ExitCode::from(u8::from(is_broken)))
             }
             Self::Peer(Peer::Address) => session.show(&home.call(&GetPeerAddress {})?, |it| {
                 output::line(&it.address)
@@ -127,6 +136,22 @@ impl Command {
             }
         }
     }
+}
+
+/// Takes what the member's other servers have, and fails if one has never given all that it had.
+pub(super) fn catch_up(session: &Session) -> Result<()> {
+    let mut list = session.home.call(&ListPeers {})?;
+    if !list.unfinished.is_empty() || list.peers.iter().any(|it| it.kind == PeerKind::Own) {
+        list = session.home.call(&SyncPeers {})?;
+    }
+    if let Some(key) = list.unfinished.first() {
+        anyhow::bail!(
+            "no sync with your device {key} has reached its end, so it may hold records and edits \
+             that this server lacks; start it and try again, or give it up with `hearth peer \
+             remove {key}`"
+        );
+    }
+    Ok(())
 }
 
 fn show_peers(list: &PeerList) -> io::Result<()> {

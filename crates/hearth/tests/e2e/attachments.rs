@@ -10,7 +10,7 @@ use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 const MARK: &str = "a picture to regret";
 
 /// Writes a file outside the servers' folders, in which no two parts are alike.
-fn file(folder: &tempfile::TempDir, name: &str, size: usize) -> String {
+pub(crate) fn file(folder: &tempfile::TempDir, name: &str, size: usize) -> String {
     let lines = (0..).flat_map(|line| format!("{MARK} {name} {line}\n").into_bytes());
     let path = folder.path().join(name);
     fs::write(&path, lines.take(size).collect::<Vec<_>>()).unwrap();
@@ -18,7 +18,13 @@ fn file(folder: &tempfile::TempDir, name: &str, size: usize) -> String {
 }
 
 /// Saves an attachment and checks it against `original`, or gives the reason why it cannot be had.
-fn save(member: &Cli, group: &str, uri: &str, number: &str, original: &str) -> Result<(), String> {
+pub(crate) fn save(
+    member: &Cli,
+    group: &str,
+    uri: &str,
+    number: &str,
+    original: &str,
+) -> Result<(), String> {
     let copy = format!("{original}.copy");
     let ran = member.run(&["save", uri, &copy, "--group", group, "--number", number]);
     if ran.code != 0 {
@@ -29,7 +35,7 @@ fn save(member: &Cli, group: &str, uri: &str, number: &str, original: &str) -> R
     Ok(())
 }
 
-fn until_cached(dev: &Dev, text: &str) {
+pub(crate) fn until_cached(dev: &Dev, text: &str) {
     for node in NODES {
         eventually("every node has it", || {
             !dev.files_holding(node, text).is_empty()

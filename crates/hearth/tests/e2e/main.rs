@@ -21,6 +21,7 @@ mod harness;
 mod home_disks;
 mod host_keys;
 mod impostors;
+mod keeping;
 mod keys;
 mod lagging;
 mod mistakes;

@@ -39,6 +39,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("8-offers.sql"),
             // Replies that were read in a thread.
             include_str!("8-read-replies.sql"),
+            // Groups' last names, and pairings that broke off.
+            include_str!("8-keeping.sql"),
         ],
     ),
 ];

@@ -1,0 +1,110 @@
+//! Which group a member means by a name.
+//!
+//! Other people choose groups' names, and can change them. So a name that fits two groups picks
+//! neither, however each is spelt. A group that the member can no longer see still has the name
+//! that they saw last.
+
+use std::collections::HashMap;
+
+use hearth_core::text::same;
+use hearth_core::wire::ProblemCode;
+use hearth_core::{GroupId, Standing};
+
+use super::CONFIRM_PATIENCE;
+use crate::Error;
+use crate::api::GroupSummary;
+use crate::home::Home;
+use crate::link::Note;
+use crate::members::Member;
+
+/// The standings of someone who may have posts in a group.
+const EVER_IN: [Standing; 4] = [
+    Standing::Active,
+    Standing::Left,
+    Standing::Removed,
+    Standing::Banned,
+];
+
+impl Home {
+    /// The group that a member means by an id, or by the name of one of their groups.
+    pub(crate) async fn group_named(&self, member: &Member, text: &str) -> Result<GroupId, Error> {
+        self.only_group(member, text, &[Standing::Active]).await
+    }
+
+    /// The same, for taking posts back, which a member also does in groups that they are out of.
+    pub(crate) async fn past_group_named(
+        &self,
+        member: &Member,
+        text: &str,
+    ) -> Result<GroupId, Error> {
+        self.only_group(member, text, &EVER_IN).await
+    }
+
+    /// A group whose name is unknown might be the one meant, if the member has a `rival` standing.
+    async fn only_group(
+        &self,
+        member: &Member,
+        text: &str,
+        rival: &[Standing],
+    ) -> Result<GroupId, Error> {
+        if let Ok(id) = text.parse() {
+            return Ok(id);
+        }
+        let is_rival = |it: &GroupSummary| {
+            it.name.is_none() && it.standing.is_some_and(|it| rival.contains(&it))
+        };
+        let mut groups = self.named_groups(member).await?;
+        let unseen = groups.iter().filter(|it| is_rival(it));
+        let visits = unseen.map(|it| self.visit(member, it.group, CONFIRM_PATIENCE));
+        if !futures_util::future::join_all(visits).await.is_empty() {
+            groups = self.named_groups(member).await?;
+        }
+        let fits = |it: &&GroupSummary| it.name.as_ref().is_some_and(|name| same(name, text));
+        let fitting = Vec::from_iter(groups.iter().filter(fits).map(|it| it.group.to_string()));
+        let unknown = (groups.iter()).find(|it| is_rival(it) && !self.is_gone(it.group));
+        match (&fitting[..], unknown) {
+            ([only], None) => Ok(only.parse()?),
+            ([], None) => Err(Error::NotFound(format!(
+                "\"{text}\" is neither a group's id (32 letters and digits) nor the name of one of \
+                 your groups; see `hearth group list`"
+            ))),
+            ([] | [_], Some(GroupSummary { group, .. })) => Err(Error::Invalid(format!(
+                "this server does not know what your group {group} is called, so \"{text}\" may \
+                 mean that one; use an id from `hearth group list`"
+            ))),
+            _ => Err(Error::Invalid(format!(
+                "several of your groups are called \"{text}\" ({}); use an id from `hearth group list`",
+                fitting.join(", ")
+            ))),
+        }
+    }
+
+    /// A member's groups, each with the name that they see, or saw last.
+    async fn named_groups(&self, member: &Member) -> Result<Vec<GroupSummary>, Error> {
+        let (did, mut groups) = (member.did, self.groups(member).await?.groups);
+        // The view that had a name may have gone only just now.
+        if groups.iter().any(|it| it.name.is_none()) {
+            self.save(false).await.ok();
+        }
+        let last = (self.db).read(move |db| crate::store::groups::last_names(db, &did));
+        let mut last: HashMap<_, _> = last.await?;
+        for GroupSummary { group, name, .. } in &mut groups {
+            let last = last.remove(group);
+            match name {
+                None => *name = last,
+                Some(name) if Some(&*name) != last.as_ref() => {
+                    (self.link.lock()).note(Note::LastName(*group, did, name.clone()));
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(groups)
+    }
+
+    /// Whether the host says that it has no such group.
+    fn is_gone(&self, group: GroupId) -> bool {
+        let mut link = self.link.lock();
+        let problem = link.followed(group).and_then(|it| it.problem.as_ref());
+        problem.is_some_and(|it| it.error == ProblemCode::NotFound)
+    }
+}

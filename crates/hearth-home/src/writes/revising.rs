@@ -1,0 +1,163 @@
+//! Revising a post without losing what else it holds.
+//!
+//! A revision changes only the text. Nodes erase a post's files when it is revised, and may have
+//! held the only copy. So a revision is made only once this server knows which files the post has,
+//! and holds every part of them. Otherwise it is refused.
+
+use hearth_core::wire::PostStatus;
+use hearth_core::wire::call::{BodyRef, GetParts, Part};
+use hearth_core::{Action, Cid, EditId, GroupId, PostUri};
+use rusqlite::Connection;
+
+use super::REFRESH_PATIENCE;
+use super::texts::{Composed, Matter};
+use crate::Error;
+use crate::home::Home;
+use crate::members::Member;
+use crate::store::edits::{self, Fate, Stored};
+use crate::views::CONFIRM_PATIENCE;
+
+impl Home {
+    /// A revision replaces the member's pending one, or else the newest version that is known.
+    pub(super) async fn revision(
+        &self,
+        member: &Member,
+        group: GroupId,
+        uri: PostUri,
+        text: String,
+    ) -> Result<Composed, Error> {
+        let (owner, post) = (member.did, uri.post);
+        let known = self.db.read(move |db| {
+            let mut versions = edits::of_post(db, &PostUri { owner, post })?;
+            versions.retain(|stored| stored.group == group);
+            let retracts = |it: &Stored| it.retracts().is_some() && !it.is_refused();
+            let is_retracted = versions.iter().any(retracts);
+            versions.retain(|stored| stored.edit.action.content().is_some());
+            let held = held_matter(db, post, &versions)?;
+            Ok((versions, held.or(is_retracted.then(Matter::default))))
+        });
+        let (versions, held) = known.await?;
+        let kept = match held {
+            Some(held) => held,
+            None => self.shown_matter(member, group, post).await?,
+        };
+        let replaces = self.newest_version(member, group, post, &versions).await;
+        Matter { text, ..kept }.pinned(|content| Action::Revise {
+            post,
+            replaces,
+            content,
+        })
+    }
+
+    async fn newest_version(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+        versions: &[Stored],
+    ) -> EditId {
+        // Versions from other devices come in the order of their clocks, which may be wrong.
+        let is_last = |stored: &&Stored| {
+            let replaces = |other: &Stored| matches!(other.edit.action, Action::Revise { replaces, .. } if replaces == stored.id());
+            stored.fate == Fate::Pending
+                && !versions
+                    .iter()
+                    .any(|other| other.stands() && replaces(other))
+        };
+        if let Some(pending) = versions.iter().rfind(is_last) {
+            return pending.id();
+        }
+        let shown = match self.visit(member, group, REFRESH_PATIENCE).await {
+            Ok(visit) => self.version_of(visit, post).await,
+            Err(_) => None,
+        };
+        let saved = |stored: &Stored| Some((stored.id(), stored.seq()?));
+        let newest = versions.iter().filter_map(saved).chain(shown);
+        newest.max_by_key(|(_, seq)| *seq).map_or(post, |it| it.0)
+    }
+
+    /// What a revision keeps of a post that is not here whole, as the group has it.
+    async fn shown_matter(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+    ) -> Result<Matter, Error> {
+        let shown = async {
+            let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+            let unknown = || Error::NotFound("the post was not found".into());
+            let at = self.place_of(visit, post).await.ok_or_else(unknown)?;
+            let owner = member.did;
+            let read = self.record_at(visit, at, PostUri { owner, post }).await;
+            let seen = visit.view(&mut self.link.lock())?.0.post(at);
+            // No revision of such a post is ever saved, and the host will say why.
+            if seen.is_some_and(|it| it.status == PostStatus::Retracted || it.uri.owner != owner) {
+                return Ok(Matter::default());
+            }
+            let (version, record) = read?;
+            let matter = record.map_or_else(Matter::default, |record| Matter {
+                attachments: record.attachments,
+                uncached: record.uncacheable,
+                ..Matter::default()
+            });
+            self.with_parts(member, group, version, matter).await
+        };
+        shown.await.map_err(|why| {
+            Error::Unavailable(format!(
+                "this server cannot get the post with all its files now ({why}), so a revision \
+                 could lose them; try again later or on the device that wrote it, or retract it \
+                 and post anew"
+            ))
+        })
+    }
+
+    /// Fetches the parts of the attachments that `version` pins.
+    async fn with_parts(
+        &self,
+        member: &Member,
+        group: GroupId,
+        version: BodyRef,
+        mut matter: Matter,
+    ) -> Result<Matter, Error> {
+        let all = GetParts {
+            group,
+            post: version,
+            parts: matter.missing_parts(),
+            warm: false,
+        };
+        let came = |new: Vec<Part>| {
+            let bytes = new.into_iter().filter_map(|it| it.bytes);
+            matter.parts.extend(bytes);
+            Ok(())
+        };
+        self.fetch_parts(member, all, came).await?;
+        Ok(matter)
+    }
+}
+
+/// What a revision keeps of a post that is here whole. A rejected revision says nothing of that.
+fn held_matter(
+    db: &Connection,
+    post: EditId,
+    versions: &[Stored],
+) -> Result<Option<Matter>, Error> {
+    let telling = versions.iter().filter(|it| it.id() == post || it.stands());
+    let Some(base) = telling.max_by_key(|it| (it.seq(), it.id() == post)) else {
+        return Ok(None);
+    };
+    Ok(Matter::of(db, base)?.filter(|it| it.missing_parts().is_empty()))
+}
+
+impl Matter {
+    /// The parts that its attachments pin, and that it lacks.
+    fn missing_parts(&self) -> Vec<Cid> {
+        let held = Vec::from_iter(self.parts.iter().map(|part| Cid::of(part)));
+        let mut missing = Vec::new();
+        for cid in self.attachments.iter().flat_map(|it| &it.parts) {
+            if !(held.contains(cid) || missing.contains(cid)) {
+                missing.push(*cid);
+            }
+        }
+        missing
+    }
+}
