@@ -81,7 +81,9 @@ impl Machine for Tally {
                 self.stores
                     .push_back((shard, index, Report::Flushed(index)))
             }
-            Task::Discard => self.stores.push_back((shard, 0, Report::Discarded)),
+            Task::Discard | Task::SetAside { .. } => {
+                self.stores.push_back((shard, 0, Report::Discarded))
+            }
             Task::Read(_) => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
             Task::Export { export, .. } => {

@@ -53,7 +53,7 @@ impl BlockFile {
     }
 
     pub(crate) fn open(disk: &dyn Disk, name: &str) -> Result<Self, Error> {
-        Ok(Self(disk.open(name).map_err(damage_if_missing)?.into()))
+        Ok(Self(disk.open(name).map_err(damage_if_lost)?.into()))
     }
 
     pub(crate) fn of(file: Box<dyn File>) -> Self {
@@ -129,7 +129,7 @@ impl BlockFile {
         let length = span.end.checked_sub(span.start).ok_or(WRONG_LENGTH)?;
         let mut bytes = vec![0; length as usize];
         let read = self.0.read_at(span.start, &mut bytes);
-        read.map_err(damage_if_missing)?;
+        read.map_err(damage_if_lost)?;
         Ok(bytes)
     }
 }
@@ -224,11 +224,18 @@ fn checksum(start: u64, block: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-fn damage_if_missing(error: io::Error) -> Error {
+/// Whether a read failed for a bad sector (`EIO`), or for a checksum or a structure of the file
+/// system's own (`EBADMSG`, `EUCLEAN`).
+fn is_unreadable(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(5 | 74 | 117))
+}
+
+fn damage_if_lost(error: io::Error) -> Error {
     match error.kind() {
         ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
             Error::Damaged("a file is missing or too short")
         }
+        _ if is_unreadable(&error) => Error::Damaged("the disk cannot read a stored block"),
         _ => error.into(),
     }
 }

@@ -6,7 +6,7 @@ use hearth_store::ShardId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::packet::{Body, Fitness, Message};
+use super::packet::{Ailment, Body, Fitness, Message};
 use super::peers::Peers;
 use super::writer::Writer;
 use super::{Config, Event, Output, Refusal, Token};
@@ -79,6 +79,11 @@ impl Host {
 
     pub(super) fn is_present(&self, node: NodeId) -> bool {
         node == self.node || self.peers.is_present(node, self.now_ms)
+    }
+
+    /// What a peer last said to be wrong with its copy of `shard`.
+    pub(super) fn ailment(&self, peer: NodeId, shard: ShardId) -> Option<Ailment> {
+        self.peers.all.get(&peer)?.ailments.get(&shard).copied()
     }
 
     pub(super) fn is_disk_full(&self) -> bool {

@@ -78,6 +78,7 @@ impl Consensus {
             peer.owed_packet |= peer.heard_ms.is_none();
             peer.hear(host.now_ms);
             peer.fitness = packet.fitness;
+            peer.ailments.clone_from(&packet.ailments);
             self.clocks.hear(from, packet.wall_ms);
         }
         match finding {
@@ -149,25 +150,14 @@ impl Consensus {
                 return;
             }
             self.take_hint(shard, notice);
-            match (self.replicas.get(&shard), notice.standing) {
-                // Every node follows the catalog, even before its leader knows of the node.
-                (_, Standing::Stranger { .. }) if shard == ShardId::CATALOG => {}
-                (Some(replica), _) if replica.is_dismissed_by(notice) => {
-                    return self.discard(shard);
-                }
-                (None, Standing::Stranger { .. }) => return self.discard_leftover(shard),
-                (None, _) => is_wanted = true,
-                (Some(_), _) => {}
-            }
+            // Every node follows the catalog, even before its leader knows of the node.
+            is_wanted = !matches!(notice.standing, Standing::Stranger { .. })
+                || shard != ShardId::CATALOG && self.leftovers.contains_key(&shard);
         }
-        if is_wanted && !self.replicas.contains_key(&shard) {
-            self.discard_leftover(shard);
-            if !self.leftovers.contains_key(&shard) {
-                self.replicas
-                    .insert(shard, Replica::blank(&mut self.host, shard));
-            }
+        if is_wanted {
+            self.hold(shard);
         }
-        if let Some(replica) = self.replicas.get_mut(&shard).filter(|r| !r.broken) {
+        if let Some(replica) = self.replicas.get_mut(&shard).filter(|r| !r.is_dismissed()) {
             replica.receive(&mut self.host, from, body);
         } else if let Body::Fetch { transfer, .. } = body {
             self.host.send(from, shard, Body::NoChunk(transfer));
@@ -189,19 +179,25 @@ impl Consensus {
         }
     }
 
-    /// Removes this node's replica of `shard`, and has the machine erase its state.
+    /// Makes a replica of `shard` if there is none, unless the last one's state is still being erased.
+    pub(super) fn hold(&mut self, shard: ShardId) {
+        let replica = match self.leftovers.get(&shard) {
+            _ if self.replicas.contains_key(&shard) => return,
+            Some(Leftover::Discarding) => return,
+            Some(Leftover::Kept(index)) => Replica::keeping(&mut self.host, shard, *index),
+            None => Replica::blank(&mut self.host, shard),
+        };
+        self.leftovers.remove(&shard);
+        self.replicas.insert(shard, replica);
+        self.touched.insert(shard);
+    }
+
+    /// Removes a replica that was dismissed, and has the machine erase its state.
     pub(super) fn discard(&mut self, shard: ShardId) {
         if let Some(replica) = self.replicas.remove(&shard) {
             tracing::info!(%shard, "discarding this node's replica");
             replica.remove(&mut self.host);
-            self.leftovers.insert(shard, Leftover::Kept);
-            self.discard_leftover(shard);
-        }
-    }
-
-    fn discard_leftover(&mut self, shard: ShardId) {
-        if let Some(leftover @ Leftover::Kept) = self.leftovers.get_mut(&shard) {
-            *leftover = Leftover::Discarding;
+            self.leftovers.insert(shard, Leftover::Discarding);
             self.host.output.tasks.push((shard, Task::Discard));
         }
     }

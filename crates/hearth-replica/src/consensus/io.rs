@@ -78,6 +78,11 @@ pub enum Task {
     /// Erase the shard's state, durably and with any flush under way, and report
     /// [`Report::Discarded`]. Its flushed index is then 0.
     Discard,
+    /// The same, but keep the state's files for the operator, and `log` beside them.
+    SetAside {
+        /// The items that follow the state, if there are any.
+        log: Bytes,
+    },
 }
 
 /// What the machine says about one shard. A shard's reports must arrive in order.
@@ -104,11 +109,13 @@ pub enum Report {
         /// `None` refuses the chunk: the old state stands, and another snapshot is fetched.
         next: Option<u64>,
     },
-    /// The answer to [`Task::Discard`].
+    /// The answer to [`Task::Discard`] or [`Task::SetAside`].
     Discarded,
-    /// The state is damaged, or differs from the majority's. It is discarded and rebuilt from
-    /// peers. Tasks until the [`Task::Discard`] need no report.
+    /// The state is damaged, or differs from the majority's. It stays until a snapshot replaces
+    /// it, and commands and checkpoints need no report until then.
     Damaged,
+    /// Whether part of the state cannot be read. The rest serves on, but gives no snapshot.
+    Flawed(bool),
 }
 
 /// News for the rest of the node.

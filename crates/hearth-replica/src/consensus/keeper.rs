@@ -92,7 +92,7 @@ impl Keeper {
                 let next = accepted.then_some(number + 1);
                 Some(Report::Imported { next })
             }
-            Task::Discard => {
+            Task::Discard | Task::SetAside { .. } => {
                 self.restore(host, encode(&(0_u64, Catalog::default())));
                 self.write(host);
                 Some(Report::Discarded)

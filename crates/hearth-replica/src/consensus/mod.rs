@@ -38,8 +38,8 @@ use hearth_store::{ShardId, wal};
 use host::Host;
 use inbox::Input;
 pub use io::{Event, Failure, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
-use packet::Message;
 pub use packet::Packet;
+use packet::{Ailment, Message};
 use replica::Replica;
 
 use crate::NodeId;
@@ -59,6 +59,8 @@ pub struct Consensus {
     touched: BTreeSet<ShardId>,
     /// The shards that have no replica here, but that the machine holds state for.
     leftovers: BTreeMap<ShardId, Leftover>,
+    /// The replicas that are not sound, as peers are told.
+    ailments: BTreeMap<ShardId, Ailment>,
     /// Who claims to lead each shard. This counts for those that have no replica here.
     hints: BTreeMap<ShardId, Hint>,
     /// The routes as last announced.
@@ -74,8 +76,8 @@ pub struct Consensus {
 }
 
 enum Leftover {
-    /// It is kept until a peer shows that there is something to rebuild from.
-    Kept,
+    /// It was flushed at this index. The shard's next replica here takes it into custody.
+    Kept(u64),
     Discarding,
 }
 
@@ -216,10 +218,14 @@ impl Consensus {
 
     fn advance(&mut self, shard: ShardId) {
         match self.replicas.get_mut(&shard) {
-            Some(replica) if replica.broken => self.discard(shard),
+            Some(replica) if replica.is_dismissed() => self.discard(shard),
             Some(replica) => replica.advance(&mut self.host),
             None => {}
         }
+        match self.replicas.get(&shard).and_then(Replica::ailment) {
+            Some(ailment) => self.ailments.insert(shard, ailment),
+            None => self.ailments.remove(&shard),
+        };
         let route = match self.replicas.get(&shard) {
             Some(replica) => replica.route(&self.host),
             None => Route {
@@ -259,6 +265,7 @@ impl Consensus {
                 cluster: self.record.cluster,
                 testimony: self.record.witness.testify(*node),
                 fitness: host.fitness,
+                ailments: self.ailments.clone(),
                 wall_ms: self.clocks.own_ms(),
                 messages,
             };

@@ -1,5 +1,7 @@
 //! What nodes say to each other.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use hearth_store::ShardId;
 use hearth_store::wal::Item;
@@ -21,6 +23,8 @@ pub struct Packet {
     pub(super) cluster: Option<u64>,
     pub(super) testimony: Testimony,
     pub(super) fitness: Fitness,
+    /// The sender's copies that are not sound.
+    pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// The sender's wall clock, in milliseconds since 1970.
     pub(super) wall_ms: u64,
     pub(super) messages: Vec<Message>,
@@ -43,6 +47,17 @@ pub(super) enum Fitness {
     Fit,
     /// It has been fit for a while and has caught up, so its own shards should return to it.
     Rested,
+}
+
+/// What is wrong with one copy of a shard, mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Ailment {
+    /// Part of its state cannot be read, so it can give no snapshot.
+    Flawed,
+    /// It has no state to apply commands to.
+    Stateless,
+    /// What it has committed is contradicted, which halts the shard in the epoch of this term.
+    Contradicted { term: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +118,8 @@ pub(super) enum Body {
 pub(super) struct Notice {
     pub(super) term: u64,
     pub(super) leader: ReplicaId,
+    /// The index of its last item.
+    pub(super) last: u64,
     pub(super) standing: Standing,
 }
 
@@ -117,8 +134,9 @@ pub(super) enum Standing {
     },
     /// It should have a replica.
     Wanted,
-    /// It should have none, as of this committed index.
-    Stranger { commit: u64 },
+    /// It should have none, as of this committed index, which a sound majority holds. It is 0
+    /// while the leader cannot say so.
+    Stranger { held: u64 },
 }
 
 /// What a member seems to lack.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hearth_core::backoff::RetryBudget;
 
 use super::config::{CALM_MS, SILENCE_MS, SUSPICION};
-use super::packet::{Fitness, Message};
-use crate::NodeId;
+use super::packet::{Ailment, Fitness, Message};
+use crate::{NodeId, ShardId};
 
 /// The most messages that wait for a stalled disk. Further ones are dropped, as a link might.
 const MAX_HELD: usize = 1 << 16;
@@ -20,6 +20,7 @@ pub(super) struct Peer {
     /// When more of a long packet last came from it. All else that it sent stands behind that.
     pub(super) receiving_ms: u64,
     pub(super) fitness: Fitness,
+    pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// Whether it gets a packet at the next poll even if there is no message.
     pub(super) owed_packet: bool,
     /// Whether it was found to belong to another cluster.
@@ -36,6 +37,7 @@ impl Default for Peer {
             linked: false,
             heard_ms: None,
             fitness: Fitness::default(),
+            ailments: BTreeMap::new(),
             owed_packet: false,
             foreign: false,
             receiving_ms: 0,

@@ -83,8 +83,7 @@ impl Consensus {
             let Some(mut replica) =
                 Replica::recover(&mut host, &wal, shard, &value, items, flushed)?
             else {
-                tracing::error!(%shard, "the log and the state do not fit; rebuilding from peers");
-                Replica::erase(&mut host, shard);
+                tracing::error!(%shard, "the log cannot be read; waiting for a leader");
                 continue;
             };
             if condition == Condition::Copied || is_anothers {
@@ -100,7 +99,10 @@ impl Consensus {
             run_job: 0,
             touched: replicas.keys().copied().collect::<BTreeSet<_>>(),
             replicas,
-            leftovers: flushed.into_keys().map(|s| (s, Leftover::Kept)).collect(),
+            leftovers: (flushed.into_iter())
+                .map(|(shard, index)| (shard, Leftover::Kept(index)))
+                .collect(),
+            ailments: BTreeMap::new(),
             hints: BTreeMap::new(),
             routes: BTreeMap::new(),
             keeper,

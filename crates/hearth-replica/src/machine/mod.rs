@@ -30,7 +30,7 @@ pub use self::apply::Helper;
 pub use self::command::Command;
 pub use self::io::{Applied, Budget, Digest, Listener, Outcome};
 use self::replica::Replica;
-use self::work::{Job, Worker};
+use self::work::{Fate, Job, Worker};
 use crate::ShardId;
 use crate::consensus::Task;
 
@@ -148,10 +148,11 @@ impl Machine {
             Task::Import {
                 index, chunk, last, ..
             } => Job::Import { index, chunk, last },
-            Task::Discard => Job::Discard,
+            Task::Discard => Job::Discard(Fate::Erased),
+            Task::SetAside { log } => Job::Discard(Fate::SetAside(log)),
         };
         // The shard's next task may be for the new state, so that must be in place by then.
-        let replaces = matches!(job, Job::Discard | Job::Import { last: true, .. });
+        let replaces = matches!(job, Job::Discard(_) | Job::Import { last: true, .. });
         let mut jobs = self.jobs.lock();
         jobs.push_back((id, job));
         let queued = jobs.len();
@@ -190,7 +191,7 @@ impl Machine {
     /// all its `voters` agree on another state, this copy stops serving and is rebuilt.
     ///
     /// So is a copy in which a reader or the scrub met damage, but only when a majority is there
-    /// without it and has a sound copy. Until then it may be the best that is left.
+    /// without it, all with sound copies. Until then it serves what it can.
     pub fn compare(&self, shard: ShardId, peers: &[&[Digest]], voters: usize) {
         let replica = self.replica(shard);
         let mut replica = replica.lock();

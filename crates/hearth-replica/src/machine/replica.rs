@@ -21,7 +21,7 @@ pub(super) struct Replica {
     /// The newest digests, oldest first.
     pub(super) digests: VecDeque<Digest>,
     reported_damage: bool,
-    logged_flaw: bool,
+    reported_flaw: bool,
 }
 
 impl Replica {
@@ -32,7 +32,7 @@ impl Replica {
             unreported: None,
             digests: VecDeque::new(),
             reported_damage: false,
-            logged_flaw: false,
+            reported_flaw: false,
         };
         replica.note_digest();
         replica
@@ -56,12 +56,20 @@ impl Replica {
         }
     }
 
-    /// Asks for a rebuild, once, if the copy cannot go on.
+    /// Stops every use of a copy that is given up, which is no news to consensus.
+    pub(super) fn retire(&mut self) {
+        self.reported_damage = true;
+        self.shard.condemn("it is being replaced");
+    }
+
+    /// Says, once, that the copy has a flaw, has lost it, or cannot go on.
     pub(super) fn report_damage(&mut self, listener: &dyn Listener) {
-        if let Some(why) = self.shard.flaw()
-            && !std::mem::replace(&mut self.logged_flaw, true)
-        {
-            tracing::error!(shard = %self.id, why, "part of a shard cannot be read; it will be rebuilt once its other replicas can carry it, or else restore a backup");
+        let flaw = self.shard.flaw();
+        if std::mem::replace(&mut self.reported_flaw, flaw.is_some()) != flaw.is_some() {
+            if let Some(why) = flaw {
+                tracing::error!(shard = %self.id, why, "part of a shard cannot be read; it will be mended or rebuilt from other nodes, or else restore a backup");
+            }
+            listener.report(self.id, Report::Flawed(flaw.is_some()));
         }
         if let Some(why) = self.shard.damage()
             && !std::mem::replace(&mut self.reported_damage, true)
@@ -76,7 +84,7 @@ impl Replica {
         if self.is_odd_one_out(peers, voters) {
             return Some("it differs from the majority's");
         }
-        let is_spare = peers.len() > voters / 2 && peers.iter().any(|peer| !peer.is_empty());
+        let is_spare = peers.iter().filter(|peer| !peer.is_empty()).count() > voters / 2;
         self.shard.flaw().filter(|_| is_spare)
     }
 

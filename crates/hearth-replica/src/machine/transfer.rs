@@ -3,7 +3,7 @@
 use hearth_store::state::{Export, Import, Shard};
 
 use super::replica::Replica;
-use super::work::Worker;
+use super::work::{Fate, Worker};
 use super::{Error, Machine};
 use crate::ShardId;
 use crate::consensus::Report;
@@ -78,12 +78,25 @@ impl Machine {
         Ok(expired.try_for_each(|(_, (import, _))| import.abandon())?)
     }
 
-    pub(super) fn discard(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
-        self.replace(worker, id, |old| {
-            self.store.discard(old)?;
+    pub(super) fn discard(
+        &self,
+        worker: &mut Worker,
+        id: ShardId,
+        fate: Fate,
+    ) -> Result<(), Error> {
+        self.replica(id).lock().retire();
+        let replaced = self.replace(worker, id, |old| {
+            match &fate {
+                Fate::Erased => self.store.discard(old)?,
+                Fate::SetAside(items) => self.store.set_aside(old, items)?,
+            }
             Ok(self.store.empty_shard(id))
-        })?;
-        self.report(id, Report::Discarded);
+        });
+        match replaced {
+            Ok(()) => self.report(id, Report::Discarded),
+            Err(error) if error.is_disk_full() => drop(worker.discards.insert(id, fate)),
+            Err(error) => return Err(error),
+        }
         Ok(())
     }
 

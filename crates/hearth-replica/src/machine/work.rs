@@ -27,7 +27,14 @@ pub(super) enum Job {
         chunk: Bytes,
         last: bool,
     },
-    Discard,
+    Discard(Fate),
+}
+
+/// What becomes of a copy that is given up.
+pub(super) enum Fate {
+    Erased,
+    /// With these items of the log.
+    SetAside(Bytes),
 }
 
 /// What lasts from one job to the next.
@@ -35,6 +42,8 @@ pub(super) enum Job {
 pub(super) struct Worker {
     /// The flushes that wait for room on the disk, in order.
     pub(super) flushes: BTreeMap<ShardId, VecDeque<Flush>>,
+    /// The copies that are given up, and wait for room to record that.
+    pub(super) discards: BTreeMap<ShardId, Fate>,
     pub(super) exports: BTreeMap<(ShardId, u64), Export>,
     /// Each with the number of upkeeps since its last chunk.
     pub(super) imports: BTreeMap<ShardId, (Import, u32)>,
@@ -60,6 +69,9 @@ impl Machine {
         let mut worker = self.worker.lock();
         for id in Vec::from_iter(worker.flushes.keys().copied()) {
             self.flush(&mut worker, id, true)?;
+        }
+        for (id, fate) in std::mem::take(&mut worker.discards) {
+            self.discard(&mut worker, id, fate)?;
         }
         self.expire_imports(&mut worker)?;
         let steps = if worker.has_scrubbed {
@@ -127,7 +139,7 @@ impl Machine {
                 Ok(())
             }
             Job::Import { index, chunk, last } => self.import(worker, id, (index, &chunk, last)),
-            Job::Discard => self.discard(worker, id),
+            Job::Discard(fate) => self.discard(worker, id, fate),
         };
         unless_damaged(done)?;
         self.replica(id).lock().report_damage(&*self.listener);

@@ -46,13 +46,14 @@ fn the_scrub_finds_a_flipped_bit_anywhere_and_the_shard_is_rebuilt_once_it_can_b
         node.machine.compare(SHARD, &[], 1);
         node.machine.compare(SHARD, &[sound], 3);
         node.machine.compare(SHARD, &[&[], &[]], 3);
-        assert_eq!(node.reports(), []);
+        node.machine.compare(SHARD, &[sound, &[]], 3);
+        assert_eq!(node.reports(), [Report::Flawed(true)]);
         assert!(matches!(
             node.machine.run(SHARD, Task::Read(7)),
             Ok(Outcome::Read(7))
         ));
 
-        node.machine.compare(SHARD, &[sound, &[]], 3);
+        node.machine.compare(SHARD, &[sound, sound], 3);
         assert_eq!(node.reports(), [Report::Damaged]);
         assert!(
             node.machine
@@ -84,12 +85,50 @@ fn a_damaged_block_is_neither_served_nor_exported() {
     assert_eq!(node.machine.digests()[&SHARD], []);
     assert!(matches!(
         node.machine.run(SHARD, Task::Read(7)),
-        Ok(Outcome::Refused(7))
+        Ok(Outcome::Read(7))
     ));
 }
 
 #[test]
-fn a_shard_with_a_file_cut_short_or_an_old_layer_missing_is_set_aside_at_the_start() {
+fn a_snapshot_erases_only_a_sound_copy_that_is_no_further_on() {
+    let (mut model, behind) = flushed();
+    model.grow(1);
+    let ahead = Node::with(&model);
+    let set_aside = |from: &Node, to: Node| {
+        (0..100).for_each(|_| to.machine.upkeep().unwrap());
+        copy(from, &to, usize::MAX).unwrap();
+        to.crash(0).files(".blocks.damaged").len()
+    };
+    assert_eq!(set_aside(&ahead, flushed().1), 0);
+    assert_eq!(set_aside(&behind, Node::with(&model)), 1);
+    flip(&*file(&behind, ".blocks"), 100);
+    assert_eq!(set_aside(&ahead, behind), 1);
+}
+
+#[test]
+fn a_copy_is_set_aside_whole_wherever_a_crash_comes() {
+    for changes in 0.. {
+        let (_, node) = flushed();
+        let files = node.disk.paths().len();
+        node.disk.fail_after(Some(changes));
+        let task = || Task::SetAside {
+            log: "items".into(),
+        };
+        let is_done = node.ask(task()).is_ok();
+        let node = node.crash(changes);
+        assert_eq!(node.ask(task()).unwrap(), Report::Discarded);
+        let kept = [".blocks.damaged", ".layer.damaged"].map(|kind| node.files(kind).len());
+        assert_eq!(kept[0] + kept[1], files);
+        assert!(!node.files(".items.damaged").is_empty());
+        assert!(node.crash(0).machine.flushed().is_empty());
+        if is_done {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_shard_with_a_file_cut_short_or_an_old_layer_missing_stays_in_place_until_it_is_rebuilt() {
     for kind in [Some(".blocks"), Some(".layer"), None] {
         let (mut model, mut node) = flushed();
         model.grow(1);
@@ -105,19 +144,19 @@ fn a_shard_with_a_file_cut_short_or_an_old_layer_missing_is_set_aside_at_the_sta
                 .and_then(|()| node.disk.sync()),
         }
         .unwrap();
-        let files = node.disk.paths().len();
+        let files = node.disk.paths();
         let node = node.crash(0);
         assert!(node.machine.flushed().is_empty());
-        assert_eq!(node.files(".damaged").len(), files);
+        assert_eq!(node.disk.paths(), files);
 
         copy(&Node::with(&model), &node, usize::MAX).unwrap();
-        assert!(node.files(".damaged").is_empty());
+        assert_eq!(node.files(".damaged").len(), files.len());
         model.check(&node.machine);
     }
 }
 
 #[test]
-fn files_that_cannot_be_used_are_set_aside_and_strange_ones_are_left_alone() {
+fn files_that_cannot_be_used_are_kept_and_strange_ones_are_left_alone() {
     let strange = ["5-1.blocks.bak", "5-1-0-2.old.layer", "05-9.blocks"];
     let (mut model, node) = flushed();
     strange.iter().for_each(|name| drop(node.disk.create(name)));
@@ -134,7 +173,10 @@ fn files_that_cannot_be_used_are_set_aside_and_strange_ones_are_left_alone() {
             false => node.disk.remove(&node.files(".blocks")[0]).unwrap(),
         }
         node.disk.sync().unwrap();
-        assert_eq!(node.crash(0).files(".layer.damaged").len(), layers);
+        let node = node.crash(0);
+        assert_eq!(node.files(".layer").len(), layers);
+        copy(&Node::with(&model), &node, usize::MAX).unwrap();
+        assert_eq!(node.files(".layer.damaged").len(), layers);
     }
 }
 

@@ -137,7 +137,7 @@ impl Oracle {
                 self.imports.insert((node, shard), *index);
                 return;
             }
-            Task::Discard => {
+            Task::Discard | Task::SetAside { .. } => {
                 self.cursors.remove(&(node, shard));
                 return;
             }

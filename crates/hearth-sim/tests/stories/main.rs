@@ -3,6 +3,7 @@
 
 mod catalog;
 mod clocks;
+mod custody;
 mod disks;
 mod failover;
 mod forgetting;

@@ -7,7 +7,8 @@
 //! | `SHARD-SPACE-AFTER-INDEX.draft` | A layer that is being written |
 //! | `SHARD-SPACE.erased` | The log of a space whose files are being removed |
 //! | `SHARD.part`, `SHARD-AFTER-INDEX-CHECKSUM.part` | What has come of a snapshot's log and layers |
-//! | any of them, with `.damaged` added | A copy that could not be opened, kept for the operator |
+//! | `SHARD-SPACE.items.damaged` | The replicated log's items that followed a copy that is set aside |
+//! | any of them, with `.damaged` added | A copy that is set aside, and kept for the operator |
 
 use std::io::{self, ErrorKind};
 
@@ -22,6 +23,7 @@ pub(super) const LAYER: &str = "layer";
 pub(super) const DRAFT: &str = "draft";
 pub(super) const ERASED: &str = "erased";
 pub(super) const PART: &str = "part";
+pub(super) const ITEMS: &str = "items";
 pub(super) const DAMAGED: &str = "damaged";
 
 /// A file's name, taken apart.
@@ -55,7 +57,7 @@ impl Name {
         };
         let is_ours = matches!(
             (kind, numbers.len()),
-            (LOG | ERASED, 1) | (LAYER | DRAFT, 3) | (PART, 0 | 3)
+            (LOG | ERASED | ITEMS, 1) | (LAYER | DRAFT, 3) | (PART, 0 | 3)
         );
         is_ours.then_some(Self {
             text,
@@ -91,6 +93,10 @@ pub(super) fn log(shard: ShardId, space: SpaceNo) -> String {
     format!("{}-{space}.{LOG}", shard.0)
 }
 
+pub(super) fn items(shard: ShardId, space: SpaceNo) -> String {
+    format!("{}-{space}.{ITEMS}.{DAMAGED}", shard.0)
+}
+
 /// The name of a layer, or of its draft.
 pub(super) fn layer(shard: ShardId, space: SpaceNo, span: Span, kind: &str) -> String {
     format!("{}-{space}-{}-{}.{kind}", shard.0, span.after, span.index)
@@ -124,6 +130,26 @@ pub(super) fn erase(disk: &dyn Disk, shard: ShardId, space: SpaceNo) -> io::Resu
     remove_all(disk, |name| name.is_in(shard, space) && name.text != erased)?;
     disk.sync()?;
     remove(disk, &erased)
+}
+
+/// Renames the files of the shard's spaces that `is_meant` picks, so that no start uses them. Each
+/// log goes first, and the next start finishes what a crash leaves.
+pub(super) fn set_aside(
+    disk: &dyn Disk,
+    shard: ShardId,
+    is_meant: impl Fn(SpaceNo) -> bool,
+) -> io::Result<()> {
+    let mut names = Name::list(disk)?;
+    names.retain(|name| (name.space()).is_some_and(|it| name.is_in(shard, it) && is_meant(it)));
+    names.sort_by_key(|name| name.kind() != LOG);
+    if let Some(Name { text, .. }) = names.first() {
+        tracing::warn!(%shard, first = text, "setting a copy aside; `hearth server set-aside` lists and frees such files");
+    }
+    for Name { text, .. } in names {
+        disk.rename(&text, &format!("{text}.{DAMAGED}"))?;
+        disk.sync()?;
+    }
+    Ok(())
 }
 
 /// Removes the files that `unwanted` picks.

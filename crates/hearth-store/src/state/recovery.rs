@@ -1,17 +1,15 @@
 //! Finding each shard's copy among the files, at the start.
 //!
-//! A file is removed only if it is known to hold nothing that is needed. Any other that cannot be
-//! used is set aside, and the operator is told.
+//! A file is removed only if it is known to hold nothing that is needed. A copy that cannot be
+//! opened stays where it is, since what it lacks may come back, until another takes its place.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 
 use super::folder::{self, Name};
 use super::keys::SpaceNo;
 use super::shard::Shard;
 use super::space::{Commons, Space};
-use crate::disk::Disk;
 use crate::{Error, ShardId};
 
 /// Opens the newest space of each shard that has a log. `names` are in the order of their spaces.
@@ -28,7 +26,7 @@ pub(super) fn recover(
         let space = Space::new(id, number, commons);
         match space.recover(&folder::log(id, number), names) {
             Ok(head) => drop(shards.insert(id, Shard::new(space, head))),
-            Err(Error::Damaged(why)) => set_aside(disk, names, (id, number), why)?,
+            Err(Error::Damaged(why)) => complain(id, why),
             Err(error) => return Err(error),
         }
     }
@@ -41,7 +39,8 @@ pub(super) fn recover(
         }
         let flushed = shards.get(&id).map_or(0, |shard| shard.head().index);
         match doubt(names, (id, number), flushed) {
-            Some(why) => set_aside(disk, names, (id, number), why)?,
+            Some(why) if flushed == 0 => complain(id, why),
+            Some(_) => folder::set_aside(disk, id, |space| space == number)?,
             None => folder::erase(disk, id, number)?,
         }
     }
@@ -55,7 +54,12 @@ fn doubt(names: &[Name], (id, number): (ShardId, SpaceNo), flushed: u64) -> Opti
     let is_ahead = files().filter_map(Name::span).any(|it| it.index > flushed);
     // A snapshot's layers get their names before its log does.
     let is_importing = |name: &Name| name.text == folder::part(id, None, Default::default());
-    if has(folder::ERASED) || !is_ahead {
+    let is_aside = |name: &Name| {
+        (name.shard, name.space(), name.kind()) == (id, Some(number), folder::DAMAGED)
+    };
+    if names.iter().any(is_aside) {
+        Some("it was being set aside")
+    } else if has(folder::ERASED) || !is_ahead {
         None
     } else if has(folder::LOG) {
         Some("a second copy of the shard is in its way")
@@ -64,14 +68,6 @@ fn doubt(names: &[Name], (id, number): (ShardId, SpaceNo), flushed: u64) -> Opti
     }
 }
 
-fn set_aside(
-    disk: &dyn Disk,
-    names: &[Name],
-    (id, number): (ShardId, SpaceNo),
-    why: &str,
-) -> io::Result<()> {
-    tracing::error!(shard = %id, why, "a shard's files were set aside as damaged; it will be rebuilt from peers");
-    let mut files = names.iter().filter(|name| name.is_in(id, number));
-    files
-        .try_for_each(|name| disk.rename(&name.text, &format!("{}.{}", name.text, folder::DAMAGED)))
+fn complain(shard: ShardId, why: &str) {
+    tracing::error!(%shard, why, "a shard's files cannot be opened; they stay until a leader's copy replaces them");
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::folder::Name;
+use super::folder::{self, Name};
 use super::recovery;
 use super::rows::Head;
 use super::shard::Shard;
@@ -24,7 +24,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Recovers every shard as of its last flush. One that is found damaged is set aside.
+    /// Recovers every shard as of its last flush. One that cannot be opened is left out.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, BTreeMap<ShardId, Shard>), Error> {
         // A process that was killed may have renamed a layer and not synced.
         disk.sync()?;
@@ -43,10 +43,24 @@ impl Store {
         Shard::new(self.new_space(id), Head::default())
     }
 
-    /// Erases a shard's copy, durably.
+    /// Erases a shard's copy, durably. Files of the shard that could not be opened are set aside.
     pub fn discard(&self, shard: &Shard) -> io::Result<()> {
         shard.condemn("it is being replaced");
-        shard.space.erase()
+        shard.space.erase()?;
+        folder::set_aside(&*self.commons.disk, shard.space.shard, |_| true)
+    }
+
+    /// Keeps all of a shard's files for the operator, durably, with the `items` that follow them.
+    pub fn set_aside(&self, shard: &Shard, items: &[u8]) -> io::Result<()> {
+        let (disk, space) = (&*self.commons.disk, &shard.space);
+        shard.condemn("it is being replaced");
+        if !items.is_empty() {
+            let file = disk.create(&folder::items(space.shard, space.number))?;
+            file.write_at(0, items)?;
+            file.sync()?;
+            disk.sync()?;
+        }
+        folder::set_aside(disk, space.shard, |_| true)
     }
 
     /// Forgets what has not been used lately, if the caches are near `budget_bytes`.

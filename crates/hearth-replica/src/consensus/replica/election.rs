@@ -21,7 +21,7 @@ const TURN_MS: u64 = 50;
 const RETRY_MS: u64 = 100;
 /// The least time that a new term gets to produce a leader.
 const TERM_MS: u64 = 150;
-/// An unfit node lets the others go first by this much.
+/// An unfit node, or a copy that is not sound, lets the others go first by this much.
 const UNFIT_DELAY_MS: u64 = 500;
 /// So does a replica that has much left to apply, and could give no verdict until it had.
 const LAGGING_DELAY_MS: u64 = 150;
@@ -108,7 +108,7 @@ impl Replica {
     }
 
     fn campaign_in(&mut self, host: &mut Host, mut wait_ms: u64) {
-        if host.fitness == Fitness::Unfit {
+        if host.fitness == Fitness::Unfit || self.ailment().is_some() {
             wait_ms += UNFIT_DELAY_MS;
         } else if self.feed.lags {
             wait_ms += LAGGING_DELAY_MS;
@@ -143,6 +143,7 @@ impl Replica {
     /// A candidate's log must be synced, so that the membership in effect is the committed one.
     pub(super) fn may_campaign(&self, host: &Host) -> bool {
         host.vouched
+            && self.takes_part(host)
             && self.members.votes(self.id())
             && self.fetch.is_none()
             && !self.survey.is_voting()

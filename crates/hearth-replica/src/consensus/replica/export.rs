@@ -64,7 +64,10 @@ impl Replica {
 
     fn start_export(&mut self, host: &mut Host, to: NodeId, transfer: u64) {
         self.end_exports(host, |_, (peer, _)| peer == to);
-        if self.log().base().task_index == 0 {
+        if self.ailment().is_some() {
+            return host.send(to, self.shard, Body::NoChunk(transfer));
+        }
+        if self.log().base().task_index == 0 && self.feed.flushed_index == 0 {
             // No command was compacted, so the base's position says it all.
             let chunk = Chunk {
                 transfer,
@@ -123,6 +126,14 @@ impl Replica {
     fn position_of_flush(&self, index: u64) -> Option<Position> {
         let position = self.log().position(index.max(self.log().base().index));
         position.filter(|position| position.task_index == index)
+    }
+
+    /// Tells those who are fetching a snapshot that it cannot be finished.
+    pub(super) fn fail_exports(&mut self, host: &mut Host) {
+        for (peer, export) in &self.exports {
+            host.send(*peer, self.shard, Body::NoChunk(export.transfer));
+        }
+        self.end_exports(host, |_, _| true);
     }
 
     pub(super) fn end_exports(

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::Replica;
+use super::{Custody, Replica};
 use crate::consensus::Task;
 use crate::consensus::host::Host;
 use crate::consensus::log::kind;
@@ -75,7 +75,7 @@ impl Feed {
 
 impl Replica {
     pub(super) fn feed_machine(&mut self, host: &mut Host) {
-        if self.fetch.is_some() {
+        if self.fetch.is_some() || self.custody != Custody::Whole {
             return;
         }
         // Each shard may always have one batch out, so that none starves.

@@ -4,10 +4,13 @@
 //! synced first, as *incoming*; then the machine takes the last chunk; then the log is replaced.
 //! After a crash in between, recovery sees that the machine's flushed index is the incoming one,
 //! and finishes the job. Nothing is acknowledged before the machine holds the state.
+//!
+//! A replica that lacks only its state fetches one too. Its log goes on meanwhile, and is kept if it
+//! holds the snapshot's position.
 
 use raft::Unstable;
 
-use super::Replica;
+use super::{Custody, Replica};
 use crate::NodeId;
 use crate::consensus::Task;
 use crate::consensus::host::Host;
@@ -34,13 +37,15 @@ enum Stage {
     Saving(Chunk),
     /// The machine has the last chunk.
     Finishing(Position),
+    /// The same, of a snapshot that the log goes on from.
+    Restoring(Position),
 }
 
 impl Fetch {
     pub(super) fn incoming(&self) -> Option<&Position> {
         match &self.stage {
             Stage::Saving(Chunk { position, .. }) | Stage::Finishing(position) => Some(position),
-            Stage::Asking(_) | Stage::Importing => None,
+            Stage::Asking(_) | Stage::Importing | Stage::Restoring(_) => None,
         }
     }
 }
@@ -50,8 +55,15 @@ impl Replica {
         self.fetch.is_some()
     }
 
+    /// Whether a snapshot is about to replace the log.
+    pub(super) fn awaits_new_log(&self) -> bool {
+        let replaces = |fetch: &Fetch| !self.lacks_state() || fetch.incoming().is_some();
+        self.fetch.as_ref().is_some_and(replaces)
+    }
+
     pub(super) fn start_fetch(&mut self, host: &mut Host) {
         if let Some(source) = self.leader()
+            && host.ailment(source, self.shard).is_none()
             && host.spare_fetches > 0
             && !host.is_disk_full()
         {
@@ -103,6 +115,12 @@ impl Replica {
         let is_valid = (1..MAX_NUMBER).contains(term) && task_index <= index && *index < MAX_NUMBER;
         let is_news =
             *index > self.raft.raft_log.committed && self.log().term_at(*index) != Some(*term);
+        let is_logged =
+            (self.log().base().task_index..=self.effective_index()).contains(task_index);
+        let is_of_use = match self.lacks_state() {
+            true => *task_index > 0 && (is_news || is_logged || !chunk.last),
+            false => is_news,
+        };
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| {
             (fetch.transfer, fetch.number) == (chunk.transfer, chunk.number)
                 && matches!(fetch.stage, Stage::Asking(_))
@@ -111,8 +129,11 @@ impl Replica {
         };
         // The machine's writes do not pass through the log, which alone learns the free space.
         host.writer.look = true;
-        if !(is_valid && members.is_valid() && is_news && host.can_flush()) {
+        if !(is_valid && members.is_valid() && is_of_use && host.can_flush()) {
             self.fetch = None;
+        } else if chunk.last && !is_news {
+            fetch.stage = Stage::Restoring(chunk.position.clone());
+            self.import(host, chunk);
         } else if chunk.last {
             // No item may be of a later term than the replica's own.
             if *term > self.raft.term {
@@ -161,6 +182,10 @@ impl Replica {
         match (fetch.stage, next) {
             (Stage::Importing, Some(next)) => self.ask(host, fetch.source, fetch.transfer, next),
             (Stage::Finishing(position), Some(_)) => self.install(host, position),
+            (Stage::Restoring(position), Some(_)) => {
+                let base_index = self.log().base().index;
+                self.take_state(host, position.task_index, base_index);
+            }
             _ => {
                 tracing::warn!(shard = %self.shard, "a snapshot was not accepted");
                 self.save(host);
@@ -168,12 +193,18 @@ impl Replica {
         }
     }
 
+    /// Goes on from the state that the machine has just taken in.
+    fn take_state(&mut self, host: &mut Host, flushed_index: u64, base_index: u64) {
+        self.abandon_proposals(host, 0);
+        self.end_exports(host, |_, _| true);
+        self.feed.skip_to(host, flushed_index, base_index);
+        (self.custody, self.is_flawed) = (Custody::Whole, false);
+    }
+
     /// Replaces the log, which did not hold `position`, so nothing committed is lost with it.
     fn install(&mut self, host: &mut Host, position: Position) {
         let index = position.index;
-        self.abandon_proposals(host, 0);
-        self.end_exports(host, |_, _| true);
-        self.feed.skip_to(host, position.task_index, index);
+        self.take_state(host, position.task_index, index);
         self.unsynced.clear();
         let log = &mut self.raft.raft_log;
         log.store = Log::new(position, Vec::new(), Vec::new());

@@ -10,7 +10,7 @@ use crate::consensus::packet::{Body, Fitness, Need, Notice, RaftMessage, Standin
 
 impl Replica {
     pub(super) fn on_raft(&mut self, host: &mut Host, from: NodeId, message: RaftMessage) {
-        if message.to != self.id() || message.from.node() != from {
+        if message.to != self.id() || message.from.node() != from || !self.takes_part(host) {
             return;
         }
         let Some(message) = message.into_raft() else {
@@ -20,9 +20,14 @@ impl Replica {
         let is_wanted = match message.msg_type {
             MessageType::MsgAppend if is_current => {
                 self.election.heard_ms = host.now_ms;
-                self.check_history(message.index, message.log_term) && self.has_room(host, &message)
+                let items = message.entries.iter().map(|item| (item.index, item.term));
+                let mut places = [(message.index, message.log_term)].into_iter().chain(items);
+                places.all(|(index, term)| self.check_history(host, index, term))
+                    && self.has_room(host, &message)
             }
-            MessageType::MsgHeartbeat if is_current => self.check_acknowledged(message.commit),
+            MessageType::MsgHeartbeat if is_current => {
+                self.check_acknowledged(host, message.commit)
+            }
             MessageType::MsgAppendResponse if message.term == self.raft.term => {
                 message.index <= self.log().last()
             }
@@ -37,26 +42,30 @@ impl Replica {
     /// The log stands still while a snapshot is fetched, and takes no commands on a choked disk.
     fn has_room(&self, host: &Host, append: &Message) -> bool {
         let mut kinds = append.entries.iter().map(|entry| to_item(entry).kind);
-        self.fetch.is_none() && !(host.is_choked() && kinds.any(|kind| kind == kind::COMMAND))
+        !self.awaits_new_log() && !(host.is_choked() && kinds.any(|kind| kind == kind::COMMAND))
     }
 
     /// Checks that the leader's item at `index` does not contradict one committed here.
-    fn check_history(&mut self, index: u64, term: u64) -> bool {
-        let is_committed = index <= self.raft.raft_log.committed;
-        if is_committed && self.log().term_at(index).is_some_and(|mine| mine != term) {
-            tracing::error!(shard = %self.shard, "the leader's log contradicts this replica's");
-            self.broken = true;
+    fn check_history(&mut self, host: &mut Host, index: u64, term: u64) -> bool {
+        let differs = || match self.log().term_at(index) {
+            Some(mine) => mine != term,
+            None => term > self.log().base().term,
+        };
+        let is_contradicted = index <= self.raft.raft_log.committed && differs();
+        if is_contradicted {
+            self.on_contradicted(host);
         }
-        !self.broken
+        !is_contradicted
     }
 
     /// Checks that the log holds an index that the leader says it acknowledged.
-    fn check_acknowledged(&mut self, index: u64) -> bool {
-        if index > self.log().last() {
+    fn check_acknowledged(&mut self, host: &mut Host, index: u64) -> bool {
+        let has_lost = index > self.log().last();
+        if has_lost {
             tracing::error!(shard = %self.shard, "this replica has lost what it acknowledged");
-            self.broken = true;
+            self.renew(host, true);
         }
-        !self.broken
+        !has_lost
     }
 
     pub(super) fn on_notice(&mut self, host: &mut Host, notice: Notice) {
@@ -64,7 +73,11 @@ impl Replica {
             term,
             leader,
             standing,
+            ..
         } = notice;
+        if !self.judge_copy(host, &notice) {
+            return;
+        }
         let heartbeat = Message {
             msg_type: MessageType::MsgHeartbeat,
             from: leader.0,
@@ -84,12 +97,12 @@ impl Replica {
         self.election.heard_ms = host.now_ms;
         match standing {
             Standing::Member { id, commit, need } if id == self.id() => {
-                if !self.check_acknowledged(commit) {
+                if !self.check_acknowledged(host, commit) {
                     return;
                 }
                 self.raft.raft_log.commit_to(commit);
                 match need {
-                    Need::Items if !host.is_choked() && self.fetch.is_none() => {
+                    Need::Items if !host.is_choked() && !self.awaits_new_log() => {
                         self.step(heartbeat)
                     }
                     Need::Snapshot { index, term } => self.on_compacted(host, index, term),
@@ -100,20 +113,16 @@ impl Replica {
                 let identity = Body::Identity(self.id());
                 host.send_after(self.vote_job, leader.node(), self.shard, identity);
             }
-            Standing::Stranger { .. } => {}
+            Standing::Stranger { .. } => return,
         }
-    }
-
-    /// Whether a notice shows that this replica has been removed from the shard. One that is
-    /// older than the log may be from before the replica was added.
-    pub(in crate::consensus) fn is_dismissed_by(&self, notice: &Notice) -> bool {
-        let last = (self.raft.raft_log.last_term(), self.log().last());
-        matches!(notice.standing, Standing::Stranger { commit } if (notice.term, commit) >= last)
+        if self.lacks_state() && self.fetch.is_none() {
+            self.start_fetch(host);
+        }
     }
 
     /// The leader has compacted its log up to this item, and believes that this replica lacks it.
     fn on_compacted(&mut self, host: &mut Host, index: u64, term: u64) {
-        if self.fetch.is_some() || !self.check_history(index, term) {
+        if self.fetch.is_some() || !self.check_history(host, index, term) {
             return;
         }
         if index <= self.raft.raft_log.committed || self.log().term_at(index) == Some(term) {

@@ -12,7 +12,7 @@ use super::reads::Rounds;
 use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::{ReplicaId, wanted_nodes};
-use crate::consensus::packet::{Body, Fitness, Need, Notice, Standing};
+use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
 
 /// A hand-over, during which proposals wait, is called off after this long.
 const HAND_OVER_MS: u64 = 400;
@@ -197,16 +197,16 @@ impl Replica {
             Standing::Wanted
         } else {
             // A leader that is not yet sure of the membership dismisses nobody.
-            let commit = if self.is_membership_sure() {
-                committed
-            } else {
-                0
+            let held = match self.is_membership_sure() {
+                true => self.soundly_held_index(host),
+                false => 0,
             };
-            Standing::Stranger { commit }
+            Standing::Stranger { held }
         };
         let notice = Notice {
             term: self.raft.term,
             leader: self.id(),
+            last: self.log().last(),
             standing,
         };
         host.send_after(self.vote_job, peer, self.shard, Body::Notice(notice));
@@ -309,12 +309,14 @@ impl Replica {
             .any(|(_, progress)| progress.matched < index)
     }
 
-    /// The fit voter that is best placed to take over: one that keeps up, early in the placement.
+    /// The fit voter that is best placed to take over: a sound one that keeps up, early in the
+    /// placement.
     fn successor(&self, host: &Host) -> Option<ReplicaId> {
         let lead = self.lead.as_ref()?;
         let nodes = &self.members.placement.nodes;
         let is_able = |id: &ReplicaId| {
             host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit
+                && host.ailment(id.node(), self.shard) <= Some(Ailment::Flawed)
                 && !self.is_given_up(*id)
                 && self.matched(*id) >= lead.commit_at_beat
         };
@@ -324,18 +326,21 @@ impl Replica {
             .iter()
             .copied()
             .filter(is_able)
-            .min_by_key(turn)
+            .min_by_key(|id| (host.ailment(id.node(), self.shard), turn(id)))
     }
 
     pub(in crate::consensus) fn could_hand_over(&self, host: &Host) -> bool {
-        let is_fit = |id: &ReplicaId| host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit;
+        let is_fit = |id: &ReplicaId| {
+            host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit
+                && host.ailment(id.node(), self.shard) <= Some(Ailment::Flawed)
+        };
         self.is_leading() && self.members.voters.iter().any(is_fit)
     }
 
-    /// Passes on the lead if this node is unfit or is leaving the shard, or if the node that
-    /// should lead is back.
+    /// Passes on the lead if this node is unfit or is leaving the shard, if a peer's copy is
+    /// sounder, or if the node that should lead is back.
     fn hand_over_if_due(&mut self, host: &mut Host) {
-        let successor = self.successor(host);
+        let (successor, ailment) = (self.successor(host), self.ailment());
         let Some(lead) = self.lead.as_mut().filter(|l| l.hand_over_ms <= host.now_ms) else {
             return;
         };
@@ -344,9 +349,12 @@ impl Replica {
             return self.raft.abort_leader_transfer();
         }
         let Some(successor) = successor else { return };
+        let its_ailment = host.ailment(successor.node(), self.shard);
         let must = host.fitness == Fitness::Unfit
+            || its_ailment < ailment
             || !self.members.voters.contains(&ReplicaId(self.raft.id));
-        let is_preferred = self.members.placement.nodes.first() == Some(&successor.node());
+        let is_preferred = its_ailment <= ailment
+            && self.members.placement.nodes.first() == Some(&successor.node());
         let is_rested = host.peers.fitness(successor.node(), host.now_ms) == Fitness::Rested;
         // The founder starts out leading everything.
         if !(must || is_preferred && lead.term == 1) {

@@ -8,7 +8,7 @@
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
-use super::Replica;
+use super::{Custody, Replica};
 use crate::catalog::Placement;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, kind};
@@ -116,7 +116,7 @@ impl Replica {
     /// Lets the replica answer once it is a voter and the machine has applied all up to there.
     pub(super) fn note_caught_up(&mut self) {
         let (index, _) = self.effective_members();
-        if !self.members.votes(self.id()) {
+        if !self.members.votes(self.id()) || self.custody != Custody::Whole {
             self.caught_up = false;
         } else if index <= self.effective_index() {
             self.caught_up |= self.feed.has_applied(index);

@@ -11,6 +11,7 @@
 //!   appends do not, but it counts itself towards a majority only for what it has synced.
 //! - An item takes effect, as a command or a membership, only when committed and synced here.
 
+mod custody;
 mod election;
 mod export;
 mod feed;
@@ -34,8 +35,9 @@ use super::host::Host;
 use super::log::{self, Log};
 use super::members::{Members, ReplicaId};
 use super::packet::{Body, RaftMessage};
-use super::{Event, Failure, ReplicaStatus, Report, Route};
+use super::{ReplicaStatus, Report, Route};
 use crate::NodeId;
+use custody::Custody;
 use saved::Saved;
 
 /// The most appends that a follower may have yet to acknowledge. Then items pile into larger ones.
@@ -52,8 +54,9 @@ pub(super) struct Replica {
     /// The identities that were given up only because the files had been copied. As far as is
     /// known, this replica still holds all that they acknowledged.
     former: Vec<ReplicaId>,
-    /// Whether it was found, while running, to contradict its leader. It is then removed.
-    pub(super) broken: bool,
+    custody: Custody,
+    /// Whether part of its state cannot be read.
+    is_flawed: bool,
     /// Whether its state is fit to answer reads from.
     caught_up: bool,
     /// The term and vote that were last queued for the disk.
@@ -83,6 +86,7 @@ impl Replica {
     pub(super) fn blank(host: &mut Host, shard: ShardId) -> Self {
         let saved = Saved::blank(ReplicaId::fresh(host.node, &mut host.rng));
         let mut replica = Self::new(host, shard, &saved, Log::default(), 0);
+        Self::erase_items(host, shard);
         replica.save(host);
         replica.vote_job = replica.write_job;
         replica
@@ -114,7 +118,8 @@ impl Replica {
             raft,
             members: Members::default(),
             former: saved.former.clone(),
-            broken: false,
+            custody: Custody::Whole,
+            is_flawed: false,
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
             saved_commit: saved.commit,
@@ -221,12 +226,12 @@ impl Replica {
                 last,
             } => self.on_exported(host, export, index, chunk, last),
             Report::Imported { next } => self.on_imported(host, next),
-            Report::Damaged if self.members.rests_on(host.node) => host
-                .output
-                .events
-                .push(Event::Failed(Failure::OnlyCopy(self.shard))),
-            Report::Damaged => self.broken = true,
-            Report::Discarded => {}
+            Report::Damaged => self.on_damaged(host),
+            Report::Flawed(is_flawed) => {
+                self.is_flawed = is_flawed;
+                self.fail_exports(host);
+            }
+            Report::Discarded => self.on_cleared(host),
         }
     }
 
@@ -247,6 +252,7 @@ impl Replica {
 
     /// Puts items that were read back from disk to use.
     pub(super) fn on_loaded(&mut self, host: &mut Host, items: Items) {
+        self.pack(host, &items);
         self.raft.mut_store().lent = Some(items);
         self.send_lent_items(host);
         self.feed_machine(host);
@@ -259,6 +265,7 @@ impl Replica {
         self.must_save |= self.saved_commit < self.raft.raft_log.committed;
         self.feed
             .watch_lag(self.raft.raft_log.committed, host.now_ms);
+        self.watch_halt(host);
         self.watch_leader(host);
         self.beat_as_leader(host);
         self.beat_reads(host);
@@ -359,7 +366,10 @@ impl Replica {
     pub(super) fn route(&self, host: &Host) -> Route {
         Route {
             leader: self.leader(),
-            answers: host.vouched && self.caught_up && self.fetch.is_none(),
+            answers: host.vouched
+                && self.caught_up
+                && self.custody == Custody::Whole
+                && self.fetch.is_none(),
             lags: self.feed.lags && self.leader().is_some() && !self.is_leading(),
         }
     }

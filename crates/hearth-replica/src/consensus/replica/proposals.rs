@@ -74,7 +74,7 @@ impl Replica {
         let backlog_bytes = host.proposed_bytes.max(host.writer.unsynced_bytes());
         if command.len() > MAX_COMMAND_BYTES {
             Err(Refusal::TooLarge)
-        } else if !self.is_leading() || !self.members.is_formed {
+        } else if !self.is_leading() || !self.members.is_formed || self.lacks_state() {
             Err(self.redirection(host))
         } else if host.is_disk_full() {
             Err(Refusal::DiskFull)

@@ -5,7 +5,7 @@ use hearth_store::ShardId;
 use hearth_store::wal::{Change, Items, Load, Stub, Wal};
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
+use super::{Custody, Replica};
 use crate::consensus::Failure;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
@@ -56,7 +56,7 @@ impl Replica {
     }
 
     /// Removes all of a shard from the write-ahead log.
-    pub(in crate::consensus) fn erase(host: &mut Host, shard: ShardId) {
+    pub(super) fn erase(host: &mut Host, shard: ShardId) {
         host.writer.push(Change::Put(shard.0.into(), Bytes::new()));
         Self::erase_items(host, shard);
     }
@@ -70,7 +70,7 @@ impl Replica {
     }
 
     /// Recovers a replica from its saved `value`, its items, and the machine's flushed index.
-    /// Gives `None` if they do not fit together, which means that one of them lost something.
+    /// Gives `None` if the value or the items make no sense.
     pub(in crate::consensus) fn recover(
         host: &mut Host,
         wal: &Wal,
@@ -92,7 +92,18 @@ impl Replica {
             stubs.clear();
         }
         let (base_index, last_index) = (saved.base.index, saved.base.index + stubs.len() as u64);
-        saved.commit = saved.commit.max(flushed).max(base_index);
+        let custody = if flushed < saved.base.task_index {
+            Custody::Stateless
+        } else if flushed > last_index {
+            Custody::Checkpoint(flushed)
+        } else {
+            saved.commit = saved.commit.max(flushed);
+            Custody::Whole
+        };
+        saved.commit = saved.commit.max(base_index);
+        if saved.commit > last_index {
+            return Ok(None);
+        }
         let load = |first_index, max_bytes| {
             let load = Load {
                 shard,
@@ -101,16 +112,6 @@ impl Replica {
             };
             wal.load(load).map(|loaded| loaded.items)
         };
-        if flushed < saved.base.task_index || saved.commit > last_index {
-            let mut members = Some(saved.base.members);
-            if let Some(at) = stubs.iter().rposition(|stub| stub.kind == kind::MEMBERS) {
-                members = Members::decode(&load(base_index + 1 + at as u64, 0)?[0].data);
-            }
-            return match members.is_some_and(|members| members.rests_on(host.node)) {
-                true => Err(Failure::OnlyCopy(shard)),
-                false => Ok(None),
-            };
-        }
         let committed = (saved.commit - base_index) as usize;
         let mut tail = Vec::new();
         if committed < stubs.len() {
@@ -135,6 +136,18 @@ impl Replica {
         let mut log = Log::new(saved.base.clone(), stubs, memberships);
         log.append(saved.commit + 1, &tail);
         let mut replica = Self::new(host, shard, &saved, log, flushed);
+        replica.custody = custody;
+        if custody != Custody::Whole {
+            if (replica.log().memberships().next_back()).is_some_and(|(_, m)| m.rests_on(host.node))
+            {
+                return Err(Failure::OnlyCopy(shard));
+            }
+            tracing::error!(%shard, "the log and the state do not fit; keeping both until a leader has as much");
+            replica.caught_up = false;
+        }
+        if flushed > last_index {
+            replica.renew(host, true);
+        }
         if was_installing {
             Self::erase_items(host, shard);
             replica.save(host);
@@ -144,6 +157,9 @@ impl Replica {
 
     /// Drops items up to `wanted_index`, or as far short of it as the machine's flush requires.
     pub(in crate::consensus) fn compact(&mut self, host: &mut Host, wanted_index: u64) {
+        if self.custody != Custody::Whole {
+            return;
+        }
         if !self.exports.is_empty() && !host.is_disk_full() {
             // Whoever is fetching the snapshot will need all that follows it.
             return;

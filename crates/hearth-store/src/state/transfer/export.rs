@@ -42,10 +42,7 @@ impl Export {
 
     /// The chunk at `position`, of about `limit_bytes`, and whether it is the last.
     pub fn chunk(&mut self, position: u64, limit_bytes: usize) -> Result<(Bytes, bool), Error> {
-        let (kind, payload) = self
-            .shard
-            .space
-            .guard(|| self.read(position, limit_bytes))?;
+        let (kind, payload) = self.shard.space.read(|| self.read(position, limit_bytes))?;
         if kind == BLOCKS {
             self.next = position + payload.len() as u64;
         }

@@ -73,7 +73,8 @@ impl Import {
     }
 
     /// Puts an [ended](Import::end) snapshot in the place of `old`, durably and in one step. After
-    /// [`Error::Damaged`] or a full disk, `old` stands.
+    /// [`Error::Damaged`] or a full disk, `old` stands. It is erased only if it is sound and no
+    /// further on than the snapshot, and is set aside otherwise.
     pub fn finish(self, store: &Store, index: u64, old: &Shard) -> Result<Shard, Error> {
         let (space, disk) = (store.new_space(self.shard), &*self.disk);
         let log = self.parts.first().ok_or(REFUSED)?;
@@ -96,9 +97,12 @@ impl Import {
         };
         let switch = || {
             disk.sync()?;
-            store.discard(old)?;
-            let is_spare = |name: &Name| name.shard == self.shard && name.kind() == folder::DAMAGED;
-            folder::remove_all(disk, is_spare)
+            let is_superseded = old.damage().or(old.flaw()).is_none() && old.head().index <= index;
+            old.condemn("it is being replaced");
+            if is_superseded {
+                old.space.erase()?;
+            }
+            folder::set_aside(disk, self.shard, |number| number != space.number)
         };
         // Either copy may be the one that a restart finds, so no error here can be waited out.
         switch().map_err(io::Error::other)?;

@@ -1,0 +1,231 @@
+//! The one check before a replica's log or state leaves its place.
+//!
+//! No node can tell by itself that its copy is not the last or the best. So a fault never removes
+//! anything. It changes the replica's [`Custody`], and only a leader's notice can then end the copy:
+//!
+//! - It is *erased* only when it is no longer wanted here, and a leader of its epoch says that a
+//!   sound majority has all that it had committed.
+//! - One that cannot be continued is *set aside* whole, under a sound leader that has as much, or
+//!   under any leader of a later epoch.
+//! - State that is missing or damaged is replaced only by a whole snapshot. The log beside it has
+//!   forgotten nothing, so the replica goes on voting and acknowledging meanwhile.
+//! - A committed log that is contradicted within an epoch is kept, and the shard halts on every node.
+
+use hearth_store::wal::Items;
+
+use super::{Replica, Saved};
+use crate::NodeId;
+use crate::consensus::host::Host;
+use crate::consensus::log::Log;
+use crate::consensus::members::ReplicaId;
+use crate::consensus::packet::{Ailment, Notice, Standing};
+use crate::consensus::writer::encode;
+use crate::consensus::{Event, Failure, Task};
+
+/// How a replica's log and the machine's state stand to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Custody {
+    /// They fit.
+    Whole,
+    /// The log is intact, and the state is missing, damaged or behind it.
+    Stateless,
+    /// The state was flushed at this index, which the log does not reach.
+    Checkpoint(u64),
+    /// A leader's log differs from what is committed here.
+    Contradicted,
+    /// The log's items are being read from this index on, to be set aside with the state.
+    Packing(u64),
+    /// The machine is setting both aside.
+    Clearing,
+    /// The replica is to be removed, and its state erased.
+    Dismissed,
+}
+
+fn epoch_of(term: u64) -> u64 {
+    term >> 30
+}
+
+impl Replica {
+    /// A replica with a new identity and no log, which keeps the state that was flushed at `index`.
+    pub(in crate::consensus) fn keeping(
+        host: &mut Host,
+        shard: crate::ShardId,
+        index: u64,
+    ) -> Self {
+        let mut replica = Self::blank(host, shard);
+        replica.custody = Custody::Checkpoint(index);
+        replica
+    }
+
+    /// Whether the log is intact, and the state is missing or damaged.
+    pub(in crate::consensus) fn lacks_state(&self) -> bool {
+        self.custody == Custody::Stateless
+    }
+
+    pub(in crate::consensus) fn is_dismissed(&self) -> bool {
+        self.custody == Custody::Dismissed
+    }
+
+    /// Whether this replica follows, votes and leads.
+    pub(super) fn takes_part(&self, host: &Host) -> bool {
+        matches!(self.custody, Custody::Whole | Custody::Stateless) && !self.is_halted(host)
+    }
+
+    /// Whether a committed log of this epoch was contradicted, here or on a peer.
+    pub(in crate::consensus) fn is_halted(&self, host: &Host) -> bool {
+        let halts = |peer: &NodeId| {
+            matches!(host.ailment(*peer, self.shard), Some(Ailment::Contradicted { term })
+                if epoch_of(term) >= epoch_of(self.raft.term))
+        };
+        self.custody == Custody::Contradicted || host.peers.all.keys().any(halts)
+    }
+
+    /// What peers must know of this copy.
+    pub(in crate::consensus) fn ailment(&self) -> Option<Ailment> {
+        match self.custody {
+            Custody::Whole => self.is_flawed.then_some(Ailment::Flawed),
+            Custody::Contradicted => Some(Ailment::Contradicted {
+                term: self.raft.term,
+            }),
+            _ => Some(Ailment::Stateless),
+        }
+    }
+
+    /// The highest committed index that a majority holds, in copies with no known damage.
+    pub(super) fn soundly_held_index(&self, host: &Host) -> u64 {
+        let held = |id: ReplicaId| {
+            let ailment = match id == self.id() {
+                true => self.ailment(),
+                false => host.ailment(id.node(), self.shard),
+            };
+            let is_sound = ailment.is_none() && host.is_present(id.node()) && !self.is_given_up(id);
+            if is_sound { self.matched(id) } else { 0 }
+        };
+        let is_held = |index: &u64| self.members.has_majority(|id| held(id) >= *index);
+        let highest = self.members.all_voters().map(held).filter(is_held).max();
+        highest.unwrap_or(0).min(self.raft.raft_log.committed)
+    }
+
+    /// Decides what a leader's notice means for this copy, and says whether to follow that leader.
+    pub(super) fn judge_copy(&mut self, host: &mut Host, notice: &Notice) -> bool {
+        if notice.term < self.raft.term {
+            return self.takes_part(host);
+        }
+        let is_later = epoch_of(notice.term) > epoch_of(self.raft.term);
+        let committed = self.raft.raft_log.committed;
+        match self.custody {
+            Custody::Checkpoint(index) => {
+                let is_sound = host.ailment(notice.leader.node(), self.shard).is_none();
+                if is_later || is_sound && notice.last >= index {
+                    self.set_aside(host);
+                }
+            }
+            Custody::Contradicted if is_later => self.set_aside(host),
+            // A leader has all that was committed before its term.
+            Custody::Whole | Custody::Stateless
+                if notice.term > self.raft.term && notice.last < committed =>
+            {
+                self.on_contradicted(host)
+            }
+            Custody::Whole | Custody::Stateless => {
+                // A notice that is older than the log may be from before the replica was added.
+                let last = (self.raft.raft_log.last_term(), self.log().last());
+                if matches!(notice.standing, Standing::Stranger { held }
+                    if held >= committed.max(1) && (notice.term, held) >= last)
+                    // Every node follows the catalog, even before its leader knows of the node.
+                    && self.shard != crate::ShardId::CATALOG
+                {
+                    match is_later && committed > 0 {
+                        true => self.set_aside(host),
+                        false => self.custody = Custody::Dismissed,
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.takes_part(host)
+    }
+
+    pub(super) fn on_contradicted(&mut self, host: &mut Host) {
+        tracing::error!(
+            shard = %self.shard,
+            "the leader's log contradicts what this node had committed, so saved edits were lost; \
+             this copy is kept, and the shard stops until `hearth cluster recover`"
+        );
+        self.stand_by(host, Custody::Contradicted);
+    }
+
+    /// Gives up the lead, and the leader, of a shard that has halted.
+    pub(super) fn watch_halt(&mut self, host: &Host) {
+        if self.leader().is_some() && self.is_halted(host) {
+            tracing::error!(
+                shard = %self.shard,
+                "a node has committed edits that the leader lacks; \
+                 the shard stops until `hearth cluster recover`"
+            );
+            self.step_down();
+        }
+    }
+
+    /// Acts on the machine's word that it cannot go on with its state.
+    pub(super) fn on_damaged(&mut self, host: &mut Host) {
+        if self.members.rests_on(host.node) {
+            let failure = Failure::OnlyCopy(self.shard);
+            host.output.events.push(Event::Failed(failure));
+        } else if self.custody == Custody::Whole {
+            self.stop_serving(host, Custody::Stateless);
+        }
+    }
+
+    fn stop_serving(&mut self, host: &mut Host, custody: Custody) {
+        (self.custody, self.caught_up) = (custody, false);
+        self.abandon_proposals(host, 0);
+        self.abandon_reads(host);
+        self.end_exports(host, |_, _| true);
+        self.feed.on_applied(host, u64::MAX);
+    }
+
+    fn stand_by(&mut self, host: &mut Host, custody: Custody) {
+        self.step_down();
+        self.raft.msgs.clear();
+        self.fetch = None;
+        self.stop_serving(host, custody);
+        self.settle(host);
+    }
+
+    /// Has the state and the items after it kept for the operator, and then starts again with an
+    /// empty log. The identity and its vote stay, so all that it acknowledged must be of an earlier
+    /// epoch.
+    pub(in crate::consensus) fn set_aside(&mut self, host: &mut Host) {
+        if !matches!(self.custody, Custody::Packing(_) | Custody::Clearing) {
+            let first_index = self.feed.flushed_index.max(self.log().base().index) + 1;
+            self.stand_by(host, Custody::Packing(first_index));
+            self.load(host, first_index, usize::MAX);
+        }
+    }
+
+    /// Passes on the items that [`Replica::set_aside`] asked for, if these are they.
+    pub(super) fn pack(&mut self, host: &mut Host, items: &Items) {
+        let end = items.first_index + items.items.len() as u64;
+        if self.custody == Custody::Packing(items.first_index) && end > self.log().last() {
+            self.custody = Custody::Clearing;
+            let log = match items.items.is_empty() {
+                true => bytes::Bytes::new(),
+                false => encode(&(items.first_index, &items.items)),
+            };
+            host.output.tasks.push((self.shard, Task::SetAside { log }));
+        }
+    }
+
+    /// Empties the log, now that the machine has set the copy aside.
+    pub(super) fn on_cleared(&mut self, host: &mut Host) {
+        if self.custody == Custody::Clearing {
+            let mut saved = Saved::blank(self.id());
+            (saved.term, saved.vote) = (self.raft.term, self.raft.vote);
+            Self::erase_items(host, self.shard);
+            *self = Self::new(host, self.shard, &saved, Log::default(), 0);
+            self.save(host);
+            self.vote_job = self.write_job;
+        }
+    }
+}
