@@ -20,6 +20,8 @@ pub(crate) const HEADER_BYTES: usize = 8;
 const BUFFER_BYTES: usize = 256 << 10;
 /// A long file is synced this often, so that no other file's sync waits behind all of it.
 const UNSYNCED_BYTES: usize = 8 << 20;
+/// No longer block is read.
+const MAX_BLOCK_BYTES: u64 = 128 << 20;
 const WRONG_LENGTH: Error = Error::Damaged("a stored block has the wrong length");
 
 /// The start of a file: how long it is, and a checksum of all of it.
@@ -87,10 +89,87 @@ impl BlockFile {
         }
         bytes.truncate(sound);
         match sound {
-            0 if end == span.end || limit_bytes > 64 << 20 => Err(WRONG_LENGTH),
+            0 if end == span.end || limit_bytes > MAX_BLOCK_BYTES / 2 => Err(WRONG_LENGTH),
             0 => self.read_span(span.clone(), (end - span.start) * 2),
             _ => Ok(bytes),
         }
+    }
+
+    /// The same, but only up to the first bad block. So there may be none.
+    pub(crate) fn sound_span(&self, span: Range<u64>, limit_bytes: u64) -> io::Result<Vec<u8>> {
+        let read = |start, limit_bytes| match self.read_span(start..span.end, limit_bytes) {
+            Ok(blocks) => Ok(Some(blocks)),
+            Err(Error::Damaged(_)) => Ok(None),
+            Err(Error::Io(error)) => Err(error),
+        };
+        if let Some(blocks) = read(span.start, limit_bytes)? {
+            return Ok(blocks);
+        }
+        let mut blocks = Vec::new();
+        while let start = span.start + blocks.len() as u64
+            && (blocks.len() as u64) < limit_bytes
+            && let Some(length) = self.sound_length(start..span.end)?
+            && let Some(block) = read(start, length)?
+        {
+            blocks.extend(block);
+        }
+        Ok(blocks)
+    }
+
+    /// The length, with its header, of the block that `span` begins with, if that is sound.
+    fn sound_length(&self, span: Range<u64>) -> io::Result<Option<u64>> {
+        let header = self.read_as_it_is(span.start..span.start + HEADER_BYTES as u64)?;
+        let length = first_block(&header).map_or(0, |block| block.end as u64);
+        if length > MAX_BLOCK_BYTES.min(span.end - span.start) {
+            return Ok(None);
+        }
+        match self.read(span.start..span.start + length) {
+            Ok(_) => Ok(Some(length)),
+            Err(Error::Damaged(_)) => Ok(None),
+            Err(Error::Io(error)) => Err(error),
+        }
+    }
+
+    /// Where the first sound block after the bad one that `span` begins with starts, or else its end.
+    pub(crate) fn next_block(&self, span: Range<u64>) -> io::Result<u64> {
+        const WINDOW_BYTES: u64 = 1 << 20;
+        for start in (span.start + 1..span.end).step_by(WINDOW_BYTES as usize) {
+            let bytes = self.read_as_it_is(start..span.end.min(start + 2 * WINDOW_BYTES))?;
+            let is_block = |at: &usize| {
+                matches!(
+                    checked_length(start + *at as u64, &bytes[*at..]),
+                    Ok(Some(_))
+                )
+            };
+            if let Some(at) = (0..bytes.len().min(WINDOW_BYTES as usize)).find(is_block) {
+                return Ok(start + at as u64);
+            }
+        }
+        Ok(span.end)
+    }
+
+    /// Unchecked bytes, with zeros for the pages that cannot be read.
+    pub(crate) fn read_as_it_is(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
+        const PAGE_BYTES: u64 = 4096;
+        match self.read_raw(&span) {
+            Ok(bytes) => return Ok(bytes),
+            Err(Error::Io(error)) => return Err(error),
+            Err(Error::Damaged(_)) => {}
+        }
+        let (mut bytes, mut start) = (Vec::new(), span.start);
+        while start < span.end {
+            let end = (start + 1).next_multiple_of(PAGE_BYTES).min(span.end);
+            let zeros = |_| vec![0; (end - start) as usize];
+            bytes.extend(self.read_raw(&(start..end)).unwrap_or_else(zeros));
+            start = end;
+        }
+        Ok(bytes)
+    }
+
+    /// Puts blocks in the place of bad ones, durably.
+    pub(crate) fn overwrite(&self, start: u64, blocks: &[u8]) -> io::Result<()> {
+        self.0.write_at(start, blocks)?;
+        self.0.sync()
     }
 
     /// The file up to `limit_bytes`, or to a little before its first bad block. `known` is a start
@@ -204,7 +283,7 @@ pub(crate) fn first_block(span: &[u8]) -> Option<Range<usize>> {
 }
 
 /// The length, with its header, of the block that `bytes` begin with, if they hold all of it.
-fn checked_length(start: u64, bytes: &[u8]) -> Result<Option<usize>, Error> {
+pub(crate) fn checked_length(start: u64, bytes: &[u8]) -> Result<Option<usize>, Error> {
     let mut bytes = Take(bytes);
     let (Ok(length), Ok(stored)) = (bytes.array(), bytes.array()) else {
         return Ok(None);

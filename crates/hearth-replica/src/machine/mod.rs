@@ -7,6 +7,7 @@
 mod apply;
 mod command;
 mod io;
+mod mend;
 mod replica;
 mod transfer;
 mod work;
@@ -21,7 +22,7 @@ pub use hearth_store::Error;
 use hearth_store::disk::Disk;
 pub use hearth_store::log::Entries;
 pub use hearth_store::state::{
-    Ahead, Flushed as Checkpointed, GroupReader, Post, ProvenPages, Stamp,
+    Ahead, Flushed as Checkpointed, Gap, GroupReader, Mend, Mending, Post, ProvenPages, Stamp,
 };
 use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
@@ -191,7 +192,7 @@ impl Machine {
     /// all its `voters` agree on another state, this copy stops serving and is rebuilt.
     ///
     /// So is a copy in which a reader or the scrub met damage, but only when a majority is there
-    /// without it, all with sound copies. Until then it serves what it can.
+    /// without it, all with sound copies that are as far on. Until then it serves what it can.
     pub fn compare(&self, shard: ShardId, peers: &[&[Digest]], voters: usize) {
         let replica = self.replica(shard);
         let mut replica = replica.lock();

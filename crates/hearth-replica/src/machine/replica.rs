@@ -62,9 +62,15 @@ impl Replica {
         self.shard.condemn("it is being replaced");
     }
 
+    /// Has the flaw that stopped a snapshot reported, even if it was before, or is written off.
+    pub(super) fn renew_flaw(&mut self) {
+        self.shard.write_off(false);
+        self.reported_flaw = false;
+    }
+
     /// Says, once, that the copy has a flaw, has lost it, or cannot go on.
     pub(super) fn report_damage(&mut self, listener: &dyn Listener) {
-        let flaw = self.shard.flaw();
+        let flaw = self.shard.flaw().filter(|_| !self.shard.is_written_off());
         if std::mem::replace(&mut self.reported_flaw, flaw.is_some()) != flaw.is_some() {
             if let Some(why) = flaw {
                 tracing::error!(shard = %self.id, why, "part of a shard cannot be read; it will be mended or rebuilt from other nodes, or else restore a backup");
@@ -84,7 +90,9 @@ impl Replica {
         if self.is_odd_one_out(peers, voters) {
             return Some("it differs from the majority's");
         }
-        let is_spare = peers.iter().filter(|peer| !peer.is_empty()).count() > voters / 2;
+        let index = self.shard.head().index;
+        let has_as_much = |peer: &&&[Digest]| peer.last().is_some_and(|it| it.index >= index);
+        let is_spare = peers.iter().filter(has_as_much).count() > voters / 2;
         self.shard.flaw().filter(|_| is_spare)
     }
 

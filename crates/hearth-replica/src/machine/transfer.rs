@@ -25,7 +25,7 @@ impl Machine {
         (export, number): (u64, u64),
     ) -> Result<(), Error> {
         let begun = worker.exports.remove(&(id, export));
-        let mut snapshot = begun.unwrap_or_else(|| Export::new(self.shard(id)));
+        let mut snapshot = begun.map_or_else(|| Export::new(self.shard(id)).with_holes(), Ok)?;
         let (chunk, last) = snapshot.chunk(number, self.budget.chunk_bytes)?;
         let index = snapshot.index();
         if !last {

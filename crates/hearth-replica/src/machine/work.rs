@@ -133,7 +133,8 @@ impl Machine {
                 worker.flushes.entry(id).or_default().push_back(flush);
                 self.flush(worker, id, false)
             }
-            Job::Export { export, number } => self.export(worker, id, (export, number)),
+            Job::Export { export, number } => (self.export(worker, id, (export, number)))
+                .inspect_err(|_| self.replica(id).lock().renew_flaw()),
             Job::EndExport(export) => {
                 worker.exports.remove(&(id, export));
                 Ok(())
@@ -150,6 +151,7 @@ impl Machine {
     fn flush(&self, worker: &mut Worker, id: ShardId, is_retry: bool) -> Result<(), Error> {
         let mut flushes = worker.flushes.remove(&id).unwrap_or_default();
         while let Some(flush) = flushes.pop_front() {
+            let is_first = flush.shard().head().index == 0;
             let before = self.listener.before_flush(id).map_err(Error::from);
             let flushed = match before.and_then(|()| flush.run()) {
                 Err(error) if error.is_disk_full() => {
@@ -167,6 +169,10 @@ impl Machine {
             let Some(flushed) = unless_damaged(flushed)? else {
                 continue;
             };
+            if is_first {
+                // The next start does this too.
+                self.store.set_aside_others(&self.shard(id)).ok();
+            }
             let replica = self.replica(id);
             let mut replica = replica.lock();
             replica.note_digest();

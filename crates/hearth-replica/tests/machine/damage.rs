@@ -3,7 +3,7 @@
 use hearth_core::PageKey;
 use hearth_core::wire::call::GetPages;
 use hearth_replica::consensus::{Report, Task};
-use hearth_replica::machine::{Error, Outcome};
+use hearth_replica::machine::{Digest, Error, Outcome};
 use hearth_store::disk::{Disk, File};
 
 use crate::model::Model;
@@ -18,11 +18,11 @@ fn flushed() -> (Model, Node) {
 }
 
 /// The node's first file with this extension.
-fn file(node: &Node, kind: &str) -> Box<dyn File> {
+pub(crate) fn file(node: &Node, kind: &str) -> Box<dyn File> {
     node.disk.open(&node.files(kind)[0]).unwrap()
 }
 
-fn flip(file: &dyn File, offset: u64) {
+pub(crate) fn flip(file: &dyn File, offset: u64) {
     let mut byte = [0];
     file.read_at(offset, &mut byte).unwrap();
     file.write_at(offset, &[byte[0] ^ 0x10]).unwrap();
@@ -47,6 +47,11 @@ fn the_scrub_finds_a_flipped_bit_anywhere_and_the_shard_is_rebuilt_once_it_can_b
         node.machine.compare(SHARD, &[sound], 3);
         node.machine.compare(SHARD, &[&[], &[]], 3);
         node.machine.compare(SHARD, &[sound, &[]], 3);
+        let behind = Digest {
+            index: 1,
+            ..sound[0]
+        };
+        node.machine.compare(SHARD, &[sound, &[behind]], 3);
         assert_eq!(node.reports(), [Report::Flawed(true)]);
         assert!(matches!(
             node.machine.run(SHARD, Task::Read(7)),

@@ -128,7 +128,9 @@ impl Node {
         self.reports();
         self.machine.run(SHARD, task)?;
         self.work()?;
-        Ok(self.reports().pop().expect("a report"))
+        let reports = self.reports().into_iter().rev();
+        let answer = reports.min_by_key(|report| matches!(report, Report::Flawed(_)));
+        Ok(answer.expect("a report"))
     }
 
     /// The reports since the last call.

@@ -1,18 +1,20 @@
 //! Replicas compare the digests of their checkpoints. One that differs from a majority of its
-//! shard's voters stops serving, and is rebuilt.
+//! shard's voters stops serving, and is rebuilt. One with a bad block first tries to mend it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hearth_replica::ShardId;
 use hearth_replica::machine::Digest;
+use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Node, Request};
+use super::{Node, Request, mend};
 
 const PERIOD: Duration = Duration::from_secs(5);
+/// Mending takes no more than one part in this many of the time, since it may go on failing.
+const MEND_SHARE: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 struct GetDigests {}
@@ -28,25 +30,54 @@ pub(super) fn start(node: &Arc<Node>) {
         let node = this.clone();
         async move { node.machine.digests().into_iter().collect() }
     });
+    mend::listen(node);
     let node = node.clone();
     tokio::spawn(async move {
+        let mut mend_at = Instant::now();
         loop {
             tokio::time::sleep(PERIOD).await;
+            let began = Instant::now();
+            if began >= mend_at {
+                mend_flaws(&node).await;
+                mend_at = began + began.elapsed() * MEND_SHARE;
+            }
             compare(&node).await;
         }
     });
 }
 
-async fn compare(node: &Node) {
+/// The digests that each linked peer has of each shard.
+async fn gather(node: &Node) -> BTreeMap<(NodeId, ShardId), Vec<Digest>> {
     let ask = |peer| async move {
-        let digests = node.peers.ask(peer, &GetDigests {}).await.ok()?;
-        Some((peer, BTreeMap::from_iter(digests)))
+        let digests = node.peers.ask(peer, &GetDigests {}).await;
+        let digests = digests.unwrap_or_default().into_iter();
+        digests.map(move |(shard, digests)| ((peer, shard), digests))
     };
     let replies = join_all(node.peers.linked().into_iter().map(ask)).await;
-    let replies: BTreeMap<_, _> = replies.into_iter().flatten().collect();
+    replies.into_iter().flatten().collect()
+}
+
+async fn mend_flaws(node: &Arc<Node>) {
+    for (shard, pass) in node.machine.begin_mends() {
+        let (digests, replicas) = (gather(node).await, node.status().await.replicas);
+        // A sound voter that this node's log can bring up to date will take the lead.
+        let has_successor = replicas.get(&shard).is_none_or(|replica| {
+            let newest = |voter: &NodeId| digests.get(&(*voter, shard))?.last();
+            let mut newest = replica.voters.iter().filter_map(newest);
+            newest.any(|digest| digest.index + 1 >= replica.first_index)
+        });
+        match mend::mend(node, shard, pass, has_successor).await {
+            Ok(is_lost) => node.machine.end_mend(shard, is_lost),
+            Err(error) => tracing::error!(%shard, %error, "cannot mend a shard"),
+        }
+    }
+}
+
+async fn compare(node: &Node) {
+    let digests = gather(node).await;
     for (shard, replica) in node.status().await.replicas {
-        if shard != ShardId::CATALOG && replica.settled {
-            let of_voter = |voter| Some(&replies.get(voter)?.get(&shard)?[..]);
+        if shard != ShardId::CATALOG && replica.settled && node.route(shard).answers {
+            let of_voter = |voter: &NodeId| Some(&digests.get(&(*voter, shard))?[..]);
             let theirs: Vec<_> = replica.voters.iter().filter_map(of_voter).collect();
             node.machine.compare(shard, &theirs, replica.voters.len());
         }

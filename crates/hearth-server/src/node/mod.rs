@@ -23,6 +23,7 @@ mod driver;
 mod folder;
 mod herald;
 mod link;
+mod mend;
 mod mesh;
 mod peers;
 mod pressure;

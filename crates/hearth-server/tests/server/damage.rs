@@ -51,19 +51,20 @@ async fn serves_the_log(cluster: &Cluster, group: Group) {
     cluster.ready().await;
 }
 
-/// Flips a bit in one of node 1's files, and waits until the node has dropped that file and serves
-/// the log again.
+/// Flips a bit in one of node 1's files, and waits until the node has mended or dropped that file
+/// and serves the log again.
 async fn mends_a_flipped_bit(extension: &str, place: fn(usize) -> usize) {
     let (mut cluster, group) = flushed().await;
     let file = only_file(&cluster.configs[&1].data.join("state"), extension);
     let mut bytes = fs::read(&file).unwrap();
     let place = place(bytes.len());
     bytes[place] ^= 1;
-    fs::write(&file, bytes).unwrap();
+    fs::write(&file, &bytes).unwrap();
 
     cluster.start_node(1);
-    eventually("the damaged file is dropped", async || {
-        (!file.exists()).then_some(())
+    eventually("the damaged file is mended or dropped", async || {
+        let now = fs::read(&file).ok();
+        (now.is_none_or(|now| now[place] == bytes[place] ^ 1)).then_some(())
     })
     .await;
     cluster.stop(1);

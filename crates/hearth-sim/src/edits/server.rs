@@ -37,7 +37,7 @@ impl Server {
     fn upkeep(&self) -> anyhow::Result<()> {
         self.machine.upkeep()?;
         let peer = &[machine::Digest {
-            index: 0,
+            index: u64::MAX,
             hash: hearth_core::Hash([0; 32]),
         }][..];
         for shard in self.machine.flushed().into_keys() {

@@ -15,6 +15,7 @@ mod flush;
 mod folder;
 mod group;
 mod keys;
+mod mend;
 mod merges;
 mod proven;
 mod reader;
@@ -32,6 +33,7 @@ mod verdicts;
 
 pub use self::ahead::Ahead;
 pub use self::flush::{Flush, Flushed};
+pub use self::mend::{Gap, Mend, Mending};
 pub use self::merges::Merges;
 pub use self::proven::ProvenPages;
 pub use self::reader::{GroupReader, HeadPages, Post};

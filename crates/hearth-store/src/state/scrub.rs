@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use super::mend::Gap;
 use super::shard::Shard;
 use crate::Error;
-use crate::layers::Span;
 
 /// One pass over a shard's layers and then its log, which checks every checksum.
 pub struct Scrub {
@@ -15,7 +15,7 @@ pub struct Scrub {
     /// The layers up to this checkpoint have been read.
     passed_index: u64,
     /// The layer that is being read, or else the log, and how far.
-    place: (Option<Span>, u64),
+    pub(super) place: Gap,
 }
 
 impl Scrub {
@@ -27,39 +27,50 @@ impl Scrub {
             log_bytes: head.log.size_bytes,
             index: head.index,
             passed_index: 0,
-            place: (None, 0),
+            place: Gap {
+                layer: None,
+                offset: 0,
+            },
         }
     }
 
     /// Checks about `limit_bytes` more, and says whether there is anything left to check.
     pub fn step(&mut self, limit_bytes: usize) -> Result<bool, Error> {
+        self.shard.clone().space.read(|| self.read(limit_bytes))
+    }
+
+    /// The same, on a copy in any condition. An error leaves the pass at the bad block.
+    pub(super) fn read(&mut self, limit_bytes: usize) -> Result<bool, Error> {
         let space = &self.shard.space;
-        space.read(|| {
-            let (rows, mut left_bytes) = (space.rows(), limit_bytes as u64);
-            while left_bytes > 0 && self.index > 0 {
-                // A layer that was merged since the pass began was checked by that.
-                let mut layers = rows.0.iter().filter(|it| it.span.index <= self.index);
-                let layer = layers.find(|it| it.span.after >= self.passed_index);
-                let (span, file, end) = match layer {
-                    Some(layer) => (Some(layer.span), &layer.file, layer.extent.size_bytes),
-                    None => (None, space.log()?, self.log_bytes),
+        let (rows, mut left_bytes) = (space.rows(), limit_bytes as u64);
+        while left_bytes > 0 && self.index > 0 {
+            // A layer that was merged since the pass began was checked by that.
+            let mut layers = rows.0.iter().filter(|it| it.span.index <= self.index);
+            let layer = layers.find(|it| it.span.after >= self.passed_index);
+            let (name, file, end) = match layer {
+                Some(it) => (Some((it.span, it.extent)), &it.file, it.extent.size_bytes),
+                None => (None, space.log()?, self.log_bytes),
+            };
+            if name != self.place.layer {
+                self.place = Gap {
+                    layer: name,
+                    offset: 0,
                 };
-                let start = if span == self.place.0 {
-                    self.place.1
-                } else {
-                    0
-                };
-                match span {
-                    _ if start < end => {
-                        let read_bytes = file.read_span(start..end, left_bytes)?.len() as u64;
-                        left_bytes = left_bytes.saturating_sub(read_bytes);
-                        self.place = (span, start + read_bytes);
-                    }
-                    Some(span) => self.passed_index = span.index,
-                    None => return Ok(false),
-                }
             }
-            Ok(self.index > 0)
-        })
+            let start = self.place.offset;
+            match name {
+                _ if start < end => {
+                    let mut blocks = file.sound_span(start..end, left_bytes)?;
+                    if blocks.is_empty() {
+                        blocks = file.read_span(start..end, 1)?;
+                    }
+                    left_bytes = left_bytes.saturating_sub(blocks.len() as u64);
+                    self.place.offset += blocks.len() as u64;
+                }
+                Some((span, _)) => self.passed_index = span.index,
+                None => return Ok(false),
+            }
+        }
+        Ok(self.index > 0)
     }
 }

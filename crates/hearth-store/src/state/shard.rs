@@ -79,9 +79,9 @@ impl Shard {
         self.head().log.size_bytes
     }
 
-    /// Damage that a reader or the scrub has met. The copy goes on, but should be rebuilt.
+    /// Damage that a read has met. The copy may go on, but should be mended or rebuilt.
     pub fn flaw(&self) -> Option<&'static str> {
-        self.space.flaw.get().copied()
+        *self.space.flaw.lock()
     }
 
     /// Why this copy cannot go on, if it cannot.

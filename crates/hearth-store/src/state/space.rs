@@ -10,6 +10,7 @@ use quick_cache::sync::Cache;
 
 use super::folder::{self, Name};
 use super::keys::{self, GroupKeys, GroupNo, SpaceNo};
+use super::mend::Gap;
 use super::rows::{GroupRow, Head};
 use super::sheaf::Stack;
 use super::stored::Stored;
@@ -66,7 +67,11 @@ pub(super) struct Space {
     /// Why this copy cannot go on. After it is set, nothing here is used.
     pub(super) damage: OnceLock<&'static str>,
     /// The first damage that a read met. That read failed, but all else is as right as it was.
-    pub(super) flaw: OnceLock<&'static str>,
+    pub(super) flaw: Mutex<Option<&'static str>>,
+    /// The bad blocks that the last pass of mending left.
+    pub(super) holes: Mutex<Vec<Gap>>,
+    /// Whether no node has anything better for them.
+    pub(super) is_written_off: Mutex<bool>,
 }
 
 impl Space {
@@ -79,7 +84,9 @@ impl Space {
             rows: Mutex::default(),
             unflushed_devices: Mutex::default(),
             damage: OnceLock::new(),
-            flaw: OnceLock::new(),
+            flaw: Mutex::default(),
+            holes: Mutex::default(),
+            is_written_off: Mutex::default(),
         }
     }
 
@@ -117,8 +124,7 @@ impl Space {
 
     /// Does `work` that the copy cannot go on without, unless it is damaged already.
     pub(super) fn guard<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        self.check()?;
-        let result = work();
+        let result = self.read(work);
         if let Err(Error::Damaged(why)) = result {
             self.damage.get_or_init(|| why);
         }
@@ -130,7 +136,7 @@ impl Space {
         self.check()?;
         let result = read();
         if let Err(Error::Damaged(why)) = result {
-            self.flaw.get_or_init(|| why);
+            self.flaw.lock().get_or_insert(why);
         }
         result
     }

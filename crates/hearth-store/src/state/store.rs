@@ -50,6 +50,12 @@ impl Store {
         folder::set_aside(&*self.commons.disk, shard.space.shard, |_| true)
     }
 
+    /// Sets aside the files that could not be opened, now that `shard` has taken their place.
+    pub fn set_aside_others(&self, shard: &Shard) -> io::Result<()> {
+        let space = &shard.space;
+        folder::set_aside(&*self.commons.disk, space.shard, |it| it != space.number)
+    }
+
     /// Keeps all of a shard's files for the operator, durably, with the `items` that follow them.
     pub fn set_aside(&self, shard: &Shard, items: &[u8]) -> io::Result<()> {
         let (disk, space) = (&*self.commons.disk, &shard.space);

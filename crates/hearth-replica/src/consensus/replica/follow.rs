@@ -42,7 +42,7 @@ impl Replica {
     /// The log stands still while a snapshot is fetched, and takes no commands on a choked disk.
     fn has_room(&self, host: &Host, append: &Message) -> bool {
         let mut kinds = append.entries.iter().map(|entry| to_item(entry).kind);
-        !self.awaits_new_log() && !(host.is_choked() && kinds.any(|kind| kind == kind::COMMAND))
+        !(self.awaits_new_log() || host.is_choked() && kinds.any(|kind| kind == kind::COMMAND))
     }
 
     /// Checks that the leader's item at `index` does not contradict one committed here.

@@ -1,22 +1,30 @@
 //! The sender's side.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT};
-use crate::file::BlockFile;
-use crate::layers::Rows;
+use crate::file::{BlockFile, Extent};
+use crate::layers::{Rows, Span};
 use crate::state::{Head, Shard};
 use crate::{Error, codec};
+
+/// A longer block is sent in pieces of this size, so that any link can carry it.
+const PIECE_BYTES: u64 = 2 << 20;
 
 /// A snapshot on its way out. It stays the same while the shard goes on.
 pub struct Export {
     shard: Arc<Shard>,
     rows: Arc<Rows>,
     head: Head,
-    /// The position after the last chunk, where a block is known to start.
+    /// The position after the last chunk, where a block is known to start, or `rest` does.
     next: u64,
+    /// What is left of a block that was too long for one chunk.
+    rest: Vec<u8>,
+    /// The files that are sent unchecked, each with the checksum that it has now.
+    holed: BTreeMap<Option<Span>, Extent>,
 }
 
 impl Export {
@@ -27,6 +35,8 @@ impl Export {
             head: shard.head(),
             shard,
             next: 0,
+            rest: Vec::new(),
+            holed: BTreeMap::new(),
         }
     }
 
@@ -40,10 +50,40 @@ impl Export {
         self.next.max(1)
     }
 
+    /// Has it carry the blocks that are [written off](Shard::write_off) as they are. That reads all
+    /// of their files, for the checksums that those have now.
+    pub fn with_holes(mut self) -> Result<Self, Error> {
+        if !self.shard.is_written_off() {
+            return Ok(self);
+        }
+        let holes = self.shard.space.holes.lock().clone();
+        let mut holed = BTreeMap::new();
+        for (Listed { span, whole }, file) in self.files()? {
+            if holes
+                .iter()
+                .any(|it| it.layer.map(|(span, _)| span) == span)
+            {
+                let mut actual = Extent::default();
+                while actual.size_bytes < whole.size_bytes {
+                    let end = whole.size_bytes.min(actual.size_bytes + PIECE_BYTES);
+                    actual.extend(&file.read_as_it_is(actual.size_bytes..end)?);
+                }
+                holed.insert(span, actual);
+            }
+        }
+        self.holed = holed;
+        Ok(self)
+    }
+
     /// The chunk at `position`, of about `limit_bytes`, and whether it is the last.
     pub fn chunk(&mut self, position: u64, limit_bytes: usize) -> Result<(Bytes, bool), Error> {
-        let (kind, payload) = self.shard.space.read(|| self.read(position, limit_bytes))?;
+        let rest = std::mem::take(&mut self.rest);
+        let (kind, mut payload) = match position == self.next && !rest.is_empty() {
+            true => (BLOCKS, rest),
+            false => self.shard.space.read(|| self.read(position, limit_bytes))?,
+        };
         if kind == BLOCKS {
+            self.rest = payload.split_off(payload.len().min(limit_bytes.max(PIECE_BYTES as usize)));
             self.next = position + payload.len() as u64;
         }
         let chunk = Chunk {
@@ -55,13 +95,28 @@ impl Export {
         Ok((chunk.encode(), kind == END))
     }
 
-    fn read(&self, position: u64, limit_bytes: usize) -> Result<(u8, Vec<u8>), Error> {
+    fn files(&self) -> Result<impl Iterator<Item = (Listed, &BlockFile)>, Error> {
         let layers = self.rows.0.iter();
         let layers = layers.map(|layer| (Some(layer.span), layer.extent, &layer.file));
         let log = (None, self.head.log, self.shard.space.log()?);
         let files = std::iter::once(log).chain(layers);
-        let files = files.map(|(span, whole, file)| (Listed { span, whole }, file));
-        read(files, position, position == self.next, limit_bytes)
+        Ok(files.map(|(span, whole, file)| {
+            let whole = self.holed.get(&span).copied().unwrap_or(whole);
+            (Listed { span, whole }, file)
+        }))
+    }
+
+    fn read(&self, position: u64, limit_bytes: usize) -> Result<(u8, Vec<u8>), Error> {
+        let mut first = 1;
+        for (Listed { span, whole }, file) in self.files()? {
+            let places = first..first + whole.size_bytes;
+            if places.contains(&position) && self.holed.contains_key(&span) {
+                let end = places.end.min(position + limit_bytes as u64);
+                return Ok((BLOCKS, file.read_as_it_is(position - first..end - first)?));
+            }
+            first = places.end;
+        }
+        read(self.files()?, position, position == self.next, limit_bytes)
     }
 }
 

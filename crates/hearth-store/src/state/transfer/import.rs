@@ -73,8 +73,8 @@ impl Import {
     }
 
     /// Puts an [ended](Import::end) snapshot in the place of `old`, durably and in one step. After
-    /// [`Error::Damaged`] or a full disk, `old` stands. It is erased only if it is sound and no
-    /// further on than the snapshot, and is set aside otherwise.
+    /// [`Error::Damaged`] or a full disk, `old` stands. It is erased only if both are sound and it is
+    /// no further on, and is set aside otherwise.
     pub fn finish(self, store: &Store, index: u64, old: &Shard) -> Result<Shard, Error> {
         let (space, disk) = (store.new_space(self.shard), &*self.disk);
         let log = self.parts.first().ok_or(REFUSED)?;
@@ -84,8 +84,13 @@ impl Import {
                 disk.rename(&part.name, &space.name(span, folder::LAYER))?;
             }
             let head = space.recover(&log.name, &Name::list(disk)?)?;
-            if (head.index, head.log) != (index, log.held) {
+            if (head.index, head.log.size_bytes) != (index, log.held.size_bytes) {
                 return Err(REFUSED);
+            }
+            let rows = space.rows();
+            let written = std::iter::once(head.log).chain(rows.0.iter().map(|it| it.extent));
+            if !written.eq(self.parts.iter().map(|part| part.held)) {
+                *space.flaw.lock() = Some("it came with blocks that no node could read");
             }
             disk.sync()?;
             disk.rename(&log.name, &folder::log(self.shard, space.number))?;
@@ -97,7 +102,8 @@ impl Import {
         };
         let switch = || {
             disk.sync()?;
-            let is_superseded = old.damage().or(old.flaw()).is_none() && old.head().index <= index;
+            let is_superseded = old.damage().or(old.flaw()).or(*space.flaw.lock()).is_none()
+                && old.head().index <= index;
             old.condemn("it is being replaced");
             if is_superseded {
                 old.space.erase()?;

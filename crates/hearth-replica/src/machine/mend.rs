@@ -1,0 +1,51 @@
+//! Mending flawed copies. The driver asks other nodes for each bad block that a pass stops at.
+
+use std::collections::BTreeMap;
+
+use hearth_store::state::{Gap, Mend};
+
+use super::{Error, Machine};
+use crate::ShardId;
+
+impl Machine {
+    /// Starts a pass over each copy that has a flaw.
+    pub fn begin_mends(&self) -> BTreeMap<ShardId, Mend> {
+        let shards =
+            (self.all_replicas().into_iter()).map(|(id, it)| (id, it.lock().shard.clone()));
+        let flawed = shards.filter(|(_, shard)| shard.flaw().is_some());
+        flawed.map(|(id, shard)| (id, Mend::new(shard))).collect()
+    }
+
+    /// What this node has for another's gap. It waits for the disk.
+    pub fn patch_for(&self, id: ShardId, gap: Gap) -> Result<Vec<u8>, Error> {
+        let replica = self.replicas.read().get(&id).cloned();
+        let shard = replica.map(|replica| replica.lock().shard.clone());
+        Ok(shard.map_or(Ok(Vec::new()), |shard| shard.patch_for(gap))?)
+    }
+
+    /// Fills a gap with a peer's `blocks`, and says whether that mended it. It waits for the slow
+    /// work that is under way.
+    pub fn patch(&self, mend: &mut Mend, gap: Gap, blocks: &[u8]) -> bool {
+        let _no_flush = self.worker.lock();
+        mend.patch(gap, blocks)
+    }
+
+    /// Ends a pass. `is_lost` says that no node has anything better for the gaps that it passed,
+    /// and snapshots then carry those as they are.
+    pub fn end_mend(&self, id: ShardId, is_lost: bool) {
+        let replica = self.replica(id);
+        let mut replica = replica.lock();
+        let was_lost = replica.shard.is_written_off();
+        replica.shard.write_off(is_lost);
+        if replica.shard.is_written_off() && !was_lost {
+            let unreadable = replica.shard.unreadable().join(", ");
+            tracing::error!(shard = %id, unreadable, "no node has these blocks; the rest of the shard goes on, and only a backup has what they held");
+        }
+        replica.report_damage(&*self.listener);
+    }
+
+    /// Names the bad blocks of a shard that the last pass could not mend.
+    pub fn unreadable(&self, id: ShardId) -> Vec<String> {
+        self.shard(id).unreadable()
+    }
+}

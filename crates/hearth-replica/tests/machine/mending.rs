@@ -1,0 +1,89 @@
+//! Bad blocks are mended from any copy that has them, or carried over if none has.
+
+use hearth_replica::consensus::Report;
+use hearth_replica::machine::Mending;
+
+use crate::damage::{file, flip};
+use crate::model::Model;
+use crate::node::{Node, SHARD, TIGHT};
+use crate::snapshots::copy;
+
+/// A history, a node that has all of it, and one that has its first part.
+fn ahead_and_behind(seed: u64) -> (Model, Node, Node) {
+    let mut model = Model::new(seed);
+    model.grow(4);
+    let (mut ahead, behind) = (Node::with(&model), Node::with(&model));
+    model.grow(1);
+    ahead.catch_up(&model);
+    ahead.flush().unwrap();
+    (model, ahead.crash(0), behind)
+}
+
+fn scrub(node: &Node) {
+    (0..100).for_each(|_| node.machine.upkeep().unwrap());
+}
+
+/// Lets `node` find its flaws and ask `peer` for each. Gives how many gaps are left.
+fn mend(node: &Node, peer: &Node, is_lost: bool) -> usize {
+    scrub(node);
+    let mut pass = node.machine.begin_mends().remove(&SHARD).unwrap();
+    loop {
+        match pass.step(TIGHT.chunk_bytes).unwrap() {
+            Mending::Reading => {}
+            Mending::Needs(gap) => {
+                let blocks = peer.machine.patch_for(SHARD, gap).unwrap();
+                if !node.machine.patch(&mut pass, gap, &blocks) {
+                    pass.pass(gap).unwrap();
+                }
+            }
+            Mending::Done => break,
+        }
+    }
+    node.machine.end_mend(SHARD, is_lost);
+    node.machine.unreadable(SHARD).len()
+}
+
+#[test]
+fn a_laggard_mends_any_block_that_it_has() {
+    for kind in [".blocks", ".layer"] {
+        for offsets in [&[0][..], &[3], &[5], &[100], &[100, 3_000]] {
+            let (mut model, ahead, behind) = ahead_and_behind(1);
+            offsets
+                .iter()
+                .for_each(|at| flip(&*file(&ahead, kind), *at));
+            assert_eq!(mend(&ahead, &behind, false), 0, "{kind} at {offsets:?}");
+            assert_eq!(ahead.reports(), [true, false].map(Report::Flawed));
+            let empty = Node::new(TIGHT);
+            copy(&ahead, &empty, usize::MAX).unwrap();
+            model.check(&empty.machine);
+        }
+    }
+}
+
+#[test]
+fn a_block_of_another_history_is_not_taken() {
+    let ((_, ahead, _), (_, other, _)) = (ahead_and_behind(1), ahead_and_behind(2));
+    flip(&*file(&ahead, ".blocks"), 100);
+    assert_eq!(mend(&ahead, &other, false), 1);
+    assert_eq!(ahead.reports(), [Report::Flawed(true)]);
+}
+
+#[test]
+fn a_block_that_no_node_has_is_named_and_the_rest_is_carried_over() {
+    let (mut model, ahead, behind) = ahead_and_behind(1);
+    let sound = ahead_and_behind(1).1;
+    let log = file(&ahead, ".blocks");
+    flip(&*log, 100);
+    flip(&*log, log.size_bytes().unwrap() - 1);
+    assert_eq!(mend(&ahead, &behind, false), 1);
+    assert_eq!(copy(&ahead, &behind, usize::MAX), None);
+
+    assert_eq!(mend(&ahead, &behind, true), 1);
+    assert!(ahead.machine.unreadable(SHARD)[0].ends_with(".blocks"));
+    copy(&ahead, &behind, usize::MAX).unwrap();
+    assert_eq!(behind.machine.flushed(), ahead.machine.flushed());
+    assert_eq!(behind.machine.digests()[&SHARD], []);
+
+    assert_eq!(mend(&behind, &sound, false), 0);
+    model.check(&behind.machine);
+}

@@ -1,0 +1,93 @@
+//! A node that has a bad block asks every other for it.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use hearth_core::Blob;
+use hearth_replica::catalog::Duty;
+use hearth_replica::machine::{Gap, Mend, Mending};
+use hearth_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+
+use super::{Node, Request};
+
+const STEP_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct GetPatch {
+    shard: ShardId,
+    gap: Gap,
+}
+
+impl Request for GetPatch {
+    const NAME: &str = "patch";
+    /// No bytes if the node does not have the block, and `None` if it cannot tell.
+    type Reply = Option<Blob>;
+}
+
+pub(super) fn listen(node: &Arc<Node>) {
+    let this = node.clone();
+    node.peers.on_request(move |_, GetPatch { shard, gap }| {
+        let node = this.clone();
+        let patch = spawn_blocking(move || node.machine.patch_for(shard, gap));
+        async move { Some(Blob(patch.await.ok()?.ok()?.into())) }
+    });
+}
+
+/// Mends what it can of one copy, and says whether the gaps that are left are lost: every node has
+/// said that it lacks them, and for a layer's, no sound peer can take this copy's place.
+pub(super) async fn mend(
+    node: &Arc<Node>,
+    shard: ShardId,
+    mut mend: Mend,
+    has_successor: bool,
+) -> Result<bool> {
+    let catalog = node.catalog();
+    let is_peer = |id: &NodeId| *id != node.id() && catalog.duty(*id) != Some(Duty::Removed);
+    let peers: Vec<_> = catalog.nodes().keys().copied().filter(is_peer).collect();
+    let mut is_lost = true;
+    loop {
+        let step;
+        (mend, step) = work(mend, |mend| mend.step(STEP_BYTES)).await?;
+        let gap = match step? {
+            Mending::Reading => continue,
+            Mending::Needs(gap) => gap,
+            Mending::Done => return Ok(is_lost),
+        };
+        let (mut is_mended, mut do_all_lack_it) = (false, true);
+        for peer in &peers {
+            match node.peers.ask(*peer, &GetPatch { shard, gap }).await {
+                Ok(Some(Blob(blocks))) if blocks.is_empty() => continue,
+                Ok(Some(Blob(blocks))) => {
+                    let node = node.clone();
+                    let patch = move |mend: &mut Mend| node.machine.patch(mend, gap, &blocks);
+                    (mend, is_mended) = work(mend, patch).await?;
+                }
+                Ok(None) | Err(_) => {}
+            }
+            do_all_lack_it = false;
+            if is_mended {
+                break;
+            }
+        }
+        if !is_mended {
+            is_lost &= do_all_lack_it && (gap.is_in_log() || !has_successor);
+            let passed;
+            (mend, passed) = work(mend, move |mend| mend.pass(gap)).await?;
+            passed?;
+        }
+    }
+}
+
+/// Does what waits for the disk on another thread.
+async fn work<T: Send + 'static>(
+    mut mend: Mend,
+    work: impl FnOnce(&mut Mend) -> T + Send + 'static,
+) -> Result<(Mend, T)> {
+    let worked = spawn_blocking(move || {
+        let result = work(&mut mend);
+        (mend, result)
+    });
+    Ok(worked.await?)
+}

@@ -1,0 +1,179 @@
+//! Mending a bad block in place, from another node's copy of the same file.
+//!
+//! Every replica's log is the same as far as it goes, so even a laggard may have the block. A peer's
+//! log may be of another history, though. Its blocks are therefore taken only up to one that this
+//! copy shares, since a block's checksum covers its place, and histories never join again. A layer
+//! is taken only from one with the same span and checksum.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::scrub::Scrub;
+use super::shard::Shard;
+use super::space::Space;
+use crate::Error;
+use crate::file::{self, BlockFile, Extent, HEADER_BYTES};
+use crate::layers::Span;
+
+/// How much a peer gives from the start of a bad block on.
+const PATCH_BYTES: u64 = 1 << 20;
+
+/// Where a bad block starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// `None` for the log.
+    pub(super) layer: Option<(Span, Extent)>,
+    pub(super) offset: u64,
+}
+
+impl Gap {
+    /// Whether every replica that has come so far holds the same bytes. Replicas merge their layers
+    /// at different times, so another may have a layer's rows in other files.
+    pub fn is_in_log(&self) -> bool {
+        self.layer.is_none()
+    }
+
+    /// The file that it is in, and how much of that is real, if `shard` has it.
+    fn file(&self, shard: &Shard) -> Option<(BlockFile, u64)> {
+        let Some((span, extent)) = self.layer else {
+            return Some((shard.space.log().ok()?.clone(), shard.log_bytes()));
+        };
+        let rows = shard.space.rows();
+        let layer = (rows.0.iter()).find(|it| (it.span, it.extent) == (span, extent))?;
+        Some((layer.file.clone(), extent.size_bytes))
+    }
+
+    fn describe(&self, space: &Space) -> String {
+        let name = match self.layer {
+            Some((span, _)) => space.name(span, super::folder::LAYER),
+            None => super::folder::log(space.shard, space.number),
+        };
+        format!("the block at byte {} of state/{name}", self.offset)
+    }
+}
+
+impl Shard {
+    /// The checked blocks that this copy has from the start of another's gap on. There may be none.
+    pub fn patch_for(&self, gap: Gap) -> io::Result<Vec<u8>> {
+        let Some((file, end)) = gap.file(self).filter(|(_, end)| gap.offset < *end) else {
+            return Ok(Vec::new());
+        };
+        file.sound_span(gap.offset..end, PATCH_BYTES)
+    }
+
+    /// Names the blocks that the last search of all nodes did not find.
+    pub fn unreadable(&self) -> Vec<String> {
+        let holes = self.space.holes.lock();
+        holes.iter().map(|gap| gap.describe(&self.space)).collect()
+    }
+
+    /// Has snapshots carry what is [unreadable](Self::unreadable) as it is, since no node has
+    /// anything better, or ends that.
+    pub fn write_off(&self, is_lost: bool) {
+        *self.space.is_written_off.lock() = is_lost && !self.space.holes.lock().is_empty();
+    }
+
+    /// Whether it was [written off](Self::write_off).
+    pub fn is_written_off(&self) -> bool {
+        *self.space.is_written_off.lock()
+    }
+}
+
+/// What a step of mending came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mending {
+    /// There is more to read.
+    Reading,
+    /// This block is bad. [Patch](Mend::patch) it or [pass](Mend::pass) it.
+    Needs(Gap),
+    /// All has been read.
+    Done,
+}
+
+/// One pass over a flawed copy, which stops at each bad block.
+pub struct Mend {
+    shard: Arc<Shard>,
+    scrub: Scrub,
+    has_patched: bool,
+    holes: Vec<Gap>,
+}
+
+impl Mend {
+    /// Starts a pass.
+    pub fn new(shard: Arc<Shard>) -> Self {
+        Self {
+            scrub: Scrub::new(shard.clone()),
+            shard,
+            has_patched: false,
+            holes: Vec::new(),
+        }
+    }
+
+    /// Reads about `limit_bytes` more. A copy whose bad blocks were all patched has no flaw after
+    /// the last step.
+    pub fn step(&mut self, limit_bytes: usize) -> Result<Mending, Error> {
+        match self.scrub.read(limit_bytes) {
+            Ok(true) => return Ok(Mending::Reading),
+            Ok(false) => {}
+            Err(Error::Damaged(_)) => return Ok(Mending::Needs(self.scrub.place)),
+            Err(error) => return Err(error),
+        }
+        let space = &self.shard.space;
+        if self.holes.is_empty() {
+            self.shard.write_off(false);
+            space.flaw.lock().take_if(|_| self.has_patched);
+        }
+        space.holes.lock().clone_from(&self.holes);
+        Ok(Mending::Done)
+    }
+
+    /// Writes a peer's `blocks` over the gap, if they are this copy's, and says whether it is whole
+    /// then. Those bytes were bad already, so a failure loses nothing.
+    pub fn patch(&mut self, gap: Gap, blocks: &[u8]) -> bool {
+        let place = gap.describe(&self.shard.space);
+        let mended = self.try_patch(gap, blocks).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot mend {place}");
+            false
+        });
+        if mended {
+            tracing::warn!("mended {place} from another node");
+        }
+        self.has_patched |= mended;
+        mended
+    }
+
+    fn try_patch(&self, gap: Gap, blocks: &[u8]) -> Result<bool, Error> {
+        let Some((file, end)) = gap.file(&self.shard) else {
+            return Ok(false);
+        };
+        let mine = file.read_as_it_is(gap.offset..end.min(gap.offset + blocks.len() as u64))?;
+        let mut size_bytes = 0;
+        loop {
+            let at = gap.offset + size_bytes as u64;
+            let theirs = &blocks[size_bytes..mine.len()];
+            let Ok(Some(length)) = file::checked_length(at, theirs) else {
+                return Ok(false);
+            };
+            let (mine, theirs) = (&mine[size_bytes..][..length], &theirs[..length]);
+            size_bytes += length;
+            let is_shared = mine[..HEADER_BYTES] == theirs[..HEADER_BYTES]
+                || mine[HEADER_BYTES..] == theirs[HEADER_BYTES..];
+            if is_shared || gap.layer.is_some() {
+                break;
+            }
+        }
+        file.overwrite(gap.offset, &blocks[..size_bytes])?;
+        Ok(!file.sound_span(gap.offset..end, 1)?.is_empty())
+    }
+
+    /// Goes on after a gap that could not be patched.
+    pub fn pass(&mut self, gap: Gap) -> Result<(), Error> {
+        if let Some((file, end)) = gap.file(&self.shard) {
+            self.scrub.place.offset = file.next_block(gap.offset..end)?;
+            self.holes.push(gap);
+        }
+        Ok(())
+    }
+}
