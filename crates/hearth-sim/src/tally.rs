@@ -26,7 +26,9 @@ pub struct Tally {
     stores: VecDeque<(ShardId, u64, Report)>,
     /// The index and next chunk of each snapshot being read.
     exports: BTreeMap<u64, (u64, u64)>,
-    /// The same for each one being written.
+    /// The chunks that wait for the disk.
+    reads: Vec<(ShardId, Report)>,
+    /// The index and next chunk of each snapshot being written.
     imports: BTreeMap<ShardId, (u64, u64)>,
     reports: Vec<(ShardId, Report)>,
 }
@@ -68,6 +70,7 @@ impl Machine for Tally {
             flushed: flushed.clone(),
             stores: VecDeque::new(),
             exports: BTreeMap::new(),
+            reads: Vec::new(),
             imports: BTreeMap::new(),
             reports: Vec::new(),
         };
@@ -92,7 +95,7 @@ impl Machine for Tally {
                 let chunk = chunk_of(*index, *number);
                 *number += 1;
                 let (index, last) = (*index, *number == CHUNKS);
-                self.reports.push((
+                self.reads.push((
                     shard,
                     Report::Exported {
                         export,
@@ -132,6 +135,7 @@ impl Machine for Tally {
     }
 
     fn work(&mut self) -> anyhow::Result<()> {
+        self.reports.append(&mut self.reads);
         let Some(&(shard, index, _)) = self.stores.front() else {
             return Ok(());
         };

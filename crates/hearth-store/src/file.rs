@@ -305,7 +305,7 @@ fn checksum(start: u64, block: &[u8]) -> [u8; 4] {
 
 /// Whether a read failed for a bad sector (`EIO`), or for a checksum or a structure of the file
 /// system's own (`EBADMSG`, `EUCLEAN`).
-fn is_unreadable(error: &io::Error) -> bool {
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(5 | 74 | 117))
 }
 

@@ -87,3 +87,14 @@ fn a_block_that_no_node_has_is_named_and_the_rest_is_carried_over() {
     assert_eq!(mend(&behind, &sound, false), 0);
     model.check(&behind.machine);
 }
+
+#[test]
+fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_block() {
+    for kind in [".blocks", ".layer"] {
+        let (mut model, ahead, behind) = ahead_and_behind(1);
+        ahead.disk.spoil_sector(&ahead.files(kind)[0], 100);
+        assert_eq!(mend(&ahead, &behind, false), 0, "{kind}");
+        assert_eq!(ahead.reports(), [true, false].map(Report::Flawed));
+        model.check(&ahead.machine);
+    }
+}

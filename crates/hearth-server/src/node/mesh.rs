@@ -5,6 +5,9 @@
 //! pass the socket to the right thread. Then comes mutual TLS, and each side checks that the
 //! other's certificate is from the cluster's authority and names the number that it expects. A
 //! node that has been removed is turned away, and the links that it has are closed.
+//!
+//! A node that has lost its disk may not know the lower numbers. So a node that is not dialled
+//! *knocks*, and says where it is.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -35,6 +38,10 @@ const GREETING: [u8; 7] = greeting(VERSION);
 const READS: u8 = 2;
 /// In place of a lane: a node that has only a token.
 const JOIN: u8 = 3;
+/// In place of a lane: a node that waits to be dialled, and gives its address.
+const KNOCK: u8 = 4;
+const KNOCK_PERIOD: Duration = Duration::from_secs(3);
+const MAX_ADDRESS_BYTES: u64 = 512;
 /// The listener's last word in a handshake.
 const WELCOME: u8 = 1;
 const REMOVED: u8 = 2;
@@ -217,6 +224,8 @@ impl Mesh {
                         let dialling = self.clone().keep_dialling(peer, lane);
                         self.runtime(lane).spawn(dialling);
                     }
+                } else if peer > self.node.id() && dialled.insert(peer) {
+                    tokio::spawn(self.clone().keep_knocking(peer));
                 }
             }
             if directory.changed().await.is_err() {
@@ -239,6 +248,21 @@ impl Mesh {
                 }
             }
             sleep(REDIAL_WAIT).await;
+        }
+    }
+
+    async fn keep_knocking(self: Arc<Self>, peer: NodeId) {
+        while !self.node.is_removed(peer) {
+            sleep(KNOCK_PERIOD).await;
+            let own = self.node.catalog().nodes().get(&self.node.id()).cloned();
+            if let Some(own) = own.filter(|_| !self.node.peers.linked().contains(&peer)) {
+                let knock = async {
+                    let mut stream = self.dialer.dial(peer, KNOCK).await?;
+                    stream.write_all(own.address.as_bytes()).await?;
+                    stream.shutdown().await
+                };
+                drop(timeout(HANDSHAKE_WAIT, knock).await);
+            }
         }
     }
 
@@ -271,6 +295,17 @@ impl Mesh {
                         _ = serving => {}
                         () = self.node.removal_of(peer) => {}
                     }
+                });
+                return Ok(());
+            }
+            KNOCK if greeting == GREETING => {
+                let stream = self.authenticate(peer, stream.into_std()?).await?;
+                let mut address = String::new();
+                (stream.take(MAX_ADDRESS_BYTES).read_to_string(&mut address)).await?;
+                self.node.directory.send_if_modified(|directory| {
+                    let is_news = !directory.addresses.contains_key(&peer);
+                    directory.addresses.entry(peer).or_insert(address);
+                    is_news
                 });
                 return Ok(());
             }

@@ -95,6 +95,17 @@ async fn a_node_with_an_empty_disk_finds_nodes_that_its_settings_do_not_name() {
     assert_eq!(cluster.admin(3, "/status").await["linked"][1], 2);
 }
 
+#[tokio::test]
+async fn a_node_with_an_empty_disk_is_found_though_it_knows_no_node_that_is_up() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop(3);
+    let config = cluster.configs.get_mut(&3).unwrap();
+    config.peers.clear();
+    std::fs::remove_dir_all(&config.data).unwrap();
+    cluster.start_node(3);
+    cluster.ready().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_key_crosses_the_network_in_the_clear() {
     let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();

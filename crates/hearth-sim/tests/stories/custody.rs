@@ -133,3 +133,14 @@ fn a_contradicted_log_is_kept_and_halts_its_shard() {
     assert_stopped(&mut cluster, &ids);
     assert!(status(&cluster, A).commit_index >= index);
 }
+
+#[test]
+fn a_snapshot_from_a_disk_that_hangs_is_fetched_from_the_next_leader() {
+    let mut cluster = cluster(3);
+    cluster.kill(C);
+    let index = write_past_compaction(&mut cluster, A);
+    cluster.stall_disk(A, 1 << 30);
+    cluster.start(C);
+    assert!(write(&mut cluster, B) > index);
+    converge(&mut cluster);
+}

@@ -42,6 +42,8 @@ struct Inode {
     /// The two images agree below this offset.
     dirty_from: usize,
     born: u64,
+    /// A place that cannot be read until it is written again.
+    unreadable: Option<u64>,
 }
 
 impl Device {
@@ -103,6 +105,13 @@ impl MemoryDisk {
     /// `None` mends the disk.
     pub fn fail_after(&self, changes: Option<u64>) {
         self.device.lock().changes_left = changes;
+    }
+
+    /// Fails every read of this place in a file, as a bad sector does, until it is written again.
+    pub fn spoil_sector(&self, name: &str, offset: u64) {
+        let device = &mut *self.device.lock();
+        let inode = device.inodes.get_mut(&device.names[&self.path(name)]);
+        inode.expect("a name has its file").unreadable = Some(offset);
     }
 
     /// The path of every file on the disk. They can be opened through the outermost folder.
@@ -253,6 +262,10 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.look(|inode| {
+            let place = offset..offset + buffer.len() as u64;
+            if inode.unreadable.is_some_and(|at| place.contains(&at)) {
+                return Err(rustix::io::Errno::IO.into());
+            }
             let bytes = inode
                 .seen
                 .get(offset as usize..offset as usize + buffer.len());
@@ -263,6 +276,8 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.change(|inode, free_bytes| {
+            let place = offset..offset + bytes.len() as u64;
+            inode.unreadable.take_if(|at| place.contains(at));
             let (start, size) = (offset as usize, inode.seen.len());
             let room = (size + free_bytes as usize).saturating_sub(start);
             let end = start + bytes.len().min(room);

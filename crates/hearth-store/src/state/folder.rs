@@ -143,7 +143,7 @@ pub(super) fn set_aside(
     names.retain(|name| (name.space()).is_some_and(|it| name.is_in(shard, it) && is_meant(it)));
     names.sort_by_key(|name| name.kind() != LOG);
     if let Some(Name { text, .. }) = names.first() {
-        tracing::warn!(%shard, first = text, "setting a copy aside; `hearth cluster set-aside` lists and frees such files");
+        tracing::warn!(%shard, first = text, "setting a copy aside as state/*.damaged; remove those files once the cluster is ready and lacks nothing");
     }
     for Name { text, .. } in names {
         disk.rename(&text, &format!("{text}.{DAMAGED}"))?;

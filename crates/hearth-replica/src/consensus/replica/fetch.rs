@@ -19,12 +19,17 @@ use crate::consensus::packet::{Body, Chunk, MAX_NUMBER};
 
 /// A chunk is asked for again after this long a silence.
 const ASK_AGAIN_MS: u64 = 1_000;
+/// A source that no longer leads is given up after this many such silences over one chunk, and any
+/// other after that many. Its disk may hang while its heartbeats go on.
+const PATIENCE: (u64, u64) = (2, 60);
 
 pub(super) struct Fetch {
     source: NodeId,
     transfer: u64,
     /// The number of the chunk in hand or awaited.
     number: u64,
+    /// How often it was asked for in vain.
+    silences: u64,
     stage: Stage,
 }
 
@@ -80,23 +85,28 @@ impl Replica {
             source,
             transfer,
             number,
+            silences: 0,
             stage: Stage::Asking(host.now_ms),
         });
     }
 
     pub(super) fn beat_fetch(&mut self, host: &mut Host) {
-        if let Some(Fetch {
-            source,
-            transfer,
-            number,
-            stage: Stage::Asking(asked_ms),
-        }) = self.fetch
-        {
-            if !host.is_present(source) {
-                self.fetch = None;
-            } else if host.peers.silent_ms(source, asked_ms, host.now_ms) >= ASK_AGAIN_MS {
-                self.ask(host, source, transfer, number);
-            }
+        let leader = self.leader();
+        let Some(fetch) = &mut self.fetch else { return };
+        let (Stage::Asking(asked_ms), source) = (&mut fetch.stage, fetch.source) else {
+            return;
+        };
+        if host.peers.silent_ms(source, *asked_ms, host.now_ms) >= ASK_AGAIN_MS {
+            (*asked_ms, fetch.silences) = (host.now_ms, fetch.silences + 1);
+            let (transfer, number) = (fetch.transfer, fetch.number);
+            host.send(source, self.shard, Body::Fetch { transfer, number });
+        }
+        let patience = match leader == Some(source) {
+            true => PATIENCE.1,
+            false => PATIENCE.0,
+        };
+        if !host.is_present(source) || fetch.silences >= patience {
+            self.fetch = None;
         }
     }
 

@@ -145,3 +145,25 @@ pub(super) fn read<'a>(
     }
     Ok((END, Vec::new()))
 }
+
+#[test]
+fn a_block_that_is_too_long_for_a_link_is_sent_in_pieces() {
+    let disk = Arc::new(crate::disk::MemoryDisk::default());
+    let (store, _) = crate::state::Store::open(disk).unwrap();
+    let space = store.new_space(crate::ShardId(0));
+    let mut log = space.log_to_write().unwrap().append(Extent::default());
+    for size_bytes in [100, 24 << 20, 100] {
+        log.push(&vec![7; size_bytes]).unwrap();
+    }
+    let head = Head {
+        log: log.sync().unwrap(),
+        ..Head::default()
+    };
+    let mut export = Export::new(Arc::new(Shard::new(space, head)));
+    let mut received = Extent::default();
+    while let (chunk, false) = export.chunk(export.position(), 1 << 20).unwrap() {
+        assert!(chunk.len() < 4 << 20);
+        received.extend(Chunk::decode(&chunk).unwrap().payload);
+    }
+    assert_eq!(received, head.log);
+}
