@@ -4,6 +4,9 @@
 //! replicas, and spreading them over zones. Then, only while all is calm, replicas and last leaders
 //! are *evened out*. Each such move narrows a gap between two nodes, so the moves come to an end.
 //! They begin only once a gap passes a margin, so small changes of load cause none.
+//!
+//! A working replica that is moved away stays on as a *lender*, until the others have copied its
+//! cached bodies. It is the last node of a placement that has an even number of them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -69,15 +72,21 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<(ShardId, Placement)
     }
     if board.is_calm() {
         while board.even_replicas().is_some() {}
-        if board.moves.is_empty() && outlook.shards.values().all(|it| it.settled) {
+        if board.moves.is_empty() && outlook.shards.keys().all(|it| board.is_settled(*it)) {
             while board.moves.len() < LEADS && board.even_leaders().is_some() {}
         }
     }
-    let next = |(shard, nodes)| {
-        let version = catalog.placements[&shard].version + 1;
-        (shard, Placement { version, nodes })
+    let next = |(shard, old): (&ShardId, &Placement)| {
+        let mut nodes = board
+            .moves
+            .get(shard)
+            .map_or(board.placed(*shard), |it| it)
+            .to_vec();
+        nodes.extend(board.lender(*shard, &nodes));
+        let version = old.version + 1;
+        (nodes != old.nodes).then_some((*shard, Placement { version, nodes }))
     };
-    board.moves.into_iter().map(next).collect()
+    catalog.placements.iter().filter_map(next).collect()
 }
 
 /// Whether no shard or lead is moving, or is due to. A surge only puts moves off.
@@ -138,8 +147,8 @@ impl<'a> Board<'a> {
             shares: BTreeMap::new(),
             moves: BTreeMap::new(),
         };
-        for (shard, placement) in &catalog.placements {
-            board.count(*shard, &placement.nodes, true);
+        for shard in catalog.placements.keys() {
+            board.count(*shard, board.placed(*shard), true);
         }
         board
     }
@@ -170,8 +179,38 @@ impl<'a> Board<'a> {
         self.moves.insert(shard, nodes);
     }
 
+    /// A shard's nodes, without its lender.
     fn placed(&self, shard: ShardId) -> &'a [NodeId] {
-        &self.catalog.placements[&shard].nodes
+        let nodes = &self.catalog.placements[&shard].nodes;
+        &nodes[..nodes.len() - usize::from(nodes.len().is_multiple_of(2))]
+    }
+
+    /// Whether a shard is free to begin another move.
+    fn is_settled(&self, shard: ShardId) -> bool {
+        self.outlook.shards[&shard].settled
+            && *self.placed(shard) == self.catalog.placements[&shard].nodes
+    }
+
+    /// The node that must stay beside `nodes`, which are to hold `shard` from now on.
+    fn lender(&self, shard: ShardId, nodes: &[NodeId]) -> Option<NodeId> {
+        let mut leaving = self.catalog.placements[&shard].nodes.iter().copied();
+        let Some(progress) = self.outlook.shards.get(&shard) else {
+            return leaving.find(|node| !nodes.contains(node));
+        };
+        // A node that is restarting cannot say whether it has copied everything.
+        let is_filled = |node: &NodeId| {
+            let is_restarting = self.is_away_for(*node, 0) && !self.is_away_for(*node, CALL_OFF_S);
+            progress.voters.contains(node) && !is_restarting
+        };
+        if shard == ShardId::CATALOG || progress.settled && nodes.iter().all(is_filled) {
+            return None;
+        }
+        leaving.rfind(|node| {
+            !nodes.contains(node)
+                && progress.voters.contains(node)
+                && !self.is_away_for(*node, CALL_OFF_S)
+                && !self.is_dead(*node)
+        })
     }
 
     fn share(&self, node: NodeId) -> Share {
@@ -225,7 +264,8 @@ impl<'a> Board<'a> {
     }
 
     fn repaired(&self, shard: ShardId, progress: &Progress) -> Option<Vec<NodeId>> {
-        let mut nodes = self.catalog.placements.get(&shard)?.nodes.clone();
+        self.catalog.placements.get(&shard)?;
+        let mut nodes = self.placed(shard).to_vec();
         let (wanted, voters) = (self.catalog.policy.replicas, &progress.voters);
         while nodes.len() > wanted {
             let worst = nodes.iter().copied().max_by_key(|node| {
@@ -241,7 +281,7 @@ impl<'a> Board<'a> {
             // Working replicas leave one at a time, so that each newcomer has caches to copy from.
             let may_leave = !voters.contains(&node)
                 || self.is_away_for(node, 0)
-                || progress.settled && nodes == self.placed(shard);
+                || self.is_settled(shard) && nodes == self.placed(shard);
             let others = without(&nodes, node);
             if (self.must_leave(node) && may_leave || cannot_arrive)
                 && let Some(recruit) = self.recruit(&others, voters)
@@ -257,7 +297,7 @@ impl<'a> Board<'a> {
             nodes.extend([first, second]);
         }
         let is_whole = nodes.iter().all(|node| !self.is_away_for(*node, 0));
-        if nodes == self.placed(shard) && progress.settled && is_whole {
+        if nodes == self.placed(shard) && self.is_settled(shard) && is_whole {
             let crowding = |node: &NodeId| (self.neighbours(*node, &nodes), self.share(*node).held);
             let crowded = nodes.iter().copied().max_by_key(crowding)?;
             let others = without(&nodes, crowded);
@@ -272,18 +312,20 @@ impl<'a> Board<'a> {
     /// Whether nothing is failing over, surging, or waiting for a repair.
     fn is_calm(&self) -> bool {
         let is_in_doubt = |node| self.is_away_for(node, 0) && !self.is_dead(node);
-        let is_sound = |(shard, placement): (&ShardId, &Placement)| {
+        let is_sound = |shard: &ShardId| {
+            let nodes = self.placed(*shard);
             self.outlook.shards.contains_key(shard)
-                && placement.nodes.len() == self.catalog.policy.replicas
-                && !(placement.nodes.iter()).any(|it| self.must_leave(*it) || is_in_doubt(*it))
+                && nodes.len() == self.catalog.policy.replicas
+                && !nodes
+                    .iter()
+                    .any(|it| self.must_leave(*it) || is_in_doubt(*it))
         };
-        !self.outlook.surge && self.catalog.placements.iter().all(is_sound)
+        !self.outlook.surge && self.catalog.placements.keys().all(is_sound)
     }
 
     /// The shards that have no change under way, with their weights and nodes.
     fn movable(&self) -> impl Iterator<Item = (ShardId, u64, &'a [NodeId])> {
-        let is_still =
-            |shard: &ShardId| !self.moves.contains_key(shard) && self.outlook.shards[shard].settled;
+        let is_still = |shard: &ShardId| !self.moves.contains_key(shard) && self.is_settled(*shard);
         let still = self.catalog.placements.keys().copied().filter(is_still);
         still.map(|shard| (shard, self.weights[&shard], self.placed(shard)))
     }

@@ -152,9 +152,11 @@ impl Catalog {
                     old.nodes.contains(node) || self.duty(**node) == Some(Duty::Serving)
                 };
                 let holders: BTreeSet<_> = new.nodes.iter().filter(may_hold).collect();
+                // A move keeps the old replica on for a while, in the last place.
+                let has_lender = new.nodes.last().is_some_and(|it| old.nodes.contains(it));
                 new.version == old.version + 1
                     && holders.len() == new.nodes.len()
-                    && is_replicas(holders.len())
+                    && (is_replicas(holders.len()) || has_lender && is_replicas(holders.len() - 1))
             }),
             Change::HaltGroup(group, epoch) => *epoch == self.epoch && !self.halted.contains(group),
             Change::StartEpoch(epoch) => *epoch > self.epoch,

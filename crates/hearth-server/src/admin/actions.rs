@@ -92,6 +92,13 @@ pub(super) async fn remind(
 
 pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json<Value>, Failure> {
     let order = xrpc::input(body).await?;
+    if let Order::Purge(group, post) = order
+        && !admin.node.catalog().orders().has(order)
+        && admin.bodies.lacks_post(group, post).await
+    {
+        let advice = "that group has no such post, so nothing was purged; check both";
+        return Err(ProblemCode::NotFound.because(advice).into());
+    }
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
     orders::spread(&admin.node, ordered.map_err(|_| no_majority())??).await;
     admin.backup_lag.until_orders_are_stored(&admin.node).await;

@@ -1,29 +1,43 @@
 //! Which replicas may give out bodies.
 //!
-//! A replica that restarts or is rebuilt goes back to a checkpoint, and its cache does not. Until
-//! it has replayed the rest, it would show posts whose retractions it has already passed on. So it
-//! gives out no body until a majority has once confirmed that it holds all that is committed.
+//! A replica that is cut off, or has gone back to a checkpoint, may lack a retraction that has been
+//! acknowledged. So it gives out bodies only for a while after it asked a majority to confirm that
+//! it holds all that is committed, and only if it has been confirmed since it was last replaced.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
+use hearth_client::now_ms;
 use hearth_replica::ShardId;
 use parking_lot::RwLock;
+use tokio::time::{sleep, timeout};
 
 use super::{Bodies, TEND_PERIOD};
 
+/// How long a confirmation counts, from when it was asked for. It leaves a reply some of the 30
+/// seconds in which a retraction must hold.
+pub(crate) const CONFIRMED_FOR_MS: u64 = 25_000;
+/// When another is asked for, if no reader has caused one.
+pub(crate) const RENEWED_AFTER_MS: u64 = 8_000;
+/// How long one shard may hold up the renewal of the others.
+const RENEWAL_WAIT: Duration = Duration::from_secs(5);
+
+/// For each replica that has been confirmed, when the newest confirmation was asked for.
 #[derive(Default)]
-pub(super) struct CaughtUp(RwLock<BTreeSet<ShardId>>);
+pub(super) struct CaughtUp(RwLock<BTreeMap<ShardId, Option<u64>>>);
 
 impl CaughtUp {
-    pub(super) fn has(&self, shard: ShardId) -> bool {
-        self.0.read().contains(&shard)
+    fn is_within(&self, shard: ShardId, span_ms: u64) -> bool {
+        let asked_ms = self.0.read().get(&shard).copied().flatten();
+        asked_ms.is_some_and(|asked_ms| now_ms() < asked_ms + span_ms)
     }
 
+    /// It is called in the order of the log, so it cannot overtake a [removal](Self::remove).
     pub(super) fn add(&self, shard: ShardId) {
-        if !self.has(shard) {
-            self.0.write().insert(shard);
+        if !self.0.read().contains_key(&shard) {
+            self.0.write().entry(shard).or_default();
         }
     }
 
@@ -33,15 +47,37 @@ impl CaughtUp {
 }
 
 impl Bodies {
+    pub(super) fn is_caught_up(&self, shard: ShardId) -> bool {
+        self.caught_up.is_within(shard, CONFIRMED_FOR_MS)
+    }
+
+    /// A majority has confirmed the replica, on a request from this time.
+    pub(crate) fn note_confirmed(&self, shard: ShardId, asked_ms: u64) {
+        if let Some(newest) = self.caught_up.0.write().get_mut(&shard) {
+            *newest = Some(asked_ms).max(*newest);
+        }
+    }
+
+    pub(super) async fn confirm(&self, shard: ShardId) -> Option<()> {
+        let asked_ms = now_ms();
+        self.node.confirm(shard).await.ok()?;
+        self.note_confirmed(shard, asked_ms);
+        Some(())
+    }
+
     /// Any call confirms its replica. This covers those that only feeds and other nodes read.
     pub(super) async fn keep_catching_up(self: Arc<Self>) {
         let routes = self.node.watch_routes();
         loop {
-            let mut behind: Vec<_> = routes.borrow().keys().copied().collect();
-            behind.retain(|&shard| !self.caught_up.has(shard) && shard != ShardId::CATALOG);
-            behind.retain(|&shard| self.node.route(shard).answers);
-            join_all(behind.into_iter().map(|shard| self.node.confirm(shard))).await;
-            tokio::time::sleep(TEND_PERIOD).await;
+            let mut due: Vec<_> = routes.borrow().keys().copied().collect();
+            due.retain(|&shard| shard != ShardId::CATALOG && self.node.route(shard).answers);
+            due.retain(|&shard| !self.caught_up.is_within(shard, RENEWED_AFTER_MS));
+            join_all(
+                due.into_iter()
+                    .map(|it| timeout(RENEWAL_WAIT, self.confirm(it))),
+            )
+            .await;
+            sleep(TEND_PERIOD).await;
         }
     }
 }

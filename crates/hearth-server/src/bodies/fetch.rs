@@ -54,8 +54,6 @@ impl Flights {
 pub(super) struct Ask {
     origin: Origin,
     wanted: Vec<Shown>,
-    /// Whether owners are asked for what the cache lacks.
-    owners: bool,
 }
 
 impl Ask {
@@ -63,14 +61,6 @@ impl Ask {
         match self.wanted.iter().any(|shown| shown.part.is_some()) {
             true => PARTS_WAIT,
             false => OWNER_WAIT,
-        }
-    }
-
-    pub(super) fn of_cache(origin: Origin, wanted: Vec<Shown>) -> Self {
-        Self {
-            origin,
-            wanted,
-            owners: false,
         }
     }
 }
@@ -101,14 +91,7 @@ impl Bodies {
         }
         if !wanted.is_empty() {
             // A task of its own, since the reader who started it may leave.
-            tokio::spawn(self.clone().fly(
-                Ask {
-                    origin,
-                    wanted,
-                    owners: true,
-                },
-                result,
-            ));
+            tokio::spawn(self.clone().fly(Ask { origin, wanted }, result));
         }
         let mut bodies = Fetched::default();
         for (reference, flight) in joined {
@@ -166,7 +149,7 @@ impl Bodies {
         });
         let cacheable: Vec<_> = cacheable.collect();
         result.send(Arc::new(found)).ok();
-        let Ask { origin, wanted, .. } = ask;
+        let Ask { origin, wanted } = ask;
         if !cacheable.is_empty() {
             let refill = move |this: &Self| this.refill_any(origin, cacheable);
             self.read(Line::Bodies, refill).await.ok();
@@ -180,11 +163,7 @@ impl Bodies {
 
     pub(super) async fn answer(self: Arc<Self>, asker: NodeId, ask: Ask) -> Vec<Body> {
         let owner_wait = ask.owner_wait();
-        let Ask {
-            origin,
-            wanted,
-            owners,
-        } = ask;
+        let Ask { origin, wanted } = ask;
         if !self.is_in(origin.epoch) {
             return Vec::new();
         }
@@ -192,7 +171,7 @@ impl Bodies {
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
             let asked = missing.clone();
-            let lend = move |this: &Self| Some(this.door(shard, group).ok()?.lend(&asked));
+            let lend = move |this: &Self| this.door(shard, group).ok()?.lend(&asked);
             let lent = self
                 .read(Line::Bodies, lend)
                 .await
@@ -203,10 +182,8 @@ impl Bodies {
             missing.retain(|shown| !here.contains_key(&shown.reference));
             found = here.into_values().collect();
         }
-        if owners {
-            let supplied = self.ask_owners(asker, shard, group, &missing, owner_wait);
-            found.extend(supplied.await);
-        }
+        let supplied = self.ask_owners(asker, shard, group, &missing, owner_wait);
+        found.extend(supplied.await);
         found
     }
 }

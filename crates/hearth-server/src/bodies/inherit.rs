@@ -1,98 +1,176 @@
-//! Filling the cache of a shard that has moved here, from the shard's other replicas.
+//! Filling the cache of a new or rebuilt replica, from the shard's other replicas.
 //!
-//! A snapshot holds no bodies, so without this a few moves would leave an old post unavailable for
-//! as long as its owner is offline. The new replica goes through its own logs, and takes each body
-//! and attachment by the same checks as any that comes late.
-//! It is best effort, and no write waits for it.
+//! A snapshot holds no bodies, so without this a few moves or new disks would leave an old post
+//! unavailable for as long as its owner is offline. The replica goes through its own logs, and takes
+//! each body and attachment by the same checks as any that comes late. The [debt](super::debts)
+//! stands until every other replica has lent what it has. No write waits for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::wire::call::Body;
 use hearth_core::{GroupId, Seq};
-use hearth_replica::ShardId;
+use hearth_replica::catalog::Duty;
+use hearth_replica::{NodeId, ShardId};
+use tokio::time::sleep;
 
-use super::fetch::{Ask, genuine};
-use super::{Bodies, Shown};
+use super::debts::Debt;
+use super::fetch::genuine;
+use super::lending::Borrow;
+use super::{Bodies, Origin, Shown};
 use crate::read::Line;
 
-/// Only bodies from this many of a group's newest entries are copied.
-const ENTRIES: Seq = 1_000_000;
 /// The entries that are listed at a time.
 const LISTED: usize = 512;
 /// A request ends with the body that takes it past this size.
 const BATCH_BYTES: usize = crate::door::REQUEST_BYTES / 2;
+/// The pause before whatever failed is tried again.
+const PAUSE: Duration = Duration::from_millis(200);
+/// How often a replica is asked for one batch, before the copying goes on without it.
+const TRIES: u32 = 5;
+/// How long moves wait for a replica that cannot be reached, and for one that says "try later".
+const AWAY_WAIT: Duration = Duration::from_secs(10);
+const UNREADY_WAIT: Duration = Duration::from_secs(120);
+
+/// What is left of a debt once all has been copied that could be.
+#[derive(Clone)]
+pub(super) struct Arrears {
+    debt: Debt,
+    /// The replicas that did not lend, each with a group to ask about and the time since when.
+    lenders: BTreeMap<NodeId, (GroupId, Instant)>,
+}
 
 impl Bodies {
-    /// The shards that have moved here, and whose bodies have yet to follow.
+    /// The shards placed here whose bodies have yet to follow from a replica that is alive.
     pub(crate) fn unfilled(&self) -> BTreeSet<ShardId> {
-        let (catalog, filled) = (self.node.catalog(), self.filled.lock());
-        let moved = catalog.placements().iter().filter(|(shard, placement)| {
-            placement.version > 0
-                && placement.nodes.contains(&self.node.id())
-                && **shard != ShardId::CATALOG
-                && !filled.contains(shard)
+        // Nothing waits for a node that is on its way out.
+        if self.node.catalog().duty(self.node.id()) != Some(Duty::Serving) {
+            return BTreeSet::new();
+        }
+        let linked = self.node.peers().linked();
+        let is_awaited = |(node, (_, since)): (&NodeId, &(_, Instant))| match linked.contains(node)
+        {
+            true => since.elapsed() < UNREADY_WAIT,
+            false => since.elapsed() < AWAY_WAIT,
+        };
+        let is_due = |debt: &Debt| {
+            (self.arrears_of(*debt)).is_none_or(|it| it.lenders.iter().any(is_awaited))
+        };
+        let due = self.owed().into_iter().filter(is_due);
+        due.map(|debt| debt.shard).collect()
+    }
+
+    fn owed(&self) -> Vec<Debt> {
+        let catalog = self.node.catalog();
+        let here = catalog.placements().iter().filter(|(shard, placement)| {
+            // This node's catalog may lag behind the shard's own members.
+            let is_here =
+                placement.nodes.contains(&self.node.id()) || self.node.route(**shard).answers;
+            is_here && **shard != ShardId::CATALOG
         });
-        moved.map(|(shard, _)| *shard).collect()
+        here.filter_map(|(shard, _)| self.debts.of(*shard))
+            .collect()
+    }
+
+    fn arrears_of(&self, debt: Debt) -> Option<Arrears> {
+        let arrears = self.arrears.lock().get(&debt.shard).cloned();
+        arrears.filter(|it| it.debt == debt)
     }
 
     pub(super) async fn keep_inheriting(self: Arc<Self>) {
-        let (mut routes, mut catalogs) = (self.node.watch_routes(), self.node.watch_catalog());
+        let mut routes = self.node.watch_routes();
         loop {
-            for shard in self.unfilled() {
-                if !self.node.route(shard).answers {
-                    continue;
-                }
-                let catalog = self.node.catalog();
-                for (group, _) in catalog.groups().iter().filter(|(_, its)| **its == shard) {
-                    self.inherit(shard, *group).await;
-                }
-                // The old replica is dropped once this one is filled, so memory is not enough.
-                let write =
-                    move |this: &Self| this.with_shelves(shard, |_| this.cache.tend().map(drop));
-                if self.read(Line::Relays, write).await.is_ok() && self.node.route(shard).answers {
-                    self.filled.lock().insert(shard);
+            let owed = self.owed();
+            for &debt in &owed {
+                if self.node.route(debt.shard).answers && self.is_worth_copying(debt).await {
+                    self.arrears.lock().remove(&debt.shard);
+                    self.inherit(debt).await;
                 }
             }
             tokio::select! {
                 _ = routes.changed() => {}
-                _ = catalogs.changed() => {}
+                () = sleep(if owed.is_empty() { 5 * PAUSE } else { PAUSE }) => {}
             }
         }
     }
 
-    async fn inherit(self: &Arc<Self>, shard: ShardId, group: GroupId) -> Option<()> {
+    /// Whether a replica that did not lend can do so now, or all those have left the shard.
+    async fn is_worth_copying(&self, debt: Debt) -> bool {
+        let Some(Arrears { mut lenders, .. }) = self.arrears_of(debt) else {
+            return true;
+        };
+        let replicas = self.node.replicas(debt.shard);
+        lenders.retain(|node, _| replicas.contains(node));
+        for (node, (group, _)) in &lenders {
+            let (origin, wanted) = (self.origin(debt.shard, *group), Vec::new());
+            if self
+                .borrow(*node, &Borrow { origin, wanted })
+                .await
+                .is_some()
+            {
+                return true;
+            }
+        }
+        lenders.is_empty()
+    }
+
+    /// Goes through all of a shard's groups once. After `None` it must be done again.
+    async fn inherit(self: &Arc<Self>, debt: Debt) -> Option<()> {
+        let (shard, lenders) = (debt.shard, BTreeMap::new());
+        let mut arrears = Arrears { debt, lenders };
+        // Whatever is saved after this comes with its body.
+        self.confirm(shard).await?;
+        self.node.confirm(ShardId::CATALOG).await.ok()?;
+        let catalog = self.node.catalog();
+        for (group, _) in catalog.groups().iter().filter(|(_, its)| **its == shard) {
+            let origin = self.origin(shard, *group);
+            self.inherit_group(origin, &mut arrears).await?;
+        }
+        let conclude = move |this: &Self| {
+            let mut is_whole = true;
+            this.with_shelves(shard, |shelves| {
+                for shelf in shelves {
+                    is_whole &= shelf.persist()?;
+                }
+                Ok(())
+            });
+            is_whole.then_some(())?;
+            match arrears.lenders.is_empty() {
+                true => this.debts.pay(debt).ok()?,
+                false => drop(this.arrears.lock().insert(shard, arrears)),
+            }
+            Some(())
+        };
+        self.read(Line::Relays, conclude).await.ok()?
+    }
+
+    async fn inherit_group(self: &Arc<Self>, origin: Origin, arrears: &mut Arrears) -> Option<()> {
+        let Origin { shard, group, .. } = origin;
         let reader = move |this: &Self| this.node.machine().group(shard, group).ok();
-        let head = self.read(Line::Relays, move |this| reader(this)?.head().ok());
-        let head = head.await.ok()??;
-        let mut after = head.saturating_sub(ENTRIES);
+        let head = self.read_patiently(move |this| reader(this)?.head().ok());
+        let (mut after, head): (Seq, _) = (0, head.await?);
         while after < head {
             let listed = move |this: &Self| {
                 let (_, log) = reader(this)?.log(after, LISTED).ok()?;
                 let posts = log.entries().iter().filter_map(|entry| entry.content());
                 let posts: Vec<_> = posts.map(|(post, _)| post).collect();
-                let shown = this
-                    .door(shard, group)
-                    .ok()?
-                    .current(&posts)
-                    .into_iter()
-                    .flatten();
-                Some((log.entries().last()?.seq, shown.collect::<Vec<_>>()))
+                let kept = this.door(shard, group).ok()?.kept(&posts)?;
+                Some((
+                    log.entries().last()?.seq,
+                    Vec::from_iter(kept.into_iter().flatten()),
+                ))
             };
             let records;
-            (after, records) = self.read(Line::Relays, listed).await.ok()??;
+            (after, records) = self.read_patiently(listed).await?;
             let mut parts = Vec::new();
             for some in batches(records) {
-                let records = self.copy(shard, group, some).await?;
+                let records = self.copy(origin, some, arrears).await?;
                 parts.extend(records.iter().flat_map(|(it, record)| it.parts(record)));
             }
             for some in batches(parts) {
-                self.copy(shard, group, some).await?;
-                // A shelf drops what it has no time to write.
-                let write =
-                    move |this: &Self| this.with_shelves(shard, |_| this.parts.tend().map(drop));
-                self.read(Line::Relays, write).await.ok()?;
+                self.copy(origin, some, arrears).await?;
             }
         }
         Some(())
@@ -102,24 +180,23 @@ impl Bodies {
     /// are then here.
     async fn copy(
         self: &Arc<Self>,
-        shard: ShardId,
-        group: GroupId,
-        mut all: Vec<Shown>,
+        origin: Origin,
+        mut wanted: Vec<Shown>,
+        arrears: &mut Arrears,
     ) -> Option<Vec<(Shown, Body)>> {
-        let origin = self.origin(shard, group);
-        let look_up = move |this: &Self| {
-            let here = this.door(shard, group).ok()?.lend(&all);
-            let had: HashSet<_> = here.iter().map(|(shown, _)| shown.reference).collect();
-            all.retain(|shown| !had.contains(&shown.reference));
-            Some((here, all))
-        };
-        let (mut here, mut wanted) = self.read(Line::Relays, look_up).await.ok()??;
-        for peer in self.node.replicas(shard) {
-            if peer == self.node.id() || wanted.is_empty() {
+        let all = wanted.clone();
+        let mut here = (self.read_patiently(move |this| this.held(origin, &all))).await?;
+        let had: HashSet<_> = here.iter().map(|(shown, _)| shown.reference).collect();
+        wanted.retain(|shown| !had.contains(&shown.reference));
+        let mut unasked = Vec::new();
+        for peer in self.node.replicas(origin.shard) {
+            if peer == self.node.id() || wanted.is_empty() || arrears.lenders.contains_key(&peer) {
                 continue;
             }
-            let ask = Ask::of_cache(origin, wanted.clone());
-            let bodies = self.node.peers().ask(peer, &ask).await.unwrap_or_default();
+            let Some(bodies) = self.borrow_patiently(peer, origin, &wanted).await else {
+                unasked.push((peer, (origin.group, Instant::now())));
+                continue;
+            };
             let bodies: HashMap<_, _> = genuine(&wanted, bodies).collect();
             let mut found = Vec::new();
             wanted.retain(|shown| {
@@ -130,12 +207,60 @@ impl Bodies {
                 }
                 body.is_none()
             });
-            self.read(Line::Relays, move |this| this.refill_any(origin, found))
-                .await
-                .ok()?;
+            let store = move |this: &Self| {
+                let is_stored = this.refill_any(origin, found.clone());
+                // A shelf takes nothing more while much is unwritten.
+                this.with_shelves(origin.shard, |_| this.tend_caches().map(drop));
+                is_stored.then_some(())
+            };
+            self.read_patiently(store).await?;
+        }
+        if !wanted.is_empty() {
+            arrears.lenders.extend(unasked);
         }
         Some(here)
     }
+
+    async fn borrow(&self, peer: NodeId, borrow: &Borrow) -> Option<Vec<Body>> {
+        let peers = self.node.peers();
+        tokio::select! {
+            lent = peers.ask(peer, borrow) => lent.ok()?,
+            () = peers.until_quiet(peer) => None,
+        }
+    }
+
+    async fn borrow_patiently(
+        &self,
+        peer: NodeId,
+        origin: Origin,
+        wanted: &[Shown],
+    ) -> Option<Vec<Body>> {
+        let wanted = wanted.to_vec();
+        let borrow = Borrow { origin, wanted };
+        patiently(|| self.borrow(peer, &borrow)).await
+    }
+
+    async fn read_patiently<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Option<T> + Clone + Send + 'static,
+    ) -> Option<T> {
+        patiently(move || {
+            let work = work.clone();
+            async { self.read(Line::Relays, work).await.ok()? }
+        })
+        .await
+    }
+}
+
+/// Tries a step a few times, since a busy moment should not send the copying back to its start.
+async fn patiently<T, F: Future<Output = Option<T>>>(mut step: impl FnMut() -> F) -> Option<T> {
+    for _ in 1..TRIES {
+        if let Some(done) = step().await {
+            return Some(done);
+        }
+        sleep(PAUSE).await;
+    }
+    step().await
 }
 
 /// Splits `all` into requests whose replies fit.

@@ -11,11 +11,13 @@
 
 mod blank;
 mod caught_up;
+mod debts;
 mod epoch;
 mod fetch;
 mod holders;
 mod inherit;
 mod leaving;
+mod lending;
 mod owners;
 mod parts;
 mod purge;
@@ -25,7 +27,7 @@ mod stock;
 mod transit;
 mod wants;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -41,9 +43,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
+pub(crate) use self::caught_up::{CONFIRMED_FOR_MS, RENEWED_AFTER_MS};
+use self::debts::Debts;
 use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
+use self::inherit::Arrears;
 use self::recipients::Recipients;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
@@ -73,8 +78,8 @@ pub(crate) struct Bodies {
     orders_done: AtomicU64,
     /// The catalog's revision at which the node was last told to erase its bodies, or 0.
     left_at: AtomicU64,
-    /// The shards that have had their bodies since they came to this node.
-    filled: Mutex<BTreeSet<ShardId>>,
+    debts: Debts,
+    arrears: Mutex<BTreeMap<ShardId, Arrears>>,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
 }
@@ -108,7 +113,8 @@ impl Bodies {
             turns,
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
-            filled: Mutex::new(node.machine().flushed().into_keys().collect()),
+            debts: Debts::open(node.data().folder("bodies")?)?,
+            arrears: Mutex::default(),
             holders: Arc::default(),
         });
         tokio::spawn(bodies.clone().keep_catching_up());
@@ -123,6 +129,12 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |from, ask| this.clone().answer(from, ask));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, borrow| this.clone().lend(borrow));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, ask| this.clone().has_post(ask));
         let this = bodies.clone();
         node.peers().on_request(move |_, vet| this.clone().vet(vet));
         let this = bodies.clone();
@@ -149,21 +161,27 @@ impl Bodies {
         Ok(bodies)
     }
 
-    /// Caches records that did not come with their entries, if each is its post's current one.
-    fn refill(&self, origin: Origin, bodies: &[(EditId, Blob)]) {
+    /// Caches records that did not come with their entries, if each is its post's current one. Says
+    /// whether none of those was left out.
+    fn refill(&self, origin: Origin, bodies: &[(EditId, Blob)]) -> bool {
         let Some((shelf, ticket, door)) = self.way_in(&self.cache, origin) else {
-            return;
+            return false;
         };
         // Most are duplicates, and a post's state is dearer to read than its body.
         let is_new =
             |(post, body): &&(EditId, Blob)| shelf.get(post).is_none_or(|held| held != body.0);
         let new: Vec<_> = bodies.iter().filter(is_new).collect();
         let posts: Vec<_> = new.iter().map(|(post, _)| *post).collect();
-        for ((post, body), shown) in new.into_iter().zip(door.current(&posts)) {
-            if shown.is_ok_and(|shown| shown.matches(body)) {
-                shelf.refill(ticket, post, body);
+        let Some(kept) = door.kept(&posts) else {
+            return false;
+        };
+        let mut is_whole = true;
+        for ((post, body), shown) in new.into_iter().zip(kept) {
+            if shown.is_some_and(|shown| shown.matches(body)) {
+                is_whole &= shelf.refill(ticket, post, body);
             }
         }
+        is_whole
     }
 
     /// What it takes to cache bodies from `origin`, unless none may be.
@@ -187,6 +205,10 @@ impl Bodies {
     fn tend(&self) -> io::Result<bool> {
         self.cache_latecomers();
         self.erase_purged()?;
+        self.tend_caches()
+    }
+
+    fn tend_caches(&self) -> io::Result<bool> {
         Ok(self.cache.tend()? | self.parts.tend()?)
     }
 
@@ -272,6 +294,7 @@ impl Observer for Bodies {
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {
         self.caught_up.remove(shard);
+        self.debts.incur(shard)?;
         self.shelves(shard)?
             .iter()
             .try_for_each(|shelf| shelf.discard())
@@ -280,8 +303,8 @@ impl Observer for Bodies {
     fn replaced(&self, shard: ShardId) {
         // A refill may have been checked against the old state since the first discard.
         self.with_shelves(shard, |shelves| {
+            self.debts.incur(shard)?;
             shelves.into_iter().try_for_each(Shelf::discard)
         });
-        self.filled.lock().remove(&shard);
     }
 }

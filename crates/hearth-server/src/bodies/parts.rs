@@ -29,8 +29,8 @@ pub(super) fn erase(shelf: &Shelf, post: &EditId) {
 }
 
 impl Bodies {
-    /// Caches some records, or else some parts.
-    pub(super) fn refill_any(&self, origin: Origin, bodies: Vec<(Shown, Blob)>) {
+    /// Caches some records, or else some parts. Says whether all that may be kept are now cached.
+    pub(super) fn refill_any(&self, origin: Origin, bodies: Vec<(Shown, Blob)>) -> bool {
         let (parts, records): (Vec<_>, Vec<_>) =
             bodies.into_iter().partition(|it| it.0.part.is_some());
         let by_post = |(shown, bytes): (Shown, _)| (shown.reference.uri.post, bytes);
@@ -41,18 +41,23 @@ impl Bodies {
     }
 
     /// Caches parts, if their posts are still at the versions that pin them.
-    fn refill_parts(&self, origin: Origin, parts: Vec<(Shown, Blob)>) {
+    fn refill_parts(&self, origin: Origin, parts: Vec<(Shown, Blob)>) -> bool {
         let Some((shelf, ticket, door)) = self.way_in(&self.parts, origin) else {
-            return;
+            return false;
         };
-        for (shown, bytes) in door.still_current(parts) {
+        let Some(parts) = door.still_kept(parts) else {
+            return false;
+        };
+        let mut is_whole = true;
+        for (shown, bytes) in parts {
             let post = shown.reference.uri.post;
             let Some(id) = shown.part.map(|place| part_id(&post, place)) else {
                 continue;
             };
             if shown.matches(&bytes) && shelf.get(&id).is_none_or(|held| held != bytes.0) {
-                shelf.refill_as(ticket, &post, &id, &bytes);
+                is_whole &= shelf.refill_as(ticket, &post, &id, &bytes);
             }
         }
+        is_whole
     }
 }

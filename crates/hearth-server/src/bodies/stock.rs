@@ -39,7 +39,7 @@ impl Bodies {
 
 impl Stock for OfShard<'_> {
     fn is_caught_up(&self) -> bool {
-        self.bodies.caught_up.has(self.shard) && self.bodies.is_in(self.epoch)
+        self.bodies.is_caught_up(self.shard) && self.bodies.is_in(self.epoch)
     }
 
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>> {

@@ -75,7 +75,7 @@ impl<T> Deref for Cleared<T> {
 
 /// The bodies that a node has for one shard, whatever has become of their posts.
 pub(crate) trait Stock {
-    /// Whether the replica has caught up, and the cache is of the present epoch. Until then either may
+    /// Whether the replica was confirmed lately, and the cache is of the present epoch. Otherwise either may
     /// have missed a retraction that readers have seen.
     fn is_caught_up(&self) -> bool;
     /// The body that came with each edit, and whether it is uncached, while it is in transit.
@@ -110,16 +110,21 @@ impl<'a> Door<'a> {
         })
     }
 
-    /// Those of `wanted` that are here and may still be shown, for another node.
-    pub(crate) fn lend(&self, wanted: &[Shown]) -> Vec<(Shown, Body)> {
+    /// Those of `wanted` that are here and may still be kept, unless the state cannot be read. They
+    /// are for another node, whose own door judges whether a reader may have them.
+    pub(crate) fn lend(&self, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
         // Most are not here either, and an old post's state is dearer to read than its body.
         let none = Fetched::default();
         let is_here = |shown: &&Shown| self.bodies(&[**shown], &none)[0].is_ok();
         let here = wanted.iter().filter(is_here).map(|shown| (*shown, ()));
-        let current = self.still_current(here.collect()).into_iter();
+        let current = self.still_kept(here.collect())?.into_iter();
         let current = within(REQUEST_BYTES, current.map(|(shown, ())| shown), |it| it);
         let bodies = current.iter().zip(self.bodies(&current, &none));
-        Vec::from_iter(bodies.filter_map(|(shown, body)| Some((*shown, body.ok()?))))
+        Some(
+            bodies
+                .filter_map(|(shown, body)| Some((*shown, body.ok()?)))
+                .collect(),
+        )
     }
 
     /// The body of each version that the rule has just permitted. This may read the disk.

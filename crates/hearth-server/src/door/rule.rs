@@ -92,11 +92,19 @@ impl Door<'_> {
     }
 
     fn versions(&self, posts: &[EditId]) -> Vec<Option<Version>> {
-        let Some(Ok((_, found))) = (!posts.is_empty()).then(|| self.group.posts(posts)) else {
-            return vec![None; posts.len()];
-        };
-        let found = found.into_iter();
-        Vec::from_iter(found.map(|it| it.map(|it| Version::current(&it.wrapper, it.mark.as_ref()))))
+        (self.read_versions(posts)).unwrap_or_else(|| vec![None; posts.len()])
+    }
+
+    fn read_versions(&self, posts: &[EditId]) -> Option<Vec<Option<Version>>> {
+        if posts.is_empty() {
+            return Some(Vec::new());
+        }
+        let found = self.group.posts(posts).ok()?.1.into_iter();
+        Some(
+            found
+                .map(|it| it.map(|it| Version::current(&it.wrapper, it.mark.as_ref())))
+                .collect(),
+        )
     }
 
     /// Each version that a reader names, if it is its post's current one and the rule permits it.
@@ -114,13 +122,28 @@ impl Door<'_> {
         refs.iter().zip(self.versions(&posts)).map(judge).collect()
     }
 
-    /// Those of `items` whose posts the rule still permits, at the same version.
-    pub(crate) fn still_current<T>(&self, mut items: Vec<(Shown, T)>) -> Vec<(Shown, T)> {
+    /// Each post's current version, if replicas may keep its body, or `None` if the state cannot be
+    /// read. They keep what is only held back for now, by a suspension, a seal or a hiding ban.
+    pub(crate) fn kept(&self, posts: &[EditId]) -> Option<Vec<Option<Shown>>> {
+        let purged = &self.catalog.orders().purged;
+        let may_keep = |version: &Version| {
+            !version.is_withdrawn && !purged.contains_key(&version.shown.reference.uri.post)
+        };
+        let versions = self.read_versions(posts)?.into_iter();
+        Some(
+            versions
+                .map(|it| Some(it.filter(may_keep)?.shown))
+                .collect(),
+        )
+    }
+
+    /// Those of `items` whose posts' bodies may still be kept, at the same version.
+    pub(crate) fn still_kept<T>(&self, mut items: Vec<(Shown, T)>) -> Option<Vec<(Shown, T)>> {
         let posts = Vec::from_iter(items.iter().map(|(it, _)| it.reference.uri.post));
-        let mut states = self.current(&posts).into_iter();
+        let mut states = self.kept(&posts)?.into_iter();
         items.retain(
-            |(then, _)| matches!(states.next(), Some(Ok(now)) if now.version == then.version),
+            |(then, _)| matches!(states.next(), Some(Some(now)) if now.version == then.version),
         );
-        items
+        Some(items)
     }
 }

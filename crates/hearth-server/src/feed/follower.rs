@@ -52,7 +52,7 @@ pub(crate) struct Follower {
     /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
     /// cost far more, and keep the reader behind.
     bodies_after: Seq,
-    /// Whether the feed has reached a confirmed head, and so may send bodies.
+    /// Whether the feed has lately reached a confirmed head, and so may send bodies.
     is_confirmed: bool,
     /// The lowest number at which a checkpoint is news to the reader.
     next_checkpoint: Seq,
@@ -193,7 +193,7 @@ impl Follower {
                     self.last_cleared = Some(self.checked);
                     self.cleared.send_replace(self.last_cleared);
                 }
-                self.is_confirmed = buffer.head() >= feed.confirmed.load(Relaxed);
+                self.is_confirmed = feed.vouch.holds();
                 if let Some((seq, message)) = &contents.checkpoint
                     && (self.next_checkpoint..=self.cursor).contains(seq)
                 {

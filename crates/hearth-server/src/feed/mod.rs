@@ -17,13 +17,16 @@ mod pump;
 mod retry;
 mod shared;
 mod threads;
+mod vouch;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Audience, Problem};
 use hearth_core::{GroupId, Seq};
 use hearth_replica::ShardId;
@@ -31,7 +34,7 @@ use hearth_replica::machine::{Applied, Checkpointed};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::buffer::Buffer;
 pub(crate) use self::clearance::Clearance;
@@ -44,6 +47,9 @@ pub(crate) use self::threads::SendThreads;
 use crate::epoch::Lease;
 use crate::node::Observer;
 use crate::read::{Confirmed, Reads, Rounds};
+
+/// The pause after a feed's own probe has failed.
+const PROBE_PAUSE: Backoff = Backoff::new(50, 2_000);
 
 /// Every feed of this process.
 #[derive(Default)]
@@ -123,10 +129,7 @@ pub(crate) struct Feed {
     state: RwLock<State>,
     past: Past,
     lacks: lacks::Lacks,
-    /// The first head that a majority confirmed to this feed. No body is sent until the feed has
-    /// reached it: before that, its supplier may lack a retraction that this server passed on
-    /// earlier, from another supplier or before a restart.
-    confirmed: AtomicU64,
+    vouch: vouch::Vouch,
     /// Tells relays and the first few readers of each change to the state.
     bell: Notify,
     /// The same for the crowd, once there has been one.
@@ -165,7 +168,7 @@ impl Feed {
             state: RwLock::new(State::Opening),
             past: Past::default(),
             lacks: Default::default(),
-            confirmed: Seq::MAX.into(),
+            vouch: Default::default(),
             bell: Notify::new(),
             crowd: OnceLock::new(),
             readers: AtomicUsize::new(0),
@@ -197,6 +200,7 @@ impl Feed {
         /// So that a group without a majority is not asked about in a tight loop.
         const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
         let (started, supplier) = (Instant::now(), self.supplier.borrow().clone());
+        let asked_ms = hearth_client::now_ms();
         let confirmed = match supplier {
             Some(supplier) => supplier.probe(self.group).await,
             None => None,
@@ -204,11 +208,37 @@ impl Feed {
         let Some(Confirmed { seq, .. }) = confirmed else {
             return (None, REST_AFTER_FAILURE);
         };
-        self.confirmed.fetch_min(seq, Relaxed);
         // A head is of no use before the frame that reaches it, and with it costs no send of its own.
         let interval = pace::interval_for(self.readers.load(Relaxed));
-        timeout(2 * interval, self.reach(seq)).await.ok();
+        if timeout(2 * interval, self.reach(seq)).await.is_ok() {
+            self.vouch.renew(asked_ms);
+        }
         (confirmed, (interval / 2).saturating_sub(started.elapsed()))
+    }
+
+    /// Has the feed confirmed whenever its readers' own probes have not.
+    async fn keep_vouched(self: &Arc<Self>) -> Infallible {
+        let mut supplier = self.supplier.subscribe();
+        let mut failures = 0;
+        loop {
+            while !self.vouch.due_in().is_zero() {
+                sleep(self.vouch.due_in()).await;
+            }
+            // A feed without a supplier fails its probes, and would hold up its readers' first.
+            supplier.wait_for(Option::is_some).await.ok();
+            if !self.vouch.due_in().is_zero() {
+                continue;
+            }
+            let asked_ms = hearth_client::now_ms();
+            if let Some(Confirmed { seq, .. }) = self.probe().await {
+                self.reach(seq).await;
+                self.vouch.renew(asked_ms);
+                failures = 0;
+            } else {
+                sleep(Duration::from_millis(PROBE_PAUSE.ms(failures))).await;
+                failures += 1;
+            }
+        }
     }
 
     async fn reach(&self, seq: Seq) {

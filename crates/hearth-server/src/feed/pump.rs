@@ -78,19 +78,11 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
             sleep(buffer::KEEP).await;
         }
     };
-    let confirming = async {
-        // A feed without a supplier fails its probes, and would hold up its readers' first.
-        let mut supplier = feed.supplier.subscribe();
-        while supplier.wait_for(Option::is_some).await.is_ok()
-            && feed.confirmed.load(Relaxed) == Seq::MAX
-        {
-            feed.probe().await;
-        }
-        std::future::pending().await
-    };
+    let barred = reads.source.until_barred(feed.group);
     let problem = tokio::select! {
         () = unread => None,
-        () = confirming => None,
+        never = feed.keep_vouched() => match never {},
+        () = barred => Some(bodies_barred()),
         problem = feed.lease.clone().end() => Some(problem),
         Err(problem) = pump.supply() => Some(problem),
     };
@@ -103,6 +95,12 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
     feeds
         .busy_audience
         .fetch_sub(pump.counted_audience, Relaxed);
+}
+
+/// Why a feed closes after a purge or a suspension. Neither is an entry, so nothing else would take
+/// the bodies out of the frames that it holds. A server that is told this closes its own feed too.
+fn bodies_barred() -> Problem {
+    ProblemCode::Unavailable.because("the operator has barred some bodies; follow the group again")
 }
 
 struct Pump<'a> {
@@ -140,11 +138,12 @@ impl Pump<'_> {
     async fn supply(&mut self) -> Result<Infallible, Problem> {
         let group = self.feed.group;
         let (source, call) = (&self.reads.source, || GetGroup { group }.into_call());
+        let asked_ms = hearth_client::now_ms();
         let found = retry::briefly(|| source.call(call(), &Asker::Operator, Line::Feeds));
         let found = GetGroup::output(found.await?.into_inner())?;
         self.head = found.seq;
         if !found.stale {
-            self.feed.confirmed.store(found.seq, Relaxed);
+            self.feed.vouch.renew(asked_ms);
         }
         let contents = Contents {
             buffer: Buffer::new(found.seq, found.core.profile.public),
@@ -159,7 +158,10 @@ impl Pump<'_> {
                 Place::Elsewhere(upstreams) => {
                     let (upstream, others) = (&upstreams[0], &upstreams[1..]);
                     let outcome = (upstream.unless_outdone(others, self.take_from(upstream))).await;
-                    outcome.inspect_err(|_| upstream.fault())
+                    match outcome {
+                        Err(Halt::Supplier(it)) if it == bodies_barred() => return Err(it),
+                        outcome => outcome.inspect_err(|_| upstream.fault()),
+                    }
                 }
             };
             self.feed.supplier.send_replace(None);

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
-use hearth_client::{Address, Dial, Network, Stream};
+use hearth_client::{Address, Dial, Network, Stream, now_ms};
 use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
 use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
 use hearth_replica::NodeId;
+use hearth_replica::catalog::Orders;
 use hearth_replica::machine::GroupReader;
 use hearth_store::ShardId;
 use parking_lot::Mutex;
@@ -69,6 +70,25 @@ impl Replicas {
         let ids = catalog.groups().keys().skip(from).take(count);
         let named = ids.map(|id| (!catalog.orders().suspended.contains(id)).then_some(*id));
         (named.collect(), confirmed)
+    }
+
+    /// Ends once the operator has suspended `group`, or purged one of its posts, after this call.
+    pub(super) fn until_barred(&self, group: GroupId) -> impl Future<Output = ()> + use<> {
+        let bars = move |orders: &Orders| {
+            let purges = orders.purged.values().filter(|its| **its == group);
+            (orders.suspended.contains(&group), purges.count())
+        };
+        let mut catalogs = self.node.watch_catalog();
+        let mut before = bars(catalogs.borrow_and_update().orders());
+        async move {
+            while catalogs.changed().await.is_ok() {
+                let now = bars(catalogs.borrow_and_update().orders());
+                if now.0 && !before.0 || now.1 > before.1 {
+                    return;
+                }
+                before = now;
+            }
+        }
     }
 
     pub(super) fn spare(&self) -> &Spare {
@@ -148,7 +168,12 @@ impl Replicas {
     async fn confirm(&self, shard: ShardId) -> bool {
         let new = || Arc::new(Confirmations::new(self.runtime.clone()));
         let of_shard = Arc::clone(self.confirmations.lock().entry(shard).or_insert_with(new));
-        of_shard.confirm(&self.node, shard).await
+        let asked_ms = now_ms();
+        let is_confirmed = of_shard.confirm(&self.node, shard).await;
+        if is_confirmed {
+            self.bodies.note_confirmed(shard, asked_ms);
+        }
+        is_confirmed
     }
 }
 

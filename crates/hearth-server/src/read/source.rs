@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId};
 
@@ -67,6 +68,15 @@ impl Source {
     /// Whether this process is known to answer for `group` itself.
     pub(crate) fn is_here(&self, group: &GroupId) -> bool {
         matches!(self, Self::Node(replicas) if replicas.answers_for(group))
+    }
+
+    /// Ends once the operator bars some of a group's bodies, after this call. A relay hears of that
+    /// only from its upstream.
+    pub(crate) fn until_barred(&self, group: GroupId) -> BoxFuture<'static, ()> {
+        match self {
+            Self::Node(replicas) => Box::pin(replicas.until_barred(group)),
+            Self::Relay(_) => Box::pin(std::future::pending()),
+        }
     }
 
     /// The budget that a read of `group` spends, if this process is the one to do it.

@@ -3,6 +3,7 @@
 mod access;
 mod admin;
 mod bad_input;
+mod barring;
 mod bodies;
 mod calls;
 mod client;
@@ -12,6 +13,7 @@ mod damage;
 mod dropping;
 mod feeds;
 mod founding;
+mod inheriting;
 mod joining;
 mod limits;
 mod loss;

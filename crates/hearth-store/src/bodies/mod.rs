@@ -1,7 +1,7 @@
 //! The erasable cache of bodies.
 //!
 //! Each shard has a [`Shelf`]: append-only files, and an index in memory. A post has at most one
-//! body there, its current one. Nothing in the cache is needed, so a write is never synced, a full
+//! body there, its current one. A write is synced only by [`Shelf::persist`], a full
 //! buffer drops the body, and damage only costs what follows it in the file. An *erasure* is
 //! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable.
 
@@ -89,7 +89,8 @@ impl BodyCache {
         self.all()?.iter().try_for_each(|shelf| shelf.settle())
     }
 
-    fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
+    /// Every shelf, also those that nobody has asked for since the start.
+    pub fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
         let names = self.disk.folders()?;
         let shards = names.iter().filter_map(|name| name.parse().ok());
         shards.map(|shard| self.shelf(ShardId(shard))).collect()

@@ -63,6 +63,8 @@ struct State {
     /// Those of them that are not yet in the file of debts, and whether there may be such a file.
     new_debts: Vec<u64>,
     has_debts: bool,
+    /// Whether a write has failed since the last [`Shelf::persist`].
+    has_failed: bool,
     /// The last keys erased, and how many ever were.
     recent: VecDeque<u64>,
     erasures: u64,
@@ -142,25 +144,24 @@ impl Shelf {
         Ticket(self.state.lock().erasures)
     }
 
-    /// Stores a body that came late, unless its post may have been erased since `ticket`.
-    pub fn refill(&self, ticket: Ticket, post: &EditId, body: &[u8]) {
-        self.refill_as(ticket, post, post, body);
+    /// Stores a body that came late, unless its post may have been erased since `ticket`, or too
+    /// much waits to be written. Says whether it did.
+    pub fn refill(&self, ticket: Ticket, post: &EditId, body: &[u8]) -> bool {
+        self.refill_as(ticket, post, post, body)
     }
 
     /// The same for one of several bodies of a post, which is stored and found as `id`.
-    pub fn refill_as(&self, ticket: Ticket, post: &EditId, id: &EditId, body: &[u8]) {
+    pub fn refill_as(&self, ticket: Ticket, post: &EditId, id: &EditId, body: &[u8]) -> bool {
         let mut state = self.state.lock();
         let missed = (state.erasures - ticket.0) as usize;
-        if missed <= state.recent.len()
+        missed <= state.recent.len()
             && !state
                 .recent
                 .iter()
                 .rev()
                 .take(missed)
                 .any(|&erased| erased == key(post))
-        {
-            state.put(id, body);
-        }
+            && state.put(id, body)
     }
 
     /// Erases a post's body: from reads at once, and from the files at the next `tend`.
@@ -171,7 +172,7 @@ impl Shelf {
     /// The same for a post whose bodies are stored under any of `ids`.
     pub fn erase_as(&self, post: &EditId, ids: impl IntoIterator<Item = EditId>) {
         let mut state = self.state.lock();
-        let is_empty = state.segments.is_empty() && state.unread.is_empty();
+        let is_empty = state.is_empty();
         for id in ids.into_iter().take_while(|_| !is_empty) {
             if let Some(place) = state.index.set(key(&id), None) {
                 state.zero(place);
@@ -192,6 +193,16 @@ impl Shelf {
     /// Whether a post seems to have a body here. This reads no disk.
     pub fn has(&self, post: &EditId) -> bool {
         self.state.lock().index.get(key(post)).is_some()
+    }
+
+    /// Whether it has no body, and no file that may hold one.
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().is_empty()
+    }
+
+    /// Whether all the files from before the start have been read.
+    pub fn is_indexed(&self) -> bool {
+        self.state.lock().unread.is_empty()
     }
 
     /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
@@ -226,6 +237,17 @@ impl Shelf {
             while self.read_newest_unread(&mut unsynced)? {}
         }
         self.sync_erasures(&mut unsynced)
+    }
+
+    /// Writes and syncs every body. Says whether all that were stored since the last call are safe.
+    pub fn persist(&self) -> io::Result<bool> {
+        self.tend()?;
+        let state = self.state.lock();
+        let files = Vec::from_iter(state.segments.values().filter_map(|it| it.file.clone()));
+        drop(state);
+        let is_synced = files.is_empty()
+            || files.iter().all(|file| file.sync().is_ok()) && self.disk.sync().is_ok();
+        Ok(!mem::take(&mut self.state.lock().has_failed) && is_synced)
     }
 
     /// Takes every body that was erased so far out of the files, durably.
@@ -292,7 +314,10 @@ impl Shelf {
         let numbers: Vec<u32> = waiting.map(|(&number, _)| number).collect();
         drop(state);
         for number in numbers {
-            self.write_out(number).or_else(|_| self.remove(number))?;
+            if self.write_out(number).is_err() {
+                self.state.lock().has_failed = true;
+                self.remove(number)?;
+            }
         }
         // A checkpoint may be waiting, and the next call may follow at once.
         MutexGuard::unlock_fair(unsynced);
@@ -450,12 +475,18 @@ fn walk(number: u32, file: &dyn File) -> io::Result<(Vec<(EditId, Place)>, usize
 }
 
 impl State {
-    fn put(&mut self, post: &EditId, body: &[u8]) {
-        if let Some(place) = self.append(post, body)
-            && let Some(old) = self.index.set(key(post), Some(place))
-        {
+    fn is_empty(&self) -> bool {
+        self.segments.is_empty() && self.unread.is_empty()
+    }
+
+    fn put(&mut self, post: &EditId, body: &[u8]) -> bool {
+        let Some(place) = self.append(post, body) else {
+            return false;
+        };
+        if let Some(old) = self.index.set(key(post), Some(place)) {
             self.zero(old);
         }
+        true
     }
 
     /// Adds a record, unless too many wait to be written.

@@ -147,6 +147,29 @@ fn a_node_copies_only_a_few_shards_at_once() {
 }
 
 #[test]
+fn a_replica_that_moves_away_stays_until_its_successor_is_filled_or_it_dies() {
+    for (replicas, dies) in [(1, false), (3, false), (3, true)] {
+        let (mut world, old) = (World::new(&vec![""; replicas], replicas), NodeId(1));
+        world.join("");
+        amend(&mut world.catalog, Amendment::Assign(old, Duty::Draining)).unwrap();
+        world.start_moves().unwrap();
+        let nodes = |world: &World| world.catalog.placements()[&ShardId(0)].nodes.clone();
+        let (voters, settled) = (nodes(&world), false);
+        assert_eq!((voters.len(), voters.last()), (replicas + 1, Some(&old)));
+        (world.outlook.shards).insert(ShardId(0), Progress { voters, settled });
+        world.start_moves();
+        assert!(nodes(&world).contains(&old));
+        match dies {
+            true => drop(world.outlook.nodes.insert(old, Health::Away(10))),
+            false => world.finish_moves(),
+        }
+        world.start_moves();
+        assert_eq!(nodes(&world).len(), replicas);
+        assert!(!nodes(&world).contains(&old));
+    }
+}
+
+#[test]
 fn evening_out_waits_for_a_failover_or_a_surge_to_end() {
     let mut world = World::new(&[""; 3], 3);
     world.join("");

@@ -1,0 +1,79 @@
+//! Which shards' caches have yet to be filled from the other replicas.
+//!
+//! A shard is owed its bodies unless a file says that it has had them. So a restart, an empty disk
+//! and a lost folder all leave the debt standing. The file is made only once the bodies are synced,
+//! and is removed, durably, before they are discarded.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use hearth_replica::ShardId;
+use hearth_store::disk::Disk;
+use parking_lot::Mutex;
+
+const MARK: &str = "filled-";
+
+pub(super) struct Debts {
+    disk: Arc<dyn Disk>,
+    shards: Mutex<BTreeMap<ShardId, Account>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    is_paid: bool,
+    /// How often the cache was discarded since the start.
+    discards: u64,
+}
+
+/// One debt. Copying pays it only if the cache has not been discarded since it was taken up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Debt {
+    pub(super) shard: ShardId,
+    discards: u64,
+}
+
+impl Debts {
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let names = disk.list()?;
+        let marked = (names.iter()).filter_map(|name| name.strip_prefix(MARK)?.parse().ok());
+        let paid = Account {
+            is_paid: true,
+            discards: 0,
+        };
+        let shards = Mutex::new(marked.map(|shard| (ShardId(shard), paid)).collect());
+        Ok(Self { disk, shards })
+    }
+
+    pub(super) fn of(&self, shard: ShardId) -> Option<Debt> {
+        let account = self.shards.lock().get(&shard).copied();
+        let Account { is_paid, discards } = account.unwrap_or_default();
+        (!is_paid).then_some(Debt { shard, discards })
+    }
+
+    /// Call it before a shard's cache is discarded.
+    pub(super) fn incur(&self, shard: ShardId) -> io::Result<()> {
+        let mut shards = self.shards.lock();
+        let account = shards.entry(shard).or_default();
+        account.discards += 1;
+        if account.is_paid {
+            match self.disk.remove(&format!("{MARK}{shard}")) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => self.disk.sync()?,
+            }
+            account.is_paid = false;
+        }
+        Ok(())
+    }
+
+    /// The file is not synced, since losing it only has the other replicas asked again.
+    pub(super) fn pay(&self, debt: Debt) -> io::Result<()> {
+        let mut shards = self.shards.lock();
+        let account = shards.entry(debt.shard).or_default();
+        if account.discards == debt.discards {
+            self.disk.create(&format!("{MARK}{}", debt.shard))?;
+            account.is_paid = true;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! No server goes on giving out a body that the operator has barred, or that may have been retracted.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use hearth_core::Seq;
+use hearth_replica::catalog::Order;
+use serde_json::Value;
+
+use crate::bodies::{TEXT, attach, body, post, setting, until_copies};
+use crate::reader::{Reader, after};
+use crate::support::{Cluster, Group, eventually};
+
+fn give(cluster: &Cluster, order: Order) -> anyhow::Result<Value> {
+    cluster.admin_client(1).post("/orders", &order)
+}
+
+/// Whether somebody who follows from just before entry `seq` is sent its body.
+async fn is_fed(address: SocketAddr, group: Group, seq: Seq) -> bool {
+    let mut reader = Reader::start(address, after(group, seq - 1)).await;
+    reader.reach(seq).await;
+    reader.bodies.contains_key(&seq)
+}
+
+#[tokio::test]
+async fn a_purge_that_names_the_wrong_group_is_refused_and_the_right_one_erases() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let other = client.found(&crate::support::Member::new()).await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    let refusal = give(&cluster, Order::Purge(other.id, post)).unwrap_err();
+    assert!(
+        format!("{refusal:#}").contains("no such post"),
+        "{refusal:#}"
+    );
+    give(&cluster, Order::Purge(group.id, post)).unwrap();
+    until_copies(&cluster, TEXT, 0).await;
+}
+
+#[tokio::test]
+async fn a_stored_purge_erases_whatever_group_it_names() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    give(&cluster, Order::Suspend(group.id)).unwrap();
+    let mut book = cluster
+        .admin_client(1)
+        .get::<Value>("/orders/book")
+        .unwrap();
+    let wrong = Order::Purge(hearth_core::GroupId([7; 20]), post);
+    book["orders"][0]["order"] = serde_json::to_value(wrong).unwrap();
+    (cluster.admin_client(1).post::<Value>("/orders/book", &book)).unwrap();
+    until_copies(&cluster, TEXT, 0).await;
+}
+
+#[tokio::test]
+async fn a_purge_or_a_suspension_empties_the_feeds_of_a_node_and_of_chained_relays() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    let addresses = [cluster.address(1), near.address(), far.address()];
+    for is_purge in [true, false] {
+        let mut readers = Vec::new();
+        for address in addresses {
+            let mut reader = Reader::start(address, after(group, 0)).await;
+            reader.head().await;
+            readers.push(reader);
+        }
+        let (post, seq) = client.post(&owner, group, TEXT).await;
+        for reader in &mut readers {
+            reader.reach(seq).await;
+        }
+        let order = match is_purge {
+            true => Order::Purge(group.id, post),
+            false => Order::Suspend(group.id),
+        };
+        give(&cluster, order).unwrap();
+        for (reader, address) in readers.iter_mut().zip(addresses) {
+            let ended = tokio::time::timeout(crate::support::DEADLINE, reader.end()).await;
+            ended.expect("the frames that hold the body are given up");
+            assert!(!is_fed(address, group, seq).await);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_gives_no_body_after_30_seconds_nor_does_its_relay() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let (reference, run) = post(&owner, group);
+    let seq = client.save(&[attach(run, TEXT, false)]).await[0];
+    let addresses = [cluster.address(1), relay.address()];
+    let mut readers = Vec::new();
+    for address in addresses {
+        eventually("it is fed", async || {
+            is_fed(address, group, seq).await.then_some(())
+        })
+        .await;
+        readers.push(Reader::start(address, after(group, seq)).await);
+    }
+    cluster.kill(2);
+    cluster.kill(3);
+    let cut = Instant::now();
+    eventually("no body is given", async || {
+        let is_late = cut.elapsed() >= Duration::from_secs(30);
+        let mut is_given = body(&cluster, 1, group, seq, reference).await.is_some();
+        for address in addresses {
+            is_given |= is_fed(address, group, seq).await;
+        }
+        assert!(!(is_given && is_late));
+        (!is_given).then_some(())
+    })
+    .await;
+
+    cluster.start_node(2);
+    eventually("it is given again", async || {
+        body(&cluster, 1, group, seq, reference).await
+    })
+    .await;
+    for address in addresses {
+        eventually("it is fed", async || {
+            is_fed(address, group, seq).await.then_some(())
+        })
+        .await;
+    }
+}
