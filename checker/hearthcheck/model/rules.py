@@ -195,6 +195,9 @@ class Decision:
         if name in ("report", "endSeal"):
             return {"abandon": {"edit": edit.id, "seal": self.seal_step()}}
         if name == "post":
+            is_abandoned = ("abandon", edit.author, edit.id) in self.group.bars
+            if edit.after and not is_abandoned and not self.decided(edit.after):
+                raise Waiting
             self.barred("retract", edit.id, "retracted")
         if name in NEVER_WAIT:
             return self.taking_back()

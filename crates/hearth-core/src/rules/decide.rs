@@ -106,7 +106,7 @@ impl<L: Ledger> Case<'_, L> {
         }
         self.not_barred(Barred::Key(self.signer.key), Reason::KeyRevoked)?;
         if matches!(edit.action, Action::Post { .. }) {
-            self.not_barred(Barred::Post(self.id), Reason::Retracted)?;
+            self.not_retracted(edit)?;
         }
         match edit.action {
             Action::Retract { post } => return self.retract(post),
@@ -121,12 +121,7 @@ impl<L: Ledger> Case<'_, L> {
             _ => self.not_barred(Barred::Edit(self.id), Reason::Abandoned)?,
         }
 
-        if let Some(after) = edit
-            .after
-            .filter(|after| Some(*after) != self.signer.known.last)
-        {
-            self.verdict_on(after)?;
-        }
+        self.await_after(edit)?;
         let names = self.names(&edit.action)?;
         match &edit.action {
             Action::Join { invitation } => return self.join(invitation.as_deref(), names),
@@ -213,6 +208,26 @@ impl<L: Ledger> Case<'_, L> {
             | Action::EndSeal { .. } => {
                 unreachable!("decided above")
             }
+        }
+    }
+
+    /// A post that is rejected at once would let the edits behind it pass those before it. So from
+    /// version 3 it keeps its turn, unless it is abandoned too.
+    fn not_retracted(&mut self, edit: &Edit) -> Ruling<(), L> {
+        let Some(bar) = self.tombstone(Barred::Post(self.id))? else {
+            return Ok(());
+        };
+        if self.rules >= 3 && self.tombstone(Barred::Edit(self.id))?.is_none() {
+            self.await_after(edit)?;
+        }
+        Err(Reason::Retracted.by(bar.cause).into())
+    }
+
+    fn await_after(&mut self, edit: &Edit) -> Ruling<(), L> {
+        let last = self.signer.known.last;
+        match edit.after.filter(|after| Some(*after) != last) {
+            Some(after) => self.verdict_on(after).map(drop),
+            None => Ok(()),
         }
     }
 

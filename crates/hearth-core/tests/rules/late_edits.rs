@@ -236,6 +236,23 @@ fn a_retraction_that_overtakes_its_post_bars_it() {
 }
 
 #[test]
+fn a_retracted_post_keeps_its_turn_unless_it_is_abandoned_or_the_rules_are_old() {
+    for (rules, is_abandoned, waits) in [(3, false, true), (3, true, false), (2, false, false)] {
+        let mut s = Stage::under(rules);
+        let first = s.write("ann", s.post());
+        let post = s.write_at("ann", 1000, Some(first.id), s.post());
+        s.save("ann", Action::Retract { post: post.id });
+        let verdict = rejected(Reason::Retracted, s.head());
+        if is_abandoned {
+            s.save("ann", Action::Abandon { edit: post.id });
+        }
+        assert_eq!(s.send(&post) != verdict, waits);
+        s.admit(&first);
+        assert_eq!(s.send(&post), verdict);
+    }
+}
+
+#[test]
 fn an_early_retraction_bars_nobody_elses_post() {
     let mut s = Stage::new();
     let post = s.write("ann", s.post());
