@@ -171,7 +171,7 @@ impl Session {
                     // A server that has yet to hear of a new key is judged by what it signs.
                     self.signers.admit(self.now_ms, warrant.serial).ok();
                 }
-                self.outbox.connected(self.now_ms, hello.credit);
+                self.outbox.connected(self.now_ms, hello);
             }
             None => self.outbox.disconnected(self.now_ms),
         }

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::format::signed::Signable;
 use hearth_core::log::compact::tag_of;
+use hearth_core::page::Core;
 use hearth_core::wire::call::Body;
 use hearth_core::wire::{Call, ClientMessage, Hold, Submission};
 use hearth_core::{
-    Blob, ChannelNo, Device, Did, EditId, GroupId, Invalid, Nonce, PageKey, PostUri, PublicKey,
-    Signed,
+    Blob, ChannelNo, Device, Did, Edit, EditId, GroupId, Invalid, Nonce, PageKey, PostUri,
+    PublicKey, Signed, Verdict,
 };
 use rand::Rng;
 
@@ -40,6 +41,11 @@ pub struct Client {
     awaited_until_ms: u64,
     /// What the server in use has said of the others, until the driver takes it.
     directions: Option<Box<hearth_core::wire::Servers>>,
+}
+
+/// What is known of a group's channels.
+fn core_of(followers: &BTreeMap<GroupId, Box<Follower>>, group: Option<GroupId>) -> Option<&Core> {
+    followers.get(&group?)?.view.core()
 }
 
 impl Client {
@@ -120,14 +126,49 @@ impl Client {
         writing: Writing,
     ) -> Result<Queued, Invalid> {
         let nonce = self.nonce(&writing);
-        let Session { now_ms, outbox, .. } = &self.session;
-        Ok(outbox.draft(*now_ms, device, group, writing, nonce)?.0)
+        let Session { now_ms, outbox, .. } = &mut self.session;
+        let core = core_of(&self.followers, group);
+        Ok(outbox
+            .draft(*now_ms, device, group, writing, nonce, core)?
+            .0)
     }
 
     /// Queues an edit that `device` drafted, until it has a verdict. After a restart, push the stored
     /// ones again in their order, as backlog.
     pub fn push(&mut self, device: &Device, queued: Queued) -> Result<(), Invalid> {
-        (self.session.outbox).push(self.session.now_ms, device, queued)
+        let core = core_of(&self.followers, Some(queued.group));
+        (self.session.outbox).push(self.session.now_ms, device, queued, core)
+    }
+
+    /// Says that a member has a pending edit which is yet to be pushed or carried here, such as one
+    /// that another of their devices signed with `key`. It takes its place in the order of their
+    /// edits now, and keeps it until this client hears its verdict or is told to
+    /// [`settle`](Client::settle) it.
+    pub fn expect(&mut self, group: GroupId, author: Did, key: PublicKey, id: EditId, edit: &Edit) {
+        let core = core_of(&self.followers, Some(group));
+        (self.session.outbox).expect((group, author), (id, edit), (key, false), core);
+    }
+
+    /// Says that an edit holds up no later one: it has this verdict, or is no longer pending.
+    pub fn settle(&mut self, group: GroupId, author: Did, id: EditId, verdict: Option<Verdict>) {
+        self.session.outbox.settle((group, author), id, verdict);
+    }
+
+    /// Says that the author of a pending join is in the group already. If its invite is missing, it
+    /// then holds up none of their later edits.
+    pub fn waive(&mut self, group: GroupId, author: Did, join: EditId) {
+        self.session.outbox.waive((group, author), join);
+    }
+
+    /// The earlier edit whose verdict this one is held back for, since its `after` does not see to that.
+    pub fn held_for(&mut self, group: GroupId, author: Did, id: EditId) -> Option<EditId> {
+        self.session.outbox.hold_on((group, author), &id).flatten()
+    }
+
+    /// Whether an edit, other than a withdrawal, is pending here and would keep its order in a
+    /// carrier's hands.
+    pub fn may_entrust(&mut self, group: GroupId, author: Did, id: EditId) -> bool {
+        self.session.outbox.hold_on((group, author), &id) == Some(None)
     }
 
     /// Drafts and pushes, for a caller that stores nothing.
@@ -139,9 +180,10 @@ impl Client {
     ) -> Result<EditId, Invalid> {
         let nonce = self.nonce(&writing);
         let Session { now_ms, outbox, .. } = &mut self.session;
-        let (queued, edit) = outbox.draft(*now_ms, device, group, writing, nonce)?;
+        let core = core_of(&self.followers, group);
+        let (queued, edit) = outbox.draft(*now_ms, device, group, writing, nonce, core)?;
         let id = queued.draft.id;
-        outbox.enqueue(*now_ms, device, queued, &edit)?;
+        outbox.enqueue(*now_ms, device, queued, &edit, core)?;
         Ok(id)
     }
 
@@ -151,7 +193,7 @@ impl Client {
     }
 
     /// Stops sending an edit, and says no more of it. Returns whether it was queued. If it was sent
-    /// it may still be saved, and if not, any edit chained to it waits for good; to settle an edit,
+    /// it may still be saved, and if not, an edit chained to it may wait for good; to settle an edit,
     /// write an [`Abandon`](hearth_core::Action::Abandon) instead.
     pub fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) -> bool {
         self.cancel_each(group, author, &[id].into())
@@ -159,7 +201,15 @@ impl Client {
 
     /// The same for many edits, in one pass over their author's.
     pub fn cancel_each(&mut self, group: GroupId, author: &Did, ids: &BTreeSet<EditId>) -> bool {
-        self.session.outbox.cancel(group, *author, ids)
+        for &id in ids {
+            self.settle(group, *author, id, None);
+        }
+        self.set_aside(group, author, ids)
+    }
+
+    /// Stops sending edits that are still pending, and so keep their places in their author's order.
+    pub fn set_aside(&mut self, group: GroupId, author: &Did, ids: &BTreeSet<EditId>) -> bool {
+        self.session.outbox.set_aside(group, *author, ids)
     }
 
     /// Drops a post's bodies from the outbox and the view, and returns whether the view held one. A

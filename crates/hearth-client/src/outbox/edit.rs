@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce, text};
+use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce};
 
 /// What a member wants to write.
 #[derive(Clone, Debug)]
@@ -16,7 +16,8 @@ pub struct Writing {
     pub body: Option<Blob>,
     /// Whether the owner forbids caching the body.
     pub uncached: bool,
-    /// Whether it waits for the author's previous edit to the group.
+    /// Whether it names an earlier edit of the author's as its `after`. This client keeps its
+    /// [order](crate::Client::expect) either way.
     pub chained: bool,
     /// Whether it is bulk work, which may wait behind live edits.
     pub backlog: bool,
@@ -60,24 +61,22 @@ pub(super) enum State {
     Sent,
     /// Told to retry; ready again when its queue resumes.
     Parked,
+    /// Kept back by its author's order; ready again when that changes.
+    Held,
     /// Has its verdict, or was refused or cancelled.
     Done,
 }
 
-/// What an edit means for the edits around it. Subjects are 64-bit digests: a collision can only
-/// order two of one author's edits needlessly, or leave a body to be fetched later.
+/// What an edit means for its run and for the bodies around it. Subjects are 64-bit digests: a
+/// collision can only leave a body to be fetched later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Topic {
     /// Founds the group, so it travels alone.
     Founding,
-    /// Joins or leaves, which changes the verdict on all that follows.
-    Membership,
     /// Pins a body of this post.
     Body(u64),
     /// Retracts this post.
     Retraction(u64),
-    /// Sets something that can be set back, so the order of two such edits decides the outcome.
-    Switch(u64),
     Other,
 }
 
@@ -85,33 +84,11 @@ impl Topic {
     pub(super) fn of(author: &Did, id: EditId, action: &Action) -> Self {
         match action {
             Action::Found { .. } => Self::Founding,
-            Action::Join { .. } | Action::RequestJoin {} | Action::Leave {} => Self::Membership,
             Action::Post { .. } => Self::Body(subject((author, &id))),
             Action::Revise { post, .. } => Self::Body(subject((author, post))),
             Action::Retract { post } => Self::Retraction(subject((author, post))),
-            _ => Self::switch(action).unwrap_or(Self::Other),
+            _ => Self::Other,
         }
-    }
-
-    pub(super) fn switch(action: &Action) -> Option<Self> {
-        Some(Self::Switch(match action {
-            Action::React { post, emoji, .. } | Action::ClearReaction { post, emoji } => {
-                subject((0, post, text::key(emoji)))
-            }
-            Action::Pin { list, .. }
-            | Action::MovePin { list, .. }
-            | Action::Unpin { list, .. } => subject((1, text::key(list))),
-            Action::AssignRole { role, member, .. } => subject((2, role, member)),
-            Action::SetName { .. } => subject(3),
-            Action::Ban { member, .. }
-            | Action::BanAndHide { member }
-            | Action::Remove { member } => subject((4, member)),
-            Action::Timeout { member, .. } => subject((5, member)),
-            Action::Hide { post, .. } => subject((6, post)),
-            Action::LimitChannel { channel, .. } => subject((7, channel)),
-            Action::SetDoor { .. } => subject(8),
-            _ => return None,
-        }))
     }
 }
 
@@ -128,8 +105,6 @@ pub(super) struct Pending {
     pub(super) topic: Topic,
     /// The first version of the rules that knows it.
     pub(super) rules: u16,
-    /// Whether it has had to wait for the host's upgrade, so that no new edit should follow it.
-    pub(super) is_early: bool,
     pub(super) state: State,
 }
 

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::{Answered, Outcome, Submission, Submit};
+use hearth_core::wire::{Answered, Hello, Outcome, Submission, Submit};
 use hearth_core::{Answer, EditId, GroupId, Retry, Wait, limits};
 
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
+use super::order::{Order, Sending};
 use super::{AWAITED_MS, LIVE_MS, Outbox, QueueId};
 use crate::link::{Link, Owed};
 use crate::uplink::Urgency;
@@ -53,6 +54,7 @@ pub(super) struct Flight {
     sent_ms: u64,
     /// Whether the server was told that it may wait behind live edits.
     backlog: bool,
+    sending: Sending,
 }
 
 /// What an answer shows of the server.
@@ -84,10 +86,14 @@ fn count_retry(why: Wait, has_body: bool) {
 impl Outbox {
     /// A connection began. A live chain that was long without any server becomes backlog, so that
     /// the member's next edit starts a new one. Time with a slow server does not count.
-    pub(crate) fn connected(&mut self, now_ms: u64, credit: u32) {
+    pub(crate) fn connected(&mut self, now_ms: u64, hello: &Hello) {
         let back_ms = self.dialled.take().map_or(now_ms, |(since_ms, _)| since_ms);
         let offline_ms = self.offline_ms.take().unwrap_or(now_ms);
-        self.credit = credit as usize;
+        self.credit = hello.credit as usize;
+        // Pieces and unchaining came in one release.
+        if std::mem::replace(&mut self.lacks_unchaining, !hello.pieces) == hello.pieces {
+            self.with_orders(None, |order| order.set_may_unchain(hello.pieces));
+        }
         count!("edit_retries.new_connection", self.unanswered.iter().sum());
         self.flights.clear();
         self.early.clear();
@@ -167,6 +173,7 @@ impl Outbox {
     /// Makes ready what has waited long enough.
     pub(crate) fn expire(&mut self, now_ms: u64) {
         self.sweep();
+        self.replan_all();
         while let Some((&token, oldest)) = self.flights.first_key_value()
             && oldest.sent_ms.max(self.excused_ms) + RESEND_MS <= now_ms
         {
@@ -201,6 +208,7 @@ impl Outbox {
         urgency: Urgency,
         most_bytes: usize,
     ) -> Option<Submit> {
+        self.replan_all();
         let (mut runs, mut bytes) = (Vec::new(), 0);
         for kind in Kind::ALL.into_iter().filter(|it| it.urgency() == urgency) {
             if kind == Kind::Backlog && !self.room(kind).1 {
@@ -213,6 +221,9 @@ impl Outbox {
                 let Some(lane) = self.lanes.get_mut(&number) else {
                     continue;
                 };
+                let order = self.orders.get(&(lane.key.group, lane.key.author));
+                let order = order.map(|it| &**it);
+                let sendable = lane.sendable(kind, order);
                 let queue = lane.queue(kind);
                 let is_held = kind == Kind::Live
                     && queue.moved_ms + HELD_MS <= now_ms
@@ -220,9 +231,7 @@ impl Outbox {
                         .edits
                         .front()
                         .is_some_and(|it| it.state == State::Sent);
-                let waiting = queue
-                    .sendable()
-                    .min(if is_held { 0 } else { self.run_edits });
+                let waiting = sendable.min(if is_held { 0 } else { self.run_edits });
                 if waiting > room && !plenty {
                     self.ready[kind as usize].push_front(number);
                     break;
@@ -232,7 +241,9 @@ impl Outbox {
                     continue;
                 }
                 self.serial += 1;
-                let (run, ordinals) = lane.seal(kind, self.serial, waiting.min(room), most_bytes);
+                let key = lane.key;
+                let (run, ordinals) =
+                    lane.seal(kind, order, self.serial, waiting.min(room), most_bytes);
                 bytes += run_bytes(&run);
                 self.live_flights += usize::from(!run.backlog);
                 self.unanswered[kind as usize] += ordinals.len();
@@ -244,6 +255,10 @@ impl Outbox {
                     ordinals,
                     sent_ms: now_ms,
                     backlog: run.backlog,
+                    sending: Sending {
+                        ends: order.map_or(0, |it| it.ends),
+                        is_unchained: run.grounds.is_some() || key.carried.is_some(),
+                    },
                 };
                 runs.push(run);
                 self.flights.insert(self.serial, flight);
@@ -325,10 +340,9 @@ impl Outbox {
             let answer = is_early.then_some(Answer::Retry(OLD_HOST)).or(answer);
             if is_early {
                 self.early.insert(edit.draft.id);
-            } else if edit.is_early {
+            } else if !self.early.is_empty() {
                 self.early.remove(&edit.draft.id);
             }
-            edit.is_early = is_early;
             match answer {
                 Some(answer) => answers.push((edit.draft.id, answer)),
                 None => refused.push(edit.draft.id),
@@ -352,6 +366,16 @@ impl Outbox {
         let is_verdict = |(_, answer): &&(_, Answer)| !matches!(answer, Answer::Retry(_));
         count!("verdicts", answers.iter().filter(is_verdict).count());
         self.cut_off = false;
+        let has_lost = self.epoch.map(|epoch| epoch > 1);
+        self.with_order((group, author), |order| {
+            refused.iter().for_each(|&id| order.end(id, None));
+            for &(id, answer) in &answers {
+                match answer {
+                    Answer::Retry(retry) => order.hear(id, retry, flight.sending, has_lost),
+                    _ => order.end(id, answer.verdict()),
+                }
+            }
+        });
         let mut previous = None;
         for &(id, answer) in &answers {
             match answer {
@@ -404,6 +428,7 @@ impl Outbox {
 
     /// Resumes the queues that wait for a group's seal, which has ended.
     pub(crate) fn unseal(&mut self, group: GroupId) {
+        self.with_orders(Some(group), Order::unseal);
         let parked = Vec::from_iter(self.parked.iter().map(|(_, id)| *id));
         for id in parked {
             let lane = self.lanes.get_mut(&id.0).expect("a kept lane");
@@ -448,7 +473,6 @@ impl Outbox {
         {
             queue.waits_for.push(edit);
         }
-        queue.slowed |= retry.why == Wait::SlowMode;
         // Moderation that tightens can pass a seal, and so must not stand behind what cannot.
         let may_be_passed = retry.why == Wait::Sealed && id.1 <= Kind::Moderation;
         let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode | Wait::OldHost)
@@ -476,7 +500,7 @@ impl Outbox {
         for edit in queue.waits_for.drain(..) {
             self.waiting.remove(&(edit, id));
         }
-        (queue.halted, queue.slowed) = (false, false);
+        queue.halted = false;
         queue.release(State::Parked);
         self.list(id);
     }

@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
+use foldhash::HashSet;
 use hearth_core::wire::{AttachedBody, Submission};
-use hearth_core::{
-    Action, Blob, Class, Device, Did, Edit, EditId, Grounds, GroupId, PublicKey, limits,
-};
+use hearth_core::{Blob, Class, Device, Did, EditId, Grounds, GroupId, PublicKey, limits};
 
 use super::edit::{Pending, State, Topic};
+use super::order::{Gate, Needs, Order};
 use crate::uplink::Urgency;
 
 /// A run stops growing at this many bytes of edits, well within [`limits::RUN_BYTES`].
@@ -88,8 +88,6 @@ pub(super) struct Queue {
     pub(super) resume_ms: Option<u64>,
     /// Whether nothing at all may be sent until then.
     pub(super) halted: bool,
-    /// Whether a parked post waits for its turn in a slow channel.
-    pub(super) slowed: bool,
     /// Whether an edit here has been told to wait for the group's seal.
     pub(super) sealed: bool,
     /// Whether the queue is listed as having something to send.
@@ -126,31 +124,29 @@ impl Queue {
         }
     }
 
+    /// Passes over the ready edits that `order` holds back, up to the first that it does not.
+    fn screen(&mut self, order: &Order) {
+        while self.sendable() > 0 {
+            let edit = &mut self.edits[self.cursor - self.base];
+            match order.gate(&edit.draft.id) {
+                Some(Gate::Held(_)) => edit.state = State::Held,
+                _ => return,
+            }
+        }
+    }
+
     fn open(&self) -> impl Iterator<Item = &Pending> {
         self.edits.iter().rev().filter(|edit| edit.is_open())
     }
 
-    /// The edits that a new one may follow, newest first.
-    fn chain(&self) -> impl Iterator<Item = &Pending> {
-        self.open().filter(|edit| !edit.is_early)
+    /// The newest edit that a new one may follow.
+    fn tail(&self, order: &Order) -> Option<EditId> {
+        let mut ids = self.open().map(|edit| edit.draft.id);
+        ids.find(|id| order.may_follow(id))
     }
 
-    /// The newest of those.
-    fn tail(&self) -> Option<EditId> {
-        self.chain().next().map(|edit| edit.draft.id)
-    }
-
-    /// The newest edit that slow mode does not hold up.
-    fn moving_tail(&self) -> Option<EditId> {
-        let moving = self
-            .chain()
-            .find(|edit| !self.slowed || edit.state != State::Parked);
-        moving.map(|edit| edit.draft.id)
-    }
-
-    fn newest(&self, topic: Topic) -> Option<EditId> {
-        let found = self.open().find(|edit| edit.topic == topic);
-        found.map(|edit| edit.draft.id)
+    fn has_any(&self, ids: &HashSet<EditId>) -> bool {
+        !ids.is_empty() && self.open().any(|edit| ids.contains(&edit.draft.id))
     }
 }
 
@@ -165,82 +161,93 @@ impl Lane {
         &mut self.queues[kind as usize]
     }
 
-    /// The edit that a new one must follow, and whether that puts it in the backlog.
+    /// The end of the chain that a new edit continues, and whether that puts it in the backlog.
     ///
-    /// Each queue is a chain of its own. A new chain still follows a pending join, and a switch
-    /// still follows the pending edit that set it, since overtaking either would change the
-    /// outcome. A live chain that has been stuck on another edit since `stuck_ms` is left behind, as
-    /// is moderation that a seal holds up.
+    /// Light edits make two chains, so that a live one need not wait for the backlog. Any other edit
+    /// has no chain of its own, and follows only what it `needs`.
     pub(super) fn place(
         &self,
-        action: &Action,
+        order: &Order,
+        needs: &Needs,
+        class: Class,
         backlog: bool,
         offline: bool,
-        stuck_ms: u64,
     ) -> (Option<EditId>, bool) {
-        let [_, moderation, live, hurried, old] = &self.queues;
-        let standing = || {
-            let mut queues = [live, old, hurried].into_iter();
-            queues.find_map(|queue| queue.newest(Topic::Membership))
-        };
-        match action.class() {
-            Class::Withdrawal => return (None, backlog || offline),
-            Class::Moderation if moderation.sealed => {
-                let before = Topic::switch(action).and_then(|it| moderation.newest(it));
-                return (before.or_else(standing), backlog || offline);
-            }
-            Class::Moderation => return (moderation.tail().or_else(standing), backlog || offline),
-            Class::Ordinary => {}
+        if class != Class::Ordinary {
+            return (None, backlog || offline);
         }
-        if backlog {
-            return (self.backlog_tail().or_else(|| live.tail()), true);
-        }
-        // An edit that names one in the backlog would hold up the live chain while it waits. Leaving
-        // before the backlog is in would get all of it rejected.
-        let is_patient = offline && live.tail().is_none() || matches!(action, Action::Leave {});
-        if (is_patient || self.needs_backlog(action))
-            && let Some(tail) = self.backlog_tail()
+        let [.., live, hurried, old] = &self.queues;
+        let live_tail = live.tail(order);
+        let backlog_tail = || old.tail(order).or_else(|| hurried.tail(order));
+        let is_patient = offline && live_tail.is_none();
+        let (tail, backlog) = if backlog {
+            (backlog_tail().or(live_tail), true)
+        } else if (is_patient || self.needs_backlog(needs))
+            && let Some(tail) = backlog_tail()
         {
-            let is_long = old.edits.len() > HURRIED_EDITS;
-            return (Some(tail), offline || is_patient || is_long);
-        }
-        let stuck = live.waits > 0 && !live.sealed && live.moved_ms < stuck_ms;
-        (
-            live.moving_tail().filter(|_| !stuck).or_else(standing),
-            false,
-        )
+            (Some(tail), offline || old.edits.len() > HURRIED_EDITS)
+        } else {
+            (live_tail, false)
+        };
+        (tail.filter(|_| needs.is_light()), backlog)
     }
 
-    fn backlog_tail(&self) -> Option<EditId> {
+    /// Whether an edit belongs behind the backlog. In the live chain it would hold up later edits
+    /// that need not wait with it.
+    fn needs_backlog(&self, needs: &Needs) -> bool {
         let [.., hurried, old] = &self.queues;
-        old.tail().or_else(|| hurried.tail())
-    }
-
-    /// Whether `action` names an edit in the backlog, or changes a switch that one sets.
-    fn needs_backlog(&self, action: &Action) -> bool {
-        let (names, switch) = (action.names(), Topic::switch(action));
-        let mut queued = self.queues[Kind::Hurried as usize..]
-            .iter()
-            .flat_map(Queue::open);
-        queued.any(|edit| names.contains(&Some(edit.draft.id)) || Some(edit.topic) == switch)
-    }
-
-    /// The queue for an edit. A live one that follows the backlog hurries all of it. Runs in flight
-    /// may be waiting for their turn, so their edits are sent again.
-    pub(super) fn admit(&mut self, edit: &Edit, backlog: bool) -> Kind {
-        let kind = Kind::of(edit.action.class(), backlog);
-        let follows =
-            kind == Kind::Live && edit.after.is_some() && edit.after == self.backlog_tail();
-        if !(follows && self.needs_backlog(&edit.action)) {
-            return kind;
+        if !self.is_behind() {
+            return false;
         }
+        let light = needs.light_ids();
+        needs.is_firm() || hurried.has_any(&light) || old.has_any(&light)
+    }
+
+    /// The queue for a new edit. A live one hurries the backlog up to the last edit that it waits for,
+    /// if that is not far. Runs in flight may be waiting for their turn, so their edits are sent again.
+    pub(super) fn admit(&mut self, kind: Kind, after: Option<EditId>, needs: &Needs) -> Kind {
+        let kind = match kind == Kind::Live && self.needs_backlog(needs) {
+            true => Kind::Hurried,
+            false => kind,
+        };
+        let mut awaited = needs.ids();
+        awaited.extend(after.filter(|_| kind == Kind::Hurried));
         let [.., hurried, old] = &mut self.queues;
-        old.base += old.edits.len();
-        for mut edit in old.edits.drain(..).filter(Pending::is_open) {
+        let reach = if awaited.is_empty() { 0 } else { HURRIED_EDITS };
+        let mut near = old.edits.iter().take(reach);
+        let last = near.rposition(|edit| edit.is_open() && awaited.contains(&edit.draft.id));
+        let count = last.map_or(0, |last| last + 1);
+        old.base += count;
+        for mut edit in old.edits.drain(..count).filter(Pending::is_open) {
             (edit.state, edit.backlog) = (State::Ready, false);
             hurried.edits.push_back(edit);
         }
-        Kind::Hurried
+        kind
+    }
+
+    /// Whether there is a backlog.
+    pub(super) fn is_behind(&self) -> bool {
+        let [.., hurried, old] = &self.queues;
+        !(hurried.edits.is_empty() && old.edits.is_empty())
+    }
+
+    /// How long a run could be sent from a queue now, at most.
+    pub(super) fn sendable(&mut self, kind: Kind, order: Option<&Order>) -> usize {
+        let queue = self.queue(kind);
+        order.inspect(|order| queue.screen(order));
+        queue.sendable()
+    }
+
+    /// Makes ready what `order` held back, and what was parked behind an edit that it may now pass.
+    pub(super) fn reconsider(&mut self, order: Option<&Order>) {
+        for queue in &mut self.queues {
+            let is_free = |id| order.is_some_and(|it| it.is_moving(&id));
+            let parked = queue.edits.iter_mut();
+            for edit in parked.filter(|it| it.state == State::Parked && is_free(it.draft.id)) {
+                edit.state = State::Ready;
+            }
+            queue.release(State::Held);
+        }
     }
 
     pub(super) fn erase(&mut self, posts: &BTreeSet<u64>) {
@@ -257,35 +264,41 @@ impl Lane {
     pub(super) fn demote(&mut self) {
         let [_, _, live, _, old] = &mut self.queues;
         // Until a founding is in, the backlog halts on `unknown_group`, and would never reach it.
-        if live.newest(Topic::Founding).is_some() {
+        if live.open().any(|edit| edit.topic == Topic::Founding) {
             return;
         }
         old.edits.append(&mut live.edits);
         live.cursor = live.base;
     }
 
-    /// Seals the next ready edits of a queue that [has some](Queue::sendable). Returns their
+    /// Seals the next ready edits of a queue that [has some](Lane::sendable). Returns their
     /// ordinals too. The first goes even if it is longer than `max_bytes`.
     pub(super) fn seal(
         &mut self,
         kind: Kind,
+        order: Option<&Order>,
         token: u64,
         max_edits: usize,
         max_bytes: usize,
     ) -> (Submission, Range<usize>) {
         let queue = &mut self.queues[kind as usize];
-        let (places, run) = match &self.sealer {
-            Sealer::Carried(run, _) => (0..queue.edits.len(), run.clone()),
+        let gate = |edit: &Pending| order.and_then(|it| it.gate(&edit.draft.id));
+        let (places, run, grounds) = match &self.sealer {
+            Sealer::Carried(run, grounds) => (0..queue.edits.len(), run.clone(), grounds.clone()),
             Sealer::Device(device) => {
                 let first = queue.cursor - queue.base;
                 let founds = queue.edits[first].topic == Topic::Founding;
                 let rules = queue.edits[first].rules;
+                let unchaining = (gate(&queue.edits[first]) == Some(Gate::Unchained))
+                    .then(|| Box::new(Grounds::unchain(device, queue.edits[first].draft.id)));
+                let max_edits = if unchaining.is_some() { 1 } else { max_edits };
                 let (mut edit_bytes, mut body_bytes) = (0, 0);
                 let fits = |edit: &&Pending| {
                     let is_first = edit_bytes == 0;
                     edit_bytes += edit.draft.bytes.len();
                     body_bytes += edit.body_bytes();
                     edit.state == State::Ready
+                        && (is_first || gate(edit).is_none_or(|it| it == Gate::Open))
                         && founds == (edit.topic == Topic::Founding)
                         && rules == edit.rules
                         && edit_bytes <= RUN_EDIT_BYTES
@@ -296,7 +309,7 @@ impl Lane {
                 let places = first..first + edits.take_while(fits).count();
                 let drafts = queue.edits.range(places.clone()).map(|edit| &edit.draft);
                 let run = device.seal((!founds).then_some(self.key.group), drafts);
-                (places, run)
+                (places, run, unchaining)
             }
         };
         let (mut bodies, mut body_bytes) = (Vec::new(), 0);
@@ -313,10 +326,6 @@ impl Lane {
                 uncached: edit.uncached,
             }));
         }
-        let grounds = match &self.sealer {
-            Sealer::Carried(_, grounds) => grounds.clone(),
-            Sealer::Device(_) => None,
-        };
         let submission = Submission {
             grounds,
             token,

@@ -5,20 +5,25 @@
 //! verdicts are stored. Edits are sealed only as they are sent, so whatever queued up meanwhile
 //! shares one signature.
 //!
+//! Which edit may be sent before which is for [`order`] to say. The lanes only say what is most urgent.
+//!
 //! A host refuses a whole run if it cannot read one edit. So edits that need different versions of the
 //! rules never share a run, and a refusal by a host that may not know a run's version is only a retry.
 
 mod edit;
 mod flight;
 mod lane;
+mod order;
+mod ordering;
 mod supplies;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hearth_core::page::Core;
 use hearth_core::wire::{Submission, Supply};
 use hearth_core::{
-    Action, Device, Did, Draft, Edit, EditId, GroupId, Invalid, Nonce, PostUri, PublicKey, Run,
-    cbor, limits,
+    Action, Class, Device, Did, Draft, Edit, EditId, Grounds, GroupId, Invalid, Nonce, PostUri,
+    PublicKey, Run, cbor, limits,
 };
 
 use self::edit::{Pending, State, Topic, subject};
@@ -26,6 +31,8 @@ pub use self::edit::{Queued, Writing};
 use self::flight::Flight;
 pub(crate) use self::flight::{MESSAGE_BYTES, Sign, run_bytes};
 use self::lane::{Kind, Lane, LaneKey, Sealer};
+use self::order::Order;
+use self::ordering::Pair;
 pub(crate) use self::supplies::supply_bytes;
 use crate::Config;
 
@@ -46,6 +53,12 @@ pub(crate) struct Outbox {
     /// Every lane that holds an edit.
     lanes: BTreeMap<u64, Box<Lane>>,
     numbers: BTreeMap<LaneKey, u64>,
+    /// The order of each member's pending edits, also of those that no lane holds.
+    orders: BTreeMap<Pair, Box<Order>>,
+    /// The orders that have changed in a way that their lanes have yet to follow.
+    stale: BTreeSet<Pair>,
+    /// Whether the last server was too old to free an edit from its `after`.
+    lacks_unchaining: bool,
     /// For each kind, the lanes that may have something to send. They take turns.
     ready: [VecDeque<u64>; 5],
     /// The queues that have parked edits, by when they resume.
@@ -111,30 +124,25 @@ impl Outbox {
     }
 
     pub(crate) fn draft(
-        &self,
+        &mut self,
         now_ms: u64,
         device: &Device,
         group: Option<GroupId>,
         writing: Writing,
         nonce: Nonce,
+        core: Option<&Core>,
     ) -> Result<(Queued, Edit), Invalid> {
-        let long_ago_ms = now_ms.saturating_sub(LIVE_MS);
-        let offline = self.offline_ms.is_some_and(|since| since <= long_ago_ms)
-            && (self.dialled)
-                .is_none_or(|(since, has_reached)| !has_reached && since <= long_ago_ms);
-        let number = group.and_then(|group| self.numbers.get(&own_lane(device, group)));
-        let (after, backlog) = match number.filter(|_| writing.chained) {
-            Some(number) => {
-                self.lanes[number].place(&writing.action, writing.backlog, offline, long_ago_ms)
-            }
-            None => (None, writing.backlog),
-        };
-        let edit = Edit {
+        let mut edit = Edit {
             created_us: writing.created_us,
             nonce,
-            after,
+            after: None,
             action: writing.action,
         };
+        let mut backlog = writing.backlog;
+        if let Some(group) = group.filter(|_| writing.chained) {
+            (edit.after, backlog) =
+                self.place(now_ms, own_lane(device, group), &edit, backlog, core);
+        }
         let draft = device.draft(group, &edit)?;
         let queued = Queued {
             group: group.unwrap_or_else(|| draft.id.founded_group()),
@@ -146,19 +154,50 @@ impl Outbox {
         Ok((queued, edit))
     }
 
+    /// The `after` for a new edit, and whether it is backlog.
+    fn place(
+        &mut self,
+        now_ms: u64,
+        key: LaneKey,
+        edit: &Edit,
+        backlog: bool,
+        core: Option<&Core>,
+    ) -> (Option<EditId>, bool) {
+        let long_ago_ms = now_ms.saturating_sub(LIVE_MS);
+        let offline = self.offline_ms.is_some_and(|since| since <= long_ago_ms)
+            && (self.dialled)
+                .is_none_or(|(since, has_reached)| !has_reached && since <= long_ago_ms);
+        let (pair, class) = ((key.group, key.author), edit.action.class());
+        if class == Class::Withdrawal {
+            return (None, backlog || offline && self.numbers.contains_key(&key));
+        }
+        self.with_order(pair, |order| order.look_at(core, &edit.action));
+        self.replan(pair);
+        let Some(order) = self.orders.get(&pair) else {
+            return (None, backlog);
+        };
+        let needs = order.needs_of(edit);
+        let (tail, backlog) = match self.numbers.get(&key) {
+            Some(number) => self.lanes[number].place(order, &needs, class, backlog, offline),
+            None => (None, backlog),
+        };
+        (needs.after(tail), backlog)
+    }
+
     /// Queues an edit that may have come from the caller's disk, so it is checked again.
     pub(crate) fn push(
         &mut self,
         now_ms: u64,
         device: &Device,
         queued: Queued,
+        core: Option<&Core>,
     ) -> Result<(), Invalid> {
         let edit: Edit = cbor::decode(&queued.draft.bytes)?;
         let group = (!matches!(edit.action, Action::Found { .. })).then_some(queued.group);
         if device.draft(group, &edit)? != queued.draft {
             return Err(Invalid::Mismatch("the id of a queued edit"));
         }
-        self.enqueue(now_ms, device, queued, &edit)
+        self.enqueue(now_ms, device, queued, &edit, core)
     }
 
     pub(crate) fn enqueue(
@@ -167,6 +206,7 @@ impl Outbox {
         device: &Device,
         queued: Queued,
         edit: &Edit,
+        core: Option<&Core>,
     ) -> Result<(), Invalid> {
         let action = &edit.action;
         let pinned = action.content().map(|content| content.size as usize);
@@ -178,8 +218,17 @@ impl Outbox {
             Some(&number) => number,
             None => self.add_lane(key, Sealer::Device(device.clone())),
         };
-        let lane = self.lanes.get_mut(&number).expect("a listed lane");
-        let kind = lane.admit(edit, queued.backlog);
+        let (pair, class) = ((key.group, key.author), action.class());
+        let mut kind = Kind::of(class, queued.backlog);
+        if !queued.backlog && class != Class::Withdrawal && self.lanes[&number].is_behind() {
+            self.replan(pair);
+            if let Some(order) = self.orders.get(&pair) {
+                let lane = self.lanes.get_mut(&number).expect("a listed lane");
+                kind = lane.admit(kind, edit.after, &order.needs_of(edit));
+                self.list((number, Kind::Hurried));
+            }
+        }
+        self.expect(pair, (queued.draft.id, edit), (key.key, true), core);
         self.add_edit(now_ms, (number, kind), queued, action);
         Ok(())
     }
@@ -205,6 +254,9 @@ impl Outbox {
         let Some(key) = keys.find(|key| !self.numbers.contains_key(key)) else {
             return Ok(ids);
         };
+        if let Some(Grounds::Unchained(_)) = submission.grounds.as_deref() {
+            self.with_order((key.group, key.author), |order| order.cut(ids[0]));
+        }
         let classes = open.edits.iter().map(|(_, edit)| edit.action.class());
         let kind = Kind::of(classes.max().expect("an edit"), submission.backlog);
         let number = self.add_lane(key, Sealer::Carried(submission.run, submission.grounds));
@@ -223,8 +275,14 @@ impl Outbox {
         Ok(ids)
     }
 
-    /// Stops sending some of an author's edits. Returns whether any was here.
-    pub(crate) fn cancel(&mut self, group: GroupId, author: Did, ids: &BTreeSet<EditId>) -> bool {
+    /// Stops sending some of an author's edits, which keep their places in the order. Returns whether
+    /// any was here.
+    pub(crate) fn set_aside(
+        &mut self,
+        group: GroupId,
+        author: Did,
+        ids: &BTreeSet<EditId>,
+    ) -> bool {
         let before = self.pending;
         for number in self.lanes_of(group, author) {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");
@@ -245,6 +303,7 @@ impl Outbox {
     pub(crate) fn clear(&mut self) {
         self.lanes.clear();
         self.numbers.clear();
+        self.orders.clear();
         self.parked.clear();
         self.waiting.clear();
         self.retracting.clear();
@@ -319,7 +378,6 @@ impl Outbox {
             backlog: queued.backlog,
             topic,
             rules: action.least_rules(),
-            is_early: false,
             state: State::Ready,
         });
         self.pending += 1;

@@ -81,7 +81,13 @@ impl<S: Site> Access<'_, S> {
             index.update(self.site.with(|_, cargo| cargo.stamps(group)));
         }
         if self.entrusts(clearance) {
-            index.update(own.iter().copied());
+            let author = self.site.device().author;
+            self.site.with(|client, _| {
+                let may_go = |it: &Stamp| {
+                    it.has(Stamp::WITHDRAWS) || client.may_entrust(group, author, it.id)
+                };
+                index.update(own.iter().copied().filter(may_go));
+            });
         }
         index
     }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
+use hearth_core::format::admitted::Trust;
 use hearth_core::log::frame::{Outgoing, follows};
 use hearth_core::proof::state::{self, Leaf, Nodes, Place};
 use hearth_core::proof::{LogTree, newest_pages, sign_view};
@@ -55,7 +56,11 @@ pub(crate) struct Host {
     pub(crate) bodies: HashMap<Cid, Blob>,
     /// The ledger at the last checkpoint.
     pub(crate) flushed: MemoryLedger,
+    /// The edits that have verdicts, in the order that they got them.
+    pub(crate) decided: Vec<EditId>,
     written: u64,
+    /// How long it has served a world.
+    pub(crate) served_ms: u64,
     /// The version of the rules that decides from now on.
     pub(crate) rules: u16,
     pub(crate) upgrades: Upgrades,
@@ -85,7 +90,9 @@ impl Host {
             evidence: Vec::new(),
             bodies: HashMap::new(),
             flushed: MemoryLedger::default(),
+            decided: Vec::new(),
             written: 0,
+            served_ms: 0,
             rules: RULES_VERSION,
             upgrades: Upgrades::default(),
         }
@@ -126,12 +133,28 @@ impl Host {
     }
 
     pub(crate) fn submit(&mut self, submission: &Submission) -> Vec<Answer> {
-        let run = Run::open(&submission.run).unwrap();
+        let mut run = Run::open(&submission.run).unwrap();
+        if let Some(grounds) = &submission.grounds {
+            let trust = Trust {
+                host: self.key.public(),
+                epoch: self.epoch,
+                least_serial: 0,
+            };
+            let admitted = grounds.apply(&submission.run, &run, trust);
+            run = Run::open_admitted(&admitted.unwrap().unwrap()).unwrap();
+        }
         for body in &submission.bodies {
             self.bodies.insert(Cid::of(&body.bytes), body.bytes.clone());
         }
-        let (rules, now_ms, head) = (self.rules, 1000 + self.written, self.head());
+        let now_ms = 1000 + self.written + self.served_ms;
+        let (rules, head) = (self.rules, self.head());
+        let is_open = |(id, _): &(EditId, _)| matches!(self.ledger.decided(id), Ok(None));
+        let were_open = Vec::from_iter(run.edits.iter().map(is_open));
         let Ok(answers) = admit(&mut self.ledger, &run, Terms { rules, now_ms });
+        for (((id, _), answer), was_open) in run.edits.iter().zip(&answers).zip(were_open) {
+            self.decided
+                .extend(answer.verdict().and(was_open.then_some(*id)));
+        }
         if self.head() > head {
             self.upgrades.note(head + 1, rules);
         }

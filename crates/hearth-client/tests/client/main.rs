@@ -8,6 +8,7 @@ mod light;
 mod link;
 mod offered;
 mod old_hosts;
+mod order;
 mod outbox;
 mod random;
 mod replay;

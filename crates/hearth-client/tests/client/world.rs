@@ -275,7 +275,8 @@ impl World {
             Some(limit_ms),
         ];
         let due_ms = due.into_iter().flatten().min().unwrap();
-        self.now_ms = due_ms.max(self.now_ms + 1);
+        let due_ms = due_ms.max(self.now_ms + 1);
+        self.host.served_ms += due_ms - std::mem::replace(&mut self.now_ms, due_ms);
         self.client.set_time(self.now_ms);
         while let Some((_, socket, mut message, feed)) =
             (self.on_the_way).pop_front_if(|(at_ms, ..)| *at_ms <= self.now_ms)

@@ -120,7 +120,11 @@ impl Home {
         for verdict in found {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
-        for (record, stored) in rest.into_iter().filter(|(_, it)| !it.is_refused()) {
+        for (record, stored) in rest {
+            if stored.is_refused() {
+                link.client().settle(group, author, stored.id(), None);
+                continue;
+            }
             link.errands.unanswered.insert(stored.id());
             link.carry(&stored, record, true, None)?;
         }

@@ -244,6 +244,7 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
+        self.keep_order(group, author, id, answer);
         let is_its_own = |why| {
             matches!(
                 why,

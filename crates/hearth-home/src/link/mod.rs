@@ -28,7 +28,7 @@ use hearth_client::{Client, Config, Connection, Network, Queued};
 use hearth_core::wire::call::{Body, Method};
 use hearth_core::wire::{AttachedBody, Problem, ProblemCode, Reply, Submission};
 use hearth_core::{
-    Action, Class, Device, Did, EditId, Grounds, GroupId, PublicKey, Retry, Standing,
+    Action, Answer, Class, Device, Did, EditId, Grounds, GroupId, PublicKey, Retry, Standing,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -43,7 +43,7 @@ pub(crate) use self::saving::Note;
 use self::waits::Waits;
 use crate::Error;
 use crate::home::{Home, now_us};
-use crate::store::edits::Stored;
+use crate::store::edits::{Fate, Stored};
 use crate::store::settings::Host;
 
 /// How long a call waits on a silent line.
@@ -228,6 +228,7 @@ impl Link {
                 .returns
                 .hold((stored.group, stored.author), stored.id())
         {
+            self.expect(stored);
             self.keep_seat(stored.group, stored.author);
             return Ok(());
         }
@@ -263,13 +264,36 @@ impl Link {
             }
             // A revocation must not wait behind what the revoked key signed.
             None if matches!(stored.edit.action, Action::RevokeKey { .. }) => {
+                self.expect(stored);
                 self.carry(stored, record, backlog, None)?
             }
-            None => self.errands.add(stored),
+            None => {
+                self.expect(stored);
+                self.errands.add(stored);
+            }
         }
         self.note_move(stored, false);
         self.keep_seat(stored.group, stored.author);
         Ok(())
+    }
+
+    /// Keeps a member's later edits behind one that is not pushed to the client now.
+    fn expect(&mut self, stored: &Stored) {
+        if stored.fate == Fate::Pending {
+            let Stored { group, author, .. } = *stored;
+            (self.client()).expect(group, author, stored.key, stored.id(), &stored.edit);
+        }
+    }
+
+    /// Tells the client's order what it cannot see itself: a verdict that came by another way, and
+    /// that a join which waits is by someone who is in the group already.
+    fn keep_order(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
+        let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
+        if let Some(verdict) = answer.verdict() {
+            self.client().settle(group, author, id, Some(verdict));
+        } else if self.moves.contains_key(&id) && self.seat(group, &author).is_some_and(is_in) {
+            self.client().waive(group, author, id);
+        }
     }
 
     /// A leaving that `is_returning` is saved even if a later join makes it void, so its verdict

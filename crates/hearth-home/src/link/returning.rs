@@ -375,6 +375,8 @@ impl Home {
                 grounds,
             } in wave
             {
+                // It has had its turn, and returns in its wave.
+                (link.client()).settle(stored.group, stored.author, stored.id(), None);
                 // Without its attestation it would be judged as new, though its member was told no.
                 if matches!(stored.fate, Fate::Decided(_)) && grounds.is_none() {
                     link.notes.push(Note::Returned(stored.id()));
@@ -432,9 +434,10 @@ impl Home {
                     .pairs
                     .get_mut(&pair)
                     .and_then(|of| of.held.as_mut());
-                if let (Some(true), Some((stored, record))) = (held.map(|it| it.remove(&id)), edit)
-                {
-                    link.send_now(&stored, record, true)?;
+                match (held.map(|it| it.remove(&id)), edit) {
+                    (Some(true), Some((stored, record))) => link.send_now(&stored, record, true)?,
+                    (Some(true), None) => link.client().settle(pair.0, pair.1, id, None),
+                    _ => {}
                 }
             }
         }

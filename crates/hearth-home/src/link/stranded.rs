@@ -47,10 +47,14 @@ impl Link {
             self.moves.remove(&id);
         }
         for ((group, author), ids) in stopped {
-            self.client().cancel_each(group, &author, &ids);
+            self.client().set_aside(group, &author, &ids);
         }
-        let stranded = self.waits.take_stranded().into_iter();
-        self.notes.extend(stranded.map(Note::Stranded));
+        for id in self.waits.take_stranded() {
+            if let Some((group, author)) = self.waits.pair_of(&id) {
+                self.client().settle(group, author, id, None);
+            }
+            self.notes.push(Note::Stranded(id));
+        }
     }
 }
 

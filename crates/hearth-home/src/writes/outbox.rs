@@ -143,7 +143,7 @@ fn unknown(id: EditId) -> Error {
 
 impl Link {
     /// Where an edit stands, and why.
-    pub(crate) fn state_of(&self, stored: &Stored) -> EditState {
+    pub(crate) fn state_of(&mut self, stored: &Stored) -> EditState {
         let mut state = EditState {
             id: stored.id(),
             group: stored.group,
@@ -184,7 +184,7 @@ impl Link {
                 (state.reason, state.message) = (Some(reason.into()), Some(message.clone()));
             }
             Fate::Pending => {
-                let (why, message) = self.why_pending(&state.id);
+                let (why, message) = self.why_pending(stored);
                 (state.status, state.why, state.message) =
                     (Status::Pending, Some(why.into()), Some(message));
             }
@@ -192,13 +192,20 @@ impl Link {
         state
     }
 
-    fn why_pending(&self, id: &EditId) -> (&'static str, String) {
+    fn why_pending(&mut self, stored: &Stored) -> (&'static str, String) {
         if let Some((_, why)) = self.trouble() {
             let message =
                 format!("No group server can be reached ({why}); it is sent when one can.");
             return ("offline", message);
         }
-        let (code, message) = match self.retry(id) {
+        let id = stored.id();
+        if let Some(earlier) = self.client().held_for(stored.group, stored.author, id) {
+            let message = format!(
+                "It waits for your earlier edit {earlier}; `hearth outbox` says what holds that up."
+            );
+            return ("waiting", message);
+        }
+        let (code, message) = match self.retry(&id) {
             Some(Retry {
                 why: Wait::Waiting,
                 edit: Some(edit),

@@ -145,6 +145,11 @@ impl Waits {
         self.waiters.get(id).is_some_and(|it| it.told.is_some())
     }
 
+    /// Whose edit this is, and to which group, if it waits.
+    pub(super) fn pair_of(&self, id: &EditId) -> Option<Pair> {
+        self.waiters.get(id).map(|it| it.pair)
+    }
+
     /// Whether anything is known to be missing in a group.
     pub(super) fn misses_any(&self, group: GroupId) -> bool {
         self.keys_of(group).next().is_some()

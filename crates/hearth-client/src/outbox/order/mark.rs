@@ -1,0 +1,134 @@
+//! What an edit means for the order of its author's other edits.
+
+use hearth_core::{Action, Class, Edit, EditId, text};
+
+use crate::outbox::edit::subject;
+
+/// What an edit may pass. An action that is not listed passes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rank {
+    /// Passes anything.
+    Withdrawal,
+    /// Takes something from someone, and passes light edits.
+    Guard,
+    /// A post, revision, reaction or name. They pass each other.
+    Light,
+    /// Passes nothing.
+    Firm,
+}
+
+/// How an edit changes its author's own place in the group, and so the verdicts on all that follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Move {
+    Founds,
+    Joins,
+    /// Leaves, or hands the group over.
+    Departs,
+}
+
+/// All that the order needs to know of an edit. Subjects are 64-bit digests: a collision can only
+/// order two of one author's edits needlessly.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Mark {
+    pub(super) rank: Rank,
+    pub(super) after: Option<EditId>,
+    pub(super) names: [Option<EditId>; 2],
+    /// What it sets that can be set back, so that the order of two such edits decides the outcome.
+    pub(super) switch: Option<u64>,
+    /// The channel, if it is a post.
+    pub(super) channel: Option<u64>,
+    pub(super) moves: Option<Move>,
+    /// Whether it ends someone's right to read.
+    pub(super) is_barrier: bool,
+    pub(super) has_body: bool,
+    /// Whether it is moderation that a seal may let through.
+    pub(super) may_pass_seal: bool,
+}
+
+impl Mark {
+    pub(super) fn of(edit: &Edit) -> Self {
+        let action = &edit.action;
+        let rank = rank(action);
+        let lifts = matches!(
+            action,
+            Action::Ban { .. } | Action::Hide { .. } | Action::Timeout { .. }
+        ) && rank != Rank::Guard;
+        Self {
+            rank,
+            after: edit.after.filter(|_| rank != Rank::Withdrawal),
+            names: action.names(),
+            switch: switch(action),
+            channel: match action {
+                Action::Post { channel, .. } => Some(subject(channel)),
+                _ => None,
+            },
+            moves: match action {
+                Action::Found { .. } => Some(Move::Founds),
+                Action::Join { .. } | Action::RequestJoin {} => Some(Move::Joins),
+                Action::Leave {} | Action::HandOver { .. } => Some(Move::Departs),
+                _ => None,
+            },
+            is_barrier: match action {
+                Action::Ban { on, .. } => *on,
+                Action::SetProfile { profile, .. } => !profile.public,
+                Action::BanAndHide { .. } | Action::Remove { .. } | Action::RevokeKey { .. } => {
+                    true
+                }
+                _ => false,
+            },
+            has_body: action.content().is_some(),
+            may_pass_seal: action.class() == Class::Moderation && !lifts,
+        }
+    }
+
+    /// Whether any edit must follow it. Of the withdrawals, that is so for revocations and retractions.
+    pub(super) fn has_place(&self) -> bool {
+        self.rank != Rank::Withdrawal || self.is_barrier || self.switch.is_some()
+    }
+}
+
+fn rank(action: &Action) -> Rank {
+    match action {
+        _ if action.class() == Class::Withdrawal => Rank::Withdrawal,
+        Action::Ban { on: true, .. }
+        | Action::BanAndHide { .. }
+        | Action::Remove { .. }
+        | Action::Hide { on: true, .. }
+        | Action::RevokeInvite { .. } => Rank::Guard,
+        Action::Timeout { until, lasts, .. } if lasts.unwrap_or(*until) > 0 => Rank::Guard,
+        Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::SetName { .. } => Rank::Light,
+        _ => Rank::Firm,
+    }
+}
+
+fn switch(action: &Action) -> Option<u64> {
+    Some(match action {
+        Action::React { post, emoji, .. } | Action::ClearReaction { post, emoji } => {
+            subject((0, post, text::key(emoji)))
+        }
+        Action::Pin { list, .. } | Action::MovePin { list, .. } | Action::Unpin { list, .. } => {
+            subject((1, text::key(list)))
+        }
+        Action::AssignRole { role, member, .. } => subject((2, role, member)),
+        Action::SetName { .. } => subject(3),
+        Action::Ban { member, .. }
+        | Action::BanAndHide { member }
+        | Action::Remove { member }
+        | Action::Approve { member, .. } => subject((4, member)),
+        Action::Timeout { member, .. } => subject((5, member)),
+        Action::Hide { post, .. } => subject((6, post)),
+        Action::LimitChannel { channel, .. } => subject((7, channel)),
+        Action::SetDoor { .. } => subject(8),
+        Action::Revise { post, .. } => subject((9, post)),
+        Action::Retract { post } => retraction_of(post),
+        _ => return None,
+    })
+}
+
+/// The switch that a post's retraction sets.
+pub(super) fn retraction_of(post: &EditId) -> u64 {
+    subject((10, post))
+}

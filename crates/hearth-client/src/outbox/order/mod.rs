@@ -1,0 +1,425 @@
+//! The order of one member's pending edits to one group, whichever device signed them.
+//!
+//! An edit is decided after all that were written before it. Only these overtake:
+//!
+//! 1. A withdrawal passes anything.
+//! 2. A [guard](Rank::Guard) passes light edits that it does not name.
+//! 3. [Light](Rank::Light) edits pass each other, unless one names the other, they set the same thing,
+//!    or they are posts to a slow channel.
+//! 4. Any edit passes a [jammed](Jam) one that it does not need.
+//!
+//! Guards and light edits also do not wait for the retraction of a post that they do not name. That is
+//! sent ahead of them, and neither changes what the other does.
+//!
+//! Nothing here is stored. It all follows from the pending edits in their order and from the host's
+//! answers, so it is the same after a restart.
+
+mod mark;
+mod plan;
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use hearth_core::page::Core;
+use hearth_core::{Action, Edit, EditId, PublicKey, Reason, Retry, Verdict, Wait};
+
+use self::mark::{Mark, Move, Rank};
+use self::plan::Plan;
+use super::edit::subject;
+
+/// Rises with each edit.
+type Place = u64;
+
+/// Why an edit may wait for very long, directly or through one that it needs. The worst comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Jam {
+    /// For a seal to end. Only moderation that the seal may let through passes it.
+    Sealed,
+    /// For its turn in a slow channel.
+    Slow,
+    /// For an edit that neither the host nor this client has.
+    Missing,
+    /// For the host's upgrade. Such a host may be too old to unchain an edit.
+    Early,
+}
+
+/// Whether an edit may be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Gate {
+    Open,
+    /// It may, and must be freed from its `after`.
+    Unchained,
+    /// Not before this edit has a verdict, nor may it be given to a carrier.
+    Held(EditId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    Sound,
+    /// Its withdrawal, or its key's, is pending. The host may reject it out of turn.
+    Doomed,
+    /// The host will reject it.
+    Void,
+}
+
+struct Entry {
+    id: EditId,
+    mark: Mark,
+    /// The subject of the key that signed it.
+    signer: u64,
+    /// Whether this client has that key.
+    is_own: bool,
+    prospect: Prospect,
+    /// How the host's last answer jams it.
+    told: Option<Jam>,
+    /// Whether it is sent without its `after`, whatever the plan says.
+    is_cut: bool,
+    /// Whether an earlier entry waits for it, so that it was written before that and came here late.
+    is_misplaced: bool,
+    /// Whether it is a join by someone who is in the group already.
+    is_needless: bool,
+    // The rest is the plan's.
+    gate: Gate,
+    jam: Option<Jam>,
+    /// The nearest edit in its chain that others do not pass.
+    ahead: Option<Place>,
+    /// The start of its *strand*: a stretch of a chain that has no branch, cut or doomed link.
+    strand: Place,
+    ends_strand: bool,
+    /// Whether an edit is held for it.
+    is_awaited: bool,
+}
+
+impl Entry {
+    fn is_passed(&self) -> bool {
+        self.jam > Some(Jam::Sealed)
+    }
+}
+
+/// What a pending withdrawal takes back.
+#[derive(Clone, Copy)]
+enum Withdrawn {
+    Edit(EditId),
+    Key(u64),
+}
+
+/// How a run was sent, which its answer is read by.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sending {
+    /// How many edits had ended by then.
+    pub(super) ends: u64,
+    /// Whether it was unchained, or could not have been.
+    pub(super) is_unchained: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Order {
+    /// Oldest first.
+    entries: BTreeMap<Place, Box<Entry>>,
+    places: HashMap<EditId, Place>,
+    next: Place,
+    withdrawals: HashMap<EditId, Withdrawn>,
+    slow_channels: HashSet<u64>,
+    may_unchain: bool,
+    plan: Plan,
+    /// Whether the plan must be made anew before it is used.
+    pub(super) is_stale: bool,
+    /// How many edits have ended.
+    pub(super) ends: u64,
+}
+
+impl Order {
+    pub(super) fn new(may_unchain: bool) -> Self {
+        Self {
+            may_unchain,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Whether an edit has a place in an order that is otherwise empty.
+    pub(super) fn takes(edit: &Edit) -> bool {
+        Mark::of(edit).has_place()
+    }
+
+    /// Takes note of a pending edit, unless it is here already.
+    pub(super) fn add(&mut self, id: EditId, edit: &Edit, key: PublicKey, is_own: bool) {
+        if let Some(&place) = self.places.get(&id) {
+            let entry = self.entry_mut(place);
+            entry.is_own |= is_own;
+            self.is_stale |= entry.jam.is_some();
+            return;
+        }
+        let withdrawn = match edit.action {
+            Action::Retract { post } => (self.get(&post))
+                .and_then(|it| it.mark.channel)
+                .map(|_| Withdrawn::Edit(post)),
+            Action::Abandon { edit } => self.get(&edit).map(|_| Withdrawn::Edit(edit)),
+            Action::RevokeKey { key, .. } => Some(Withdrawn::Key(subject(key))),
+            Action::LimitChannel {
+                channel,
+                slow: Some(1..),
+                ..
+            } => {
+                self.note_slow(subject(channel));
+                None
+            }
+            _ => None,
+        };
+        if let Some(withdrawn) = withdrawn {
+            self.withdrawals.insert(id, withdrawn);
+            self.withdraw(withdrawn, Prospect::Doomed);
+        }
+        let (mark, place) = (Mark::of(edit), self.next);
+        if !mark.has_place() {
+            return;
+        }
+        let entry = Entry {
+            id,
+            mark,
+            signer: subject(key),
+            is_own,
+            prospect: Prospect::Sound,
+            told: None,
+            is_cut: false,
+            is_misplaced: false,
+            is_needless: false,
+            gate: Gate::Open,
+            jam: None,
+            ahead: None,
+            strand: place,
+            ends_strand: true,
+            is_awaited: false,
+        };
+        self.next += 1;
+        self.entries.insert(place, Box::new(entry));
+        self.places.insert(id, place);
+        if !self.is_stale {
+            self.settle_place(place);
+        }
+    }
+
+    /// Learns from the group's core whether a post's channel is slow.
+    pub(super) fn look_at(&mut self, core: Option<&Core>, action: &Action) {
+        if let (Action::Post { channel, .. }, Some(core)) = (action, core)
+            && core.channel(channel).is_some_and(|(_, it)| it.slow > 0)
+        {
+            self.note_slow(subject(channel));
+        }
+    }
+
+    /// An edit has its verdict, or will never get one from this client.
+    pub(super) fn end(&mut self, id: EditId, verdict: Option<Verdict>) {
+        if let Some(withdrawn) = self.withdrawals.remove(&id) {
+            let prospect = match verdict {
+                Some(Verdict::Rejected(it)) if it.reason == Reason::KeyRevoked => Prospect::Sound,
+                Some(_) => Prospect::Void,
+                None => Prospect::Sound,
+            };
+            self.withdraw(withdrawn, prospect);
+        }
+        let Some(place) = self.places.remove(&id) else {
+            return;
+        };
+        let entry = self.entries.remove(&place).expect("a listed edit");
+        self.plan.remove(place, &entry.mark);
+        self.ends += 1;
+        let is_in_turn = verdict.is_some()
+            && entry.gate == Gate::Open
+            && (entry.mark.after).is_none_or(|it| !self.places.contains_key(&it));
+        self.is_stale |= !is_in_turn || entry.is_awaited || entry.jam.is_some();
+        if entry.mark.moves == Some(Move::Joins) && matches!(verdict, Some(Verdict::Saved(_))) {
+            for (_, earlier) in self.entries.range_mut(..place) {
+                earlier.is_needless = earlier.mark.moves == Some(Move::Joins);
+                self.is_stale = true;
+            }
+        }
+    }
+
+    /// Takes the host's word that an edit has no verdict for now. `has_lost` is whether the host has
+    /// ever lost data, if that is known.
+    pub(super) fn hear(&mut self, id: EditId, retry: Retry, sent: Sending, has_lost: Option<bool>) {
+        let Some(&place) = self.places.get(&id) else {
+            return;
+        };
+        let Entry {
+            mark, is_own, gate, ..
+        } = *self.entries[&place];
+        let told = match (retry.why, retry.edit) {
+            (Wait::SlowMode, _) => {
+                mark.channel.into_iter().for_each(|it| self.note_slow(it));
+                Some(Jam::Slow)
+            }
+            (Wait::Sealed, _) => Some(Jam::Sealed),
+            (Wait::OldHost, _) => Some(Jam::Early),
+            (Wait::Waiting, Some(awaited)) => match self.places.get(&awaited) {
+                Some(&later) if later > place => {
+                    self.is_stale |=
+                        !std::mem::replace(&mut self.entry_mut(later).is_misplaced, true);
+                    None
+                }
+                Some(_) => {
+                    self.is_stale |= gate == Gate::Unchained && !sent.is_unchained;
+                    None
+                }
+                // It may wait for one that has just ended. The next answer will tell.
+                None if sent.ends != self.ends => return,
+                None if mark.names.contains(&Some(awaited)) || !is_own => Some(Jam::Missing),
+                // Its `after` was refused. After a loss it may be on its way back, and be a join.
+                None => match has_lost {
+                    Some(false) if self.may_unchain => return self.cut(id),
+                    Some(true) => None,
+                    _ => Some(Jam::Missing),
+                },
+            },
+            _ => return,
+        };
+        self.is_stale |= std::mem::replace(&mut self.entry_mut(place).told, told) != told;
+    }
+
+    /// An edit is sent without its `after` from now on, so that nothing may rest on that.
+    pub(super) fn cut(&mut self, id: EditId) {
+        if let Some(&place) = self.places.get(&id) {
+            self.is_stale |= !std::mem::replace(&mut self.entry_mut(place).is_cut, true);
+        }
+    }
+
+    /// The author of a join is in the group already, so their later edits do not need it.
+    pub(super) fn waive(&mut self, join: EditId) {
+        if let Some(&place) = self.places.get(&join) {
+            let entry = self.entry_mut(place);
+            let is_news = entry.mark.moves == Some(Move::Joins) && !entry.is_needless;
+            entry.is_needless |= is_news;
+            self.is_stale |= is_news;
+        }
+    }
+
+    /// The group's seal has ended.
+    pub(super) fn unseal(&mut self) {
+        for entry in self.entries.values_mut() {
+            self.is_stale |= entry.told.take_if(|it| *it == Jam::Sealed).is_some();
+        }
+    }
+
+    /// Says whether the server in use can free an edit from its `after`.
+    pub(super) fn set_may_unchain(&mut self, may_unchain: bool) {
+        self.is_stale |= std::mem::replace(&mut self.may_unchain, may_unchain) != may_unchain;
+    }
+
+    /// Makes the plan anew.
+    pub(super) fn replan(&mut self) {
+        (self.plan, self.is_stale) = (Plan::default(), false);
+        for place in Vec::from_iter(self.entries.keys().copied()) {
+            self.entry_mut(place).is_awaited = false;
+            self.settle_place(place);
+        }
+    }
+
+    /// Whether an edit may be sent, if it is here.
+    pub(super) fn gate(&self, id: &EditId) -> Option<Gate> {
+        self.get(id).map(|it| it.gate)
+    }
+
+    /// Whether an edit is here, and is not jammed.
+    pub(super) fn is_moving(&self, id: &EditId) -> bool {
+        self.get(id).is_some_and(|it| it.jam.is_none())
+    }
+
+    /// Whether a new light edit may be chained to this one.
+    pub(super) fn may_follow(&self, id: &EditId) -> bool {
+        self.get(id)
+            .is_some_and(|it| !it.is_passed() && it.prospect == Prospect::Sound)
+    }
+
+    /// What a new edit would need.
+    pub(super) fn needs_of(&self, edit: &Edit) -> Needs<'_> {
+        let mark = Mark::of(edit);
+        Needs {
+            order: self,
+            rank: mark.rank,
+            places: self.needs(self.next, &mark, None).0,
+        }
+    }
+
+    fn get(&self, id: &EditId) -> Option<&Entry> {
+        Some(&self.entries[self.places.get(id)?])
+    }
+
+    /// Where an edit is, if that is before `place`.
+    fn before(&self, place: Place, id: &EditId) -> Option<Place> {
+        self.places.get(id).copied().filter(|it| *it < place)
+    }
+
+    fn entry_mut(&mut self, place: Place) -> &mut Entry {
+        self.entries.get_mut(&place).expect("a listed edit")
+    }
+
+    fn note_slow(&mut self, channel: u64) {
+        self.is_stale |= self.slow_channels.insert(channel) && !self.entries.is_empty();
+    }
+
+    fn withdraw(&mut self, withdrawn: Withdrawn, prospect: Prospect) {
+        let places = match withdrawn {
+            Withdrawn::Edit(id) => Vec::from_iter(self.places.get(&id).copied()),
+            Withdrawn::Key(key) => {
+                let signed = self.entries.iter().filter(|(_, it)| it.signer == key);
+                signed.map(|(place, _)| *place).collect()
+            }
+        };
+        for place in places {
+            let entry = self.entry_mut(place);
+            if entry.prospect != Prospect::Void {
+                entry.prospect = prospect;
+                self.is_stale = true;
+            }
+        }
+    }
+}
+
+/// The pending edits that a new one must follow.
+pub(super) struct Needs<'a> {
+    order: &'a Order,
+    rank: Rank,
+    places: Vec<Place>,
+}
+
+impl Needs<'_> {
+    pub(super) fn is_light(&self) -> bool {
+        self.rank == Rank::Light
+    }
+
+    /// Whether it passes nothing.
+    pub(super) fn is_firm(&self) -> bool {
+        self.rank == Rank::Firm
+    }
+
+    pub(super) fn ids(&self) -> HashSet<EditId> {
+        let entries = self.places.iter().map(|it| &self.order.entries[it]);
+        entries.map(|it| it.id).collect()
+    }
+
+    /// The light ones among them.
+    pub(super) fn light_ids(&self) -> HashSet<EditId> {
+        let entries = self.places.iter().map(|it| &self.order.entries[it]);
+        let light = entries.filter(|it| it.mark.rank == Rank::Light);
+        light.map(|it| it.id).collect()
+    }
+
+    /// The best `after`: the end of the chain that the edit continues, unless the newest of these
+    /// comes after that anyway.
+    pub(super) fn after(&self, tail: Option<EditId>) -> Option<EditId> {
+        let (order, newest) = (self.order, self.places.iter().copied().max());
+        let tail = tail.and_then(|id| order.places.get(&id).copied());
+        let is_covered = |tail: &Place| {
+            newest.is_some_and(|it| {
+                order.leads_to(*tail, it)
+                    || *tail < it && order.entries[&it].mark.rank == Rank::Firm
+            })
+        };
+        let best = tail.filter(|it| !is_covered(it)).or(newest);
+        best.map(|it| order.entries[&it].id)
+    }
+}

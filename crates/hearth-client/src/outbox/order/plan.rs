@@ -1,0 +1,219 @@
+//! What each pending edit must wait for, worked out in one pass from the oldest to the newest.
+//!
+//! The host enforces an edit's `after` and the edits that it names. Whatever else the edit needs is
+//! enforced here, by holding it back. So when an edit gets its verdict, all that it needed has one
+//! too, and a later edit that needs it need not look at those. The edits that are not yet *covered*
+//! in that way are the [`Front`]. An edit that is jammed or doomed covers nothing.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+
+use super::mark::{Mark, Move, Rank, retraction_of};
+use super::{Entry, Gate, Jam, Order, Place, Prospect};
+
+/// The edits that no later one covers.
+#[derive(Default)]
+struct Front {
+    /// Those that every edit follows.
+    firm: BTreeSet<Place>,
+    /// Those that guards and light edits pass.
+    light: BTreeSet<Place>,
+}
+
+/// What the pass has found in the edits so far.
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Of the edits that are on their way.
+    open: Front,
+    /// Of those that wait for a seal.
+    sealed: Front,
+    /// The newest edit that sets each switch.
+    switches: HashMap<u64, Place>,
+    /// The newest post to each channel, of those that will be saved in their turn.
+    posts: HashMap<u64, Place>,
+    barriers: BTreeSet<Place>,
+    /// The newest barrier that is jammed.
+    wall: Option<Place>,
+    moves: BTreeSet<Place>,
+    /// All that slow mode holds up.
+    slowed: BTreeSet<Place>,
+}
+
+impl Plan {
+    /// Forgets an edit that has ended.
+    pub(super) fn remove(&mut self, place: Place, mark: &Mark) {
+        for set in [
+            &mut self.open.firm,
+            &mut self.open.light,
+            &mut self.sealed.firm,
+            &mut self.sealed.light,
+            &mut self.barriers,
+            &mut self.moves,
+            &mut self.slowed,
+        ] {
+            set.remove(&place);
+        }
+        for (map, key) in [
+            (&mut self.switches, mark.switch),
+            (&mut self.posts, mark.channel),
+        ] {
+            key.filter(|key| map.get(key) == Some(&place))
+                .map(|key| map.remove(&key));
+        }
+        self.wall.take_if(|it| *it == place);
+    }
+
+    fn add(&mut self, place: Place, entry: &Entry, follows: Option<Place>, covers: bool) {
+        let (mark, jam) = (&entry.mark, entry.jam);
+        let is_passed = jam > Some(Jam::Sealed);
+        self.switches.extend(mark.switch.map(|it| (it, place)));
+        if jam <= Some(Jam::Slow) {
+            self.posts.extend(mark.channel.map(|it| (it, place)));
+        }
+        self.barriers.extend(mark.is_barrier.then_some(place));
+        self.wall = (mark.is_barrier && is_passed)
+            .then_some(place)
+            .or(self.wall);
+        if mark.moves.is_some() && !(entry.is_needless && is_passed) {
+            self.moves.insert(place);
+        }
+        self.slowed
+            .extend((jam == Some(Jam::Slow)).then_some(place));
+        let front = match jam {
+            None => &mut self.open,
+            Some(Jam::Sealed) => &mut self.sealed,
+            Some(_) => return,
+        };
+        match mark.rank {
+            _ if !covers => {}
+            Rank::Withdrawal => {}
+            Rank::Guard => front.firm.clear(),
+            Rank::Light => drop(follows.map(|it| front.light.remove(&it))),
+            Rank::Firm => *front = Front::default(),
+        }
+        match mark.rank {
+            Rank::Light => front.light.insert(place),
+            Rank::Withdrawal if !mark.is_barrier => front.light.insert(place),
+            _ => front.firm.insert(place),
+        };
+    }
+}
+
+impl Order {
+    /// The pending edits before `place` that an edit there needs even if they are jammed.
+    fn ties(&self, place: Place, mark: &Mark) -> Vec<Place> {
+        let plan = &self.plan;
+        let named = mark.names.iter().flatten();
+        let mut ties = Vec::from_iter(named.clone().filter_map(|id| self.before(place, id)));
+        ties.extend(named.filter_map(|id| plan.switches.get(&retraction_of(id))));
+        ties.extend(mark.switch.and_then(|it| plan.switches.get(&it)));
+        let slow = mark.channel.filter(|it| self.slow_channels.contains(it));
+        ties.extend(slow.and_then(|it| plan.posts.get(&it)));
+        ties.extend(plan.wall);
+        // Another try at joining is no use behind one whose invite is missing.
+        let is_in_vain =
+            |it: &Entry| it.mark.moves == Some(Move::Joins) && it.jam > Some(Jam::Slow);
+        let is_retried = |it| mark.moves == Some(Move::Joins) && is_in_vain(&self.entries[it]);
+        ties.extend(plan.moves.iter().rev().find(|it| !is_retried(it)));
+        if mark.moves == Some(Move::Departs) {
+            ties.extend(&plan.slowed);
+        }
+        ties
+    }
+
+    /// All that an edit at `place` needs and that nothing else among those covers, and how far that
+    /// jams it. `told` is how the host has said that it is jammed itself.
+    pub(super) fn needs(
+        &self,
+        place: Place,
+        mark: &Mark,
+        told: Option<Jam>,
+    ) -> (Vec<Place>, Option<Jam>) {
+        if mark.rank == Rank::Withdrawal {
+            return (Vec::new(), None);
+        }
+        let mut needs = self.ties(place, mark);
+        let jams = needs.iter().map(|it| self.entries[it].jam);
+        let mut jam = jams.max().flatten().max(told);
+        let meets_seal = !mark.may_pass_seal || jam.is_some();
+        let sealed = meets_seal.then_some(&self.plan.sealed);
+        for front in [&self.plan.open].into_iter().chain(sealed) {
+            needs.extend(&front.firm);
+            if mark.rank == Rank::Firm {
+                needs.extend(&front.light);
+            }
+        }
+        jam = jam.max(needs.iter().map(|it| self.entries[it].jam).max().flatten());
+        (needs, jam)
+    }
+
+    /// Whether the host decides `earlier` before `later`, by the chain of their `after`s.
+    pub(super) fn leads_to(&self, earlier: Place, later: Place) -> bool {
+        earlier <= later && self.entries[&earlier].strand == self.entries[&later].strand
+    }
+
+    /// Works out what holds up the edit at `place`, which is the first that the plan has not seen.
+    pub(super) fn settle_place(&mut self, place: Place) {
+        let entry = &self.entries[&place];
+        let (mark, prospect) = (entry.mark, entry.prospect);
+        let is_free = entry.is_misplaced || prospect == Prospect::Void;
+        let (mut needs, mut jam) = match is_free {
+            true => (Vec::new(), entry.told.filter(|_| entry.is_misplaced)),
+            false => self.needs(place, &mark, entry.told),
+        };
+
+        // Its `after` is only a means, and is cut if it waits for something that this edit need not.
+        let mut after = mark.after.and_then(|id| self.before(place, &id));
+        let before = after.map(|it| &self.entries[&it]);
+        let ahead = before.and_then(|it| if it.is_passed() { it.ahead } else { after });
+        let drag = before.and_then(|it| it.jam);
+        let is_needless = after.is_some_and(|it| !needs.contains(&it))
+            && (drag > Some(Jam::Sealed) || drag.is_some() && mark.may_pass_seal && jam.is_none());
+        let may_cut = entry.is_own && self.may_unchain && drag != Some(Jam::Early);
+        let is_cut = entry.is_cut || is_needless && may_cut;
+        if is_cut {
+            needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
+            after = None;
+        } else if drag == Some(Jam::Sealed) && jam.is_none() && !is_free {
+            (needs, jam) = self.needs(place, &mark, drag);
+        } else {
+            jam = jam.max(drag);
+        }
+
+        let follows = after.filter(|it| self.entries[it].prospect == Prospect::Sound);
+        let is_enforced = |need: Place| {
+            let needed = &self.entries[&need];
+            follows.is_some_and(|it| self.leads_to(need, it))
+                || mark.names.contains(&Some(needed.id))
+                || needed.mark.moves == Some(Move::Founds)
+        };
+        let unmet = needs.iter().copied().filter(|it| !is_enforced(*it)).max();
+        // A chain is no guard for a text: a link that is abandoned is decided early.
+        let guards = mark.has_body && !is_free;
+        let mut barriers = self.plan.barriers.iter().copied().take_while(|_| guards);
+        let unmet = unmet.or_else(|| barriers.find(|it| Some(*it) != follows));
+        let is_held = |it: &Place| matches!(self.entries[it].gate, Gate::Held(_));
+        let gate = match unmet.or(after.filter(|it| !is_free && is_held(it))) {
+            Some(need) => Gate::Held(self.entries[&need].id),
+            None if is_cut => Gate::Unchained,
+            None => Gate::Open,
+        };
+
+        if let Some(need) = unmet {
+            self.entry_mut(need).is_awaited = true;
+        }
+        let strand = follows
+            .filter(|_| prospect == Prospect::Sound)
+            .and_then(|it| {
+                let before = self.entry_mut(it);
+                std::mem::take(&mut before.ends_strand).then_some(before.strand)
+            });
+        let entry = self.entries.get_mut(&place).expect("a listed edit");
+        (entry.gate, entry.jam, entry.ahead) = (gate, jam, ahead);
+        (entry.strand, entry.ends_strand) = (strand.unwrap_or(place), true);
+        if prospect == Prospect::Sound {
+            self.plan.add(place, entry, follows, !entry.is_misplaced);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Keeping each member's [`Order`] in step with the lanes that send their edits.
+
+use hearth_core::page::Core;
+use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Verdict};
+
+use super::Outbox;
+use super::lane::Kind;
+use super::order::{Gate, Order};
+
+/// A member in a group.
+pub(super) type Pair = (GroupId, Did);
+
+impl Outbox {
+    /// Gives a pending edit its place after those that are here. `is_own` says that a lane seals it.
+    pub(crate) fn expect(
+        &mut self,
+        pair: Pair,
+        (id, edit): (EditId, &Edit),
+        (key, is_own): (PublicKey, bool),
+        core: Option<&Core>,
+    ) {
+        if Order::takes(edit) {
+            let new = || Box::new(Order::new(!self.lacks_unchaining));
+            self.orders.entry(pair).or_insert_with(new);
+        }
+        self.with_order(pair, |order| {
+            order.look_at(core, &edit.action);
+            order.add(id, edit, key, is_own);
+        });
+    }
+
+    /// An edit holds up no other any more.
+    pub(crate) fn settle(&mut self, pair: Pair, id: EditId, verdict: Option<Verdict>) {
+        self.with_order(pair, |order| order.end(id, verdict));
+        if verdict.is_some() {
+            self.wake(id);
+        }
+    }
+
+    pub(crate) fn waive(&mut self, pair: Pair, join: EditId) {
+        self.with_order(pair, |order| order.waive(join));
+    }
+
+    /// Whether an edit is pending here, and what it is held back for.
+    pub(crate) fn hold_on(&mut self, pair: Pair, id: &EditId) -> Option<Option<EditId>> {
+        self.replan(pair);
+        self.orders.get(&pair)?.gate(id).map(|gate| match gate {
+            Gate::Held(awaited) => Some(awaited),
+            Gate::Open | Gate::Unchained => None,
+        })
+    }
+
+    /// Changes a member's order, if they have one.
+    pub(super) fn with_order(&mut self, pair: Pair, change: impl FnOnce(&mut Order)) {
+        let Some(order) = self.orders.get_mut(&pair) else {
+            return;
+        };
+        change(order);
+        if order.is_stale {
+            self.stale.insert(pair);
+        }
+        if order.is_empty() {
+            self.orders.remove(&pair);
+        }
+    }
+
+    /// Changes every order in a group, or in all.
+    pub(super) fn with_orders(&mut self, group: Option<GroupId>, change: impl Fn(&mut Order)) {
+        let pairs = self.orders.keys().copied();
+        for pair in Vec::from_iter(pairs.filter(|it| group.is_none_or(|group| it.0 == group))) {
+            self.with_order(pair, &change);
+        }
+    }
+
+    pub(super) fn replan_all(&mut self) {
+        while let Some(&pair) = self.stale.first() {
+            self.replan(pair);
+        }
+    }
+
+    /// Brings a member's order up to date, and gives a turn to the edits that may now be free.
+    pub(super) fn replan(&mut self, pair: Pair) {
+        if !self.stale.remove(&pair) {
+            return;
+        }
+        self.orders.entry(pair).and_modify(|order| order.replan());
+        for number in self.lanes_of(pair.0, pair.1) {
+            let lane = self.lanes.get_mut(&number).expect("a listed lane");
+            lane.reconsider(self.orders.get(&pair).map(|it| &**it));
+            for kind in Kind::ALL {
+                self.list((number, kind));
+            }
+        }
+    }
+}

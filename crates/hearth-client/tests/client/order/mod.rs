@@ -1,0 +1,268 @@
+//! A member's edits keep the order in which they were written.
+
+mod random;
+mod script;
+
+use hearth_client::*;
+use hearth_core::*;
+
+use crate::host::{JOIN, device, key, react};
+use crate::world::{Health, World, config};
+
+const MISSING: EditId = EditId([1; 28]);
+
+fn ban(name: &str, on: bool) -> Action {
+    let member = device(name).author;
+    Action::Ban { member, on }
+}
+
+fn slow_down(channel: EditId, seconds: u16) -> Action {
+    Action::LimitChannel {
+        channel,
+        read_only: None,
+        slow: Some(seconds),
+    }
+}
+
+fn channel(name: &str) -> Action {
+    Action::CreateChannel { name: name.into() }
+}
+
+/// Drafts an edit as a server that stores it does.
+fn store(world: &mut World, device: &Device, writing: Writing) -> Queued {
+    let queued = world.client.draft(device, Some(world.host.group), writing);
+    let queued = queued.unwrap();
+    world.client.push(device, queued.clone()).unwrap();
+    queued
+}
+
+/// A new client of the same host, which takes up the stored edits.
+fn restart(world: World, name: &str, stored: &[Queued]) -> World {
+    let mut world = World::with(world.host, config());
+    world.run(1);
+    for queued in stored.iter().cloned() {
+        let backlog = true;
+        let queued = Queued { backlog, ..queued };
+        world.client.push(&device(name), queued).unwrap();
+    }
+    world.client.connect();
+    world
+}
+
+fn assert_saved_in_order(world: &World, ids: &[EditId]) {
+    let numbers = Vec::from_iter(ids.iter().map(|id| world.seq_of(*id)));
+    assert!(numbers.is_sorted(), "{numbers:?}");
+}
+
+/// An edit in a run of its own, as others carry it.
+fn alone(device: &Device, queued: &Queued) -> wire::Submission {
+    wire::Submission {
+        token: 0,
+        run: device.seal(Some(queued.group), [&queued.draft].into_iter()),
+        bodies: Vec::new(),
+        backlog: true,
+        grounds: None,
+    }
+}
+
+/// A carrier brings an edit to the host, if the author's server hands it over.
+fn entrust(world: &mut World, device: &Device, queued: &Queued) {
+    if (world.client).may_entrust(queued.group, device.author, queued.draft.id) {
+        world.host.submit(&alone(device, queued));
+    }
+}
+
+#[test]
+fn no_post_overtakes_a_ban_whenever_the_majority_returns() {
+    for outage_ms in (2_000..8_000).step_by(250) {
+        let mut world = World::online();
+        world.health = [Health::CutOff; 3];
+        let banned = world.write("owner", ban("bob", true));
+        world.run(outage_ms);
+        let post = world.post("owner", "secret");
+        world.run(300);
+        world.health = [Health::Up; 3];
+        world.drain();
+        assert_saved_in_order(&world, &[banned, post]);
+    }
+}
+
+#[test]
+fn no_post_overtakes_a_change_to_private_after_a_restart() {
+    let mut world = World::offline();
+    let profile = Profile {
+        name: "Makers".into(),
+        ..Profile::default()
+    };
+    let replaces = world.host.ledger.entries[0].id;
+    let private = Writing::new(Action::SetProfile { replaces, profile }, 1);
+    let private = store(&mut world, &device("owner"), private);
+    let mut world = restart(world, "owner", std::slice::from_ref(&private));
+    let post = world.post("owner", "secret");
+    world.drain();
+    assert_saved_in_order(&world, &[private.draft.id, post]);
+}
+
+#[test]
+fn no_post_overtakes_the_revocation_of_a_device() {
+    let mut world = World::online();
+    world.health = [Health::Busy; 3];
+    let lost = key("lost").public();
+    let sig = Some(Device::revocation(&key("ann"), lost).into());
+    let revocation = world.write("ann", Action::RevokeKey { key: lost, sig });
+    world.run(10);
+    world.health = [Health::Up; 3];
+    let post = world.post("ann", "secret");
+    world.drain();
+    assert_saved_in_order(&world, &[revocation, post]);
+}
+
+#[test]
+fn a_carrier_gets_no_post_that_could_pass_a_ban() {
+    let (mut world, owner) = (World::offline(), device("owner"));
+    let banned = store(&mut world, &owner, Writing::new(ban("bob", true), 1));
+    let posts = ["regretted", "secret"].map(|text| {
+        let writing = world.writing(text);
+        store(&mut world, &owner, writing)
+    });
+    // A retraction that the carrier brings first gives the link between the two a verdict.
+    let post = posts[0].draft.id;
+    world.host.write("owner", Action::Retract { post });
+    let head = world.host.head();
+    posts.iter().for_each(|it| entrust(&mut world, &owner, it));
+    assert_eq!(world.host.head(), head);
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &[banned.draft.id, posts[1].draft.id]);
+}
+
+#[test]
+fn moderation_does_not_overtake_an_approval_nor_leaving_moderation() {
+    let mut world = World::offline();
+    let (approval, joins_per_minute) = (Some(true), None);
+    let door = Action::SetDoor {
+        approval,
+        joins_per_minute,
+    };
+    world.host.write("owner", door);
+    world.host.write("cat", Action::RequestJoin {});
+    world.run(60_000);
+    let (member, heir) = (device("cat").author, device("ann").author);
+    let mut ids = vec![world.write("owner", Action::Approve { member, on: true })];
+    ids.push(world.write("owner", Action::Remove { member }));
+    ids.extend((0..300).map(|it| world.write("owner", ban(&it.to_string(), true))));
+    ids.push(world.write("owner", Action::HandOver { member: heir }));
+    ids.push(world.write("owner", Action::Leave {}));
+    world.uplink_bytes_s = Some(20_000);
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &ids);
+}
+
+#[test]
+fn a_devices_edits_follow_those_of_another_that_it_holds() {
+    let (mut laptop, mut world) = (World::offline(), World::online());
+    let (group, other) = (world.host.group, Device::root(key("cat")));
+    let join = store(&mut laptop, &other, Writing::new(JOIN, 1));
+    let edit = cbor::decode(&join.draft.bytes).unwrap();
+    (world.client).expect(
+        group,
+        other.author,
+        other.key.public(),
+        join.draft.id,
+        &edit,
+    );
+    let post = world.post("cat", "hello");
+    world.run(1000);
+    entrust(&mut world, &other, &join);
+    world.drain();
+    assert_eq!(world.seq_of(post), 7);
+}
+
+#[test]
+fn slow_posts_keep_their_order_through_a_restart_and_leaving_waits_for_them() {
+    let mut world = World::online();
+    let general = world.host.channels[0];
+    world.host.write("owner", slow_down(general, 5));
+    let stored = ["1", "2", "3"].map(|text| {
+        let writing = world.writing(text);
+        let queued = store(&mut world, &device("ann"), writing);
+        world.run(100);
+        queued
+    });
+    let mut world = restart(world, "ann", &stored[1..]);
+    let mut ids = vec![stored[1].draft.id, stored[2].draft.id];
+    ids.push(world.post("ann", "4"));
+    world.run(100);
+    ids.push(world.post("ann", "5"));
+    ids.push(world.write("ann", Action::Leave {}));
+    world.drain();
+    assert_saved_in_order(&world, &ids);
+}
+
+#[test]
+fn what_is_chained_behind_a_slow_post_passes_it_in_its_own_order() {
+    let mut world = World::offline();
+    let (general, liked) = (world.host.channels[0], world.host.post("bob", 0, "nice"));
+    world.host.post("ann", 0, "first");
+    world.host.write("owner", slow_down(general, 60));
+    let [_, slow] = ["second", "third"].map(|text| world.post("ann", text));
+    let given = world.write("ann", react(liked, true));
+    world.client.connect();
+    world.run(100);
+    let taken = world.write("ann", react(liked, false));
+    world.drain();
+    assert_saved_in_order(&world, &[given, taken, slow]);
+}
+
+#[test]
+fn an_edit_that_waits_for_a_missing_one_holds_up_only_what_needs_it() {
+    let mut world = World::offline();
+    let revocation = world.write("owner", Action::RevokeInvite { invite: MISSING });
+    let first_ban = world.write("owner", ban("bob", true));
+    let reply = Action::Post {
+        channel: world.host.channels[0],
+        content: Content::of(b"stray"),
+        parent: Some(MISSING),
+    };
+    let reply = world.write("owner", reply);
+    let first_post = world.post("owner", "first");
+    let reaction = world.write("owner", react(reply, true));
+    let ids = [
+        first_ban,
+        first_post,
+        world.post("owner", "second"),
+        world.write("owner", channel("new")),
+        world.write("owner", ban("ann", true)),
+    ];
+    world.client.connect();
+    world.run(5_000);
+    assert_saved_in_order(&world, &ids);
+    let waiting = [revocation, reply, reaction].map(|id| world.verdict(id));
+    assert_eq!((waiting, world.client.pending()), ([None; 3], 3));
+}
+
+#[test]
+fn a_join_whose_invite_is_missing_holds_up_no_other_join() {
+    let mut world = World::online();
+    let cat = device("cat").author;
+    let invitation = Invitation::new(MISSING, &key("invite"), world.host.group, &cat);
+    let invitation = Some(invitation.into());
+    world.write("cat", Action::Join { invitation });
+    let early = world.post("cat", "needs the first");
+    let ids = [world.write("cat", JOIN), world.post("cat", "hello")];
+    world.run(5_000);
+    assert_saved_in_order(&world, &ids);
+    assert_saved_in_order(&world, &[ids[0], early]);
+}
+
+#[test]
+fn an_edit_is_freed_from_one_that_was_refused() {
+    let mut world = World::offline();
+    world.client.set_epoch(Some(1));
+    let [refused, post] = ["refused", "next"].map(|text| world.post("ann", text));
+    (world.client).cancel(world.host.group, &device("ann").author, refused);
+    world.client.connect();
+    world.drain();
+    assert_eq!(world.seq_of(post), 6);
+}

@@ -1,0 +1,302 @@
+//! The same edits, written once online and one by one, and once through every kind of trouble.
+
+use std::collections::BTreeSet;
+
+use hearth_client::*;
+use hearth_core::rules::Ledger;
+use hearth_core::*;
+use rand::prelude::*;
+
+use super::script::{CAST, Script, stage};
+use super::{MISSING, alone, entrust};
+use crate::host::{Host, device, key};
+use crate::world::{Health, World, config};
+
+const SEEDS: u64 = 120;
+const EDITS: usize = 40;
+
+/// Ann's two devices, of which one is in use at a time and holds all the pending edits.
+struct Desk {
+    world: World,
+    script: Script,
+    devices: [Device; 2],
+    in_use: usize,
+    /// Each edit, with the device that signed it.
+    stored: Vec<(usize, Queued)>,
+    /// The other device's edits that this one has yet to send.
+    errands: Vec<usize>,
+    /// The edits that a device has held which could not have unchained them.
+    foreign: BTreeSet<usize>,
+    view: Vec<u8>,
+}
+
+impl Desk {
+    fn new(seed: u64) -> Self {
+        let (mut host, role) = stage();
+        let script = Script::new(seed, &mut host, role);
+        let world = World::following(host, Following::default());
+        Self {
+            view: world.view().save(),
+            world,
+            script,
+            devices: [device("ann"), Device::granted(&key("ann"), key("phone"))],
+            in_use: 0,
+            stored: Vec::new(),
+            errands: Vec::new(),
+            foreign: BTreeSet::new(),
+        }
+    }
+
+    fn write(&mut self, backlog: bool) {
+        let (action, device) = (self.script.next(), &self.devices[self.in_use]);
+        let writing = Writing {
+            backlog,
+            nonce: Some(Nonce((self.stored.len() as u64).to_be_bytes())),
+            ..Writing::new(action.clone(), self.world.now_ms * 1000)
+        };
+        let queued = super::store(&mut self.world, device, writing);
+        self.script.edits.push((queued.draft.id, action));
+        self.stored.push((self.in_use, queued));
+    }
+
+    /// Where an edit is among all that the host has decided.
+    fn turn(&self, edit: usize) -> Option<usize> {
+        let id = self.script.edits[edit].0;
+        self.world.host.decided.iter().position(|it| *it == id)
+    }
+
+    fn verdict(&mut self, edit: usize) -> Option<Result<(), Reason>> {
+        let Ok(decided) = self.world.host.ledger.decided(&self.script.edits[edit].0);
+        decided.map(|it| match it.verdict() {
+            Verdict::Saved(_) => Ok(()),
+            Verdict::Rejected(rejection) => Err(rejection.reason),
+        })
+    }
+
+    /// Starts one of the devices from its disk.
+    fn start(&mut self, in_use: usize) {
+        let (now_ms, health) = (self.world.now_ms, self.world.health);
+        let host = std::mem::replace(&mut self.world.host, Host::empty());
+        (self.world, self.in_use) = (World::with(host, config()), in_use);
+        (self.world.now_ms, self.world.health) = (now_ms, health);
+        let group = self.world.host.group;
+        self.world.client.set_time(now_ms);
+        let following = Following {
+            start: Start::Saved(Box::new(View::restore(&self.view).unwrap())),
+            ..Following::default()
+        };
+        self.world.client.follow(group, following);
+        self.errands.clear();
+        for edit in 0..self.stored.len() {
+            if self.turn(edit).is_some() {
+                continue;
+            }
+            let (signer, mut queued) = self.stored[edit].clone();
+            let (device, client) = (&self.devices[signer], &mut self.world.client);
+            queued.backlog = true;
+            if signer == in_use {
+                client.push(device, queued).unwrap();
+            } else {
+                let decoded = cbor::decode(&queued.draft.bytes).unwrap();
+                let key = device.key.public();
+                client.expect(group, device.author, key, queued.draft.id, &decoded);
+                self.errands.push(edit);
+                self.foreign.insert(edit);
+            }
+        }
+        self.world.client.connect();
+    }
+
+    fn run_errands(&mut self) {
+        for edit in self.errands.drain(..).rev() {
+            let (signer, queued) = &self.stored[edit];
+            let run = alone(&self.devices[*signer], queued);
+            self.world.client.carry(run).unwrap();
+        }
+    }
+
+    fn upset(&mut self, rng: &mut SmallRng) {
+        let all = [Health::Dead, Health::CutOff, Health::Busy, Health::Queueing];
+        match rng.random_range(0..16) {
+            0..3 => self.world.health = [*all.choose(rng).unwrap(); 3],
+            3..5 => self.world.health = [Health::Up; 3],
+            5 => self.start(self.in_use),
+            6 if rng.random() => self.start(1 - self.in_use),
+            7 => self.run_errands(),
+            8 => (self.world.credit, self.world.delay_ms) = (rng.random_range(1..4), 50),
+            9..11 => {
+                for (signer, queued) in self.stored.iter().rev().filter(|_| rng.random()) {
+                    entrust(&mut self.world, &self.devices[*signer], queued);
+                }
+            }
+            _ => {}
+        }
+        let longest_ms = if rng.random_bool(0.1) { 20_000 } else { 30 };
+        self.world.run(rng.random_range(0..longest_ms));
+    }
+
+    /// Lets the devices send all that they can. Each unchains only what it signed, so they take turns.
+    fn finish(&mut self) {
+        self.world.health = [Health::Up; 3];
+        let mut idle_turns = 0;
+        while idle_turns < 3 {
+            let decided = self.world.host.decided.len();
+            self.run_errands();
+            self.world.run(10_000);
+            idle_turns = match self.world.host.decided.len() == decided {
+                true => idle_turns + 1,
+                false => 0,
+            };
+            self.start(1 - self.in_use);
+        }
+    }
+
+    /// The edits that `is_first` picks, and all that `follows` one of these.
+    fn closure(
+        &self,
+        is_first: impl Fn(usize) -> bool,
+        follows: impl Fn(usize, usize) -> bool,
+    ) -> BTreeSet<usize> {
+        let mut all = BTreeSet::new();
+        for edit in 0..EDITS {
+            if is_first(edit) || all.iter().any(|earlier| follows(edit, *earlier)) {
+                all.insert(edit);
+            }
+        }
+        all
+    }
+
+    fn names_missing(&self, edit: usize) -> bool {
+        self.script.edits[edit].1.names().contains(&Some(MISSING))
+    }
+
+    fn is_chained(&self, later: usize, earlier: usize) -> bool {
+        let edit: Edit = cbor::decode(&self.stored[later].1.draft.bytes).unwrap();
+        edit.after == Some(self.script.edits[earlier].0)
+    }
+
+    /// Who could read the group when an edit was saved, if it was. `None` stands for strangers.
+    fn readers(&self, edit: usize) -> Option<BTreeSet<Option<Did>>> {
+        let (entries, mut readers) = (&self.world.host.ledger.entries, BTreeSet::new());
+        let id = self.script.edits[edit].0;
+        for entry in &entries[..entries.iter().position(|it| it.id == id)?] {
+            let (reader, reads) = match &entry.effect {
+                Effect::Found { profile, .. } | Effect::Profile { profile } => {
+                    (None, profile.public)
+                }
+                Effect::Standing { did, to, .. } => (Some(*did), *to == Standing::Active),
+                _ => continue,
+            };
+            match reads {
+                true => readers.insert(reader),
+                false => readers.remove(&reader),
+            };
+        }
+        Some(readers)
+    }
+
+    /// The profile, the door, and where each of the cast stands.
+    fn state(&self) -> impl PartialEq + std::fmt::Debug {
+        let pages = &self.world.host.ledger.pages;
+        let core = pages[&PageKey::Core].core().unwrap();
+        let rows = (0..2 + CAST.len() as MemberNo).map(|number| {
+            let row = pages[&PageKey::member(number)].member(number).unwrap();
+            (row.standing, row.roles.clone(), row.timeout.is_some())
+        });
+        (
+            core.profile.clone(),
+            core.door.approval,
+            Vec::from_iter(rows),
+        )
+    }
+}
+
+fn calm(seed: u64) -> Desk {
+    let mut desk = Desk::new(seed);
+    for _ in 0..EDITS {
+        desk.write(false);
+        desk.world.run(2_500);
+    }
+    desk
+}
+
+fn troubled(seed: u64) -> Desk {
+    let (mut desk, rng) = (Desk::new(seed), &mut SmallRng::seed_from_u64(!seed));
+    for _ in 0..EDITS {
+        desk.write(rng.random_bool(0.1));
+        desk.upset(rng);
+    }
+    desk.finish();
+    desk
+}
+
+fn check(seed: u64) {
+    let (mut calm, mut desk) = (calm(seed), troubled(seed));
+    let script = &desk.script;
+    let lost = desk.closure(|it| desk.names_missing(it), |a, b| script.needs(a, b));
+    // Only the device that signed an edit can free it from a chain.
+    let waits = |a, b| script.needs(a, b) || desk.foreign.contains(&a) && desk.is_chained(a, b);
+    let stuck = desk.closure(|it| desk.names_missing(it), waits);
+    let jammed = desk.closure(|it| stuck.contains(&it) || script.is_slow(it), waits);
+    let mut unsure = BTreeSet::new();
+    for later in 0..EDITS {
+        let what = |edit: usize| format!("{edit} ({:?})", script.edits[edit].1);
+        let Some(turn) = desk.turn(later) else {
+            assert!(lost.contains(&later), "seed {seed}: {} hangs", what(later));
+            continue;
+        };
+        for earlier in (0..later).filter(|it| desk.turn(*it).is_none_or(|it| it > turn)) {
+            let is_void = script.is_retracted(earlier) || script.is_retracted(later);
+            let is_needed = script.needs(later, earlier)
+                && !(script.is_slow(earlier)
+                    && stuck.contains(&earlier)
+                    && !script.names(later, earlier));
+            let passes_jam = jammed.contains(&earlier) && !is_needed;
+            assert!(
+                is_void || passes_jam || script.may_pass(later, earlier),
+                "seed {seed}: {} overtook {}",
+                what(later),
+                what(earlier)
+            );
+            let passed_retraction = match script.edits[later].1 {
+                Action::Retract { post } | Action::Hide { post, .. } => Some(post),
+                _ => None,
+            };
+            let (id, action) = &script.edits[earlier];
+            if passed_retraction.is_some_and(|it| it == *id || action.names().contains(&Some(it)))
+                || passes_jam && desk.foreign.contains(&earlier)
+                || passes_jam && !script.is_slow(earlier) && !lost.contains(&earlier)
+            {
+                unsure.extend([earlier, later]);
+            }
+        }
+    }
+    let unsure = desk.closure(
+        |it| unsure.contains(&it) || lost.contains(&it),
+        |a, b| script.names(a, b) || script.set_the_same(a, b),
+    );
+    let has_drag = unsure
+        .iter()
+        .any(|it| desk.foreign.contains(it) && jammed.contains(it));
+    for edit in (0..EDITS).filter(|it| !unsure.contains(it) && !has_drag) {
+        let action = desk.script.edits[edit].1.clone();
+        if action.class() != Class::Withdrawal {
+            let verdicts = [&mut desk, &mut calm].map(|it| it.verdict(edit));
+            assert_eq!(verdicts[0], verdicts[1], "seed {seed}: {edit} ({action:?})");
+        }
+        if let (Some(now), Some(meant)) = (desk.readers(edit), calm.readers(edit))
+            && action.content().is_some()
+            && !jammed.contains(&edit)
+        {
+            assert!(now.is_subset(&meant), "seed {seed}: {edit} gained a reader");
+        }
+    }
+    if !has_drag {
+        assert_eq!(desk.state(), calm.state(), "seed {seed}");
+    }
+}
+
+#[test]
+fn edits_come_out_as_written_through_outages_restarts_slow_mode_carriers_and_a_paired_device() {
+    (0..SEEDS).for_each(check);
+}
