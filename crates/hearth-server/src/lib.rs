@@ -25,6 +25,7 @@ mod orders;
 mod overrides;
 mod priority;
 mod read;
+mod recovery;
 mod rekeying;
 pub mod relay;
 mod server;

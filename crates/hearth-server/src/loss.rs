@@ -1,4 +1,4 @@
-//! Noticing that a group has lost entries, and going on after a loss.
+//! Noticing that a group has lost entries.
 //!
 //! The host signs only committed entries. So if a reader shows a signed frame that reaches past a
 //! head which a majority then confirms, acknowledged data is gone: say, every node was restored
@@ -7,26 +7,21 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use hearth_core::wire::ClientMessage;
 use hearth_core::{FrameHeader, Signed};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Change;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 use crate::api::{Outgoing, Part};
-use crate::node::{Message, Node, Request};
+use crate::node::{Message, Node};
 
 /// The most headers that a node checks at once. If data is lost, other readers will show theirs.
 const CHECKS: usize = 256;
 /// A header with a section for every channel is smaller than this.
 const HEADER_BYTES: usize = 128 << 10;
-/// How long the operator waits for a new epoch.
-const EPOCH_WAIT: Duration = Duration::from_secs(20);
 
 /// A reader's newest header, passed on by a node that has no replica of its group.
 #[derive(Serialize, Deserialize)]
@@ -34,24 +29,6 @@ struct Seen(Signed<FrameHeader>);
 
 impl Message for Seen {
     const NAME: &str = "seen";
-}
-
-/// The operator's word that a loss is for good, and the new epoch. Every node needs it, since a
-/// shard resumes only if one of its own replicas has heard.
-#[derive(Serialize, Deserialize)]
-struct LossAccepted(u32);
-
-impl Message for LossAccepted {
-    const NAME: &str = "loss accepted";
-}
-
-/// Asks a node for the last epoch that it has heard of.
-#[derive(Serialize, Deserialize)]
-struct LastEpoch;
-
-impl Request for LastEpoch {
-    const NAME: &str = "last epoch";
-    type Reply = u32;
 }
 
 /// Checks the headers that readers show.
@@ -72,13 +49,6 @@ impl Lookout {
         let this = lookout.clone();
         node.peers().on_message(move |_, Seen(signed)| {
             this.take(signed, false);
-        });
-        let this = node.clone();
-        node.peers()
-            .on_message(move |_, LossAccepted(epoch)| this.start_epoch(epoch));
-        let this = node.clone();
-        node.peers().on_request(move |_, LastEpoch| {
-            std::future::ready(this.epoch().max(this.orders.book().last_epoch() as u32))
         });
         lookout
     }
@@ -147,32 +117,4 @@ impl Part for Lookout {
     fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
         Poll::Pending
     }
-}
-
-/// The number for the epoch after `last`, which must be the highest that anyone has a record of.
-///
-/// The record gives the order. The time in seconds only lifts the number above epochs of which every
-/// record is lost.
-pub(crate) fn epoch_after(last: u32, now_ms: u64) -> u32 {
-    let now_s = u32::try_from(now_ms / 1000).unwrap_or(0);
-    now_s.max(last.saturating_add(1))
-}
-
-/// The last epoch that any linked node has heard of. This one's disk may be empty.
-pub(crate) async fn last_epoch(node: &Node) -> Option<u32> {
-    let peers = node.peers();
-    let all = peers.linked().into_iter().chain([node.id()]);
-    let epochs = try_join_all(all.map(|peer| peers.ask(peer, &LastEpoch))).await;
-    epochs.ok()?.into_iter().max()
-}
-
-/// Starts the epoch after `last`, and gives its number once this node has it.
-pub(crate) async fn start_epoch(node: &Node, last: u32) -> Option<u32> {
-    let epoch = epoch_after(last, node.clock.now_ms());
-    let (peers, accepted) = (node.peers(), LossAccepted(epoch));
-    peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &accepted);
-    let mut catalogs = node.watch_catalog();
-    let started = catalogs.wait_for(|catalog| catalog.epoch() >= epoch.into());
-    timeout(EPOCH_WAIT, started).await.ok()?.ok()?;
-    Some(epoch)
 }

@@ -119,6 +119,7 @@ impl Running {
         let lookout = Lookout::start(&node);
         crate::signing::start(&node);
         crate::orders::start(&node);
+        crate::recovery::serve(&node, config);
         let backup_lag = crate::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);

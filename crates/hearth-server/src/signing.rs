@@ -157,7 +157,8 @@ async fn keep_offering(node: Arc<Node>) {
         peers.retain(|peer| !offered.contains(peer));
         // A copy of the catalog that lags may still list a node that was stolen and removed.
         let is_current = !peers.is_empty() && node.confirm(ShardId::CATALOG).await.is_ok();
-        peers.retain(|peer| is_current && node.catalog().nodes().contains_key(peer));
+        let (catalog, removed) = (node.catalog(), node.orders.removed());
+        peers.retain(|it| is_current && catalog.nodes().contains_key(it) && !removed.contains(it));
         let offer = async |peer| node.peers().ask(peer, &file).await.ok().map(|_| peer);
         offered.extend(
             join_all(peers.into_iter().map(offer))
@@ -178,12 +179,17 @@ pub(crate) struct Spread {
     pub(crate) failed: Vec<(NodeId, String)>,
 }
 
-/// Gives `file` to every node, this one too.
-pub(crate) async fn spread(node: &Node, file: &KeyFile) -> Result<Spread, Invalid> {
+/// Gives `file` to those of `nodes` that have not been removed.
+pub(crate) async fn spread(
+    node: &Node,
+    file: &KeyFile,
+    nodes: impl Iterator<Item = NodeId>,
+) -> Result<Spread, Invalid> {
     file.open(node.host())?;
-    let offer = async |peer: &NodeId| (*peer, node.peers().ask(*peer, file).await);
+    let offer = async |peer| (peer, node.peers().ask(peer, file).await);
+    let removed = node.orders.removed();
     let mut spread = Spread::default();
-    for (peer, reply) in join_all(node.catalog().nodes().keys().map(offer)).await {
+    for (peer, reply) in join_all(nodes.filter(|it| !removed.contains(it)).map(offer)).await {
         match reply {
             Ok(failure) => spread.failed.extend(failure.map(|why| (peer, why))),
             Err(_) => spread.away.push(peer),

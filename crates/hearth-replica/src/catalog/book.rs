@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use hearth_core::{EditId, GroupId, PublicKey};
+use hearth_core::{EditId, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Order};
+use super::{Catalog, NodeId, Order};
 
 /// The place of a suspension or resumption among those of its group. The epoch comes first, so an
 /// order that is given after a disaster is above any that the disaster hid.
@@ -34,6 +34,7 @@ enum Subject {
     Group(GroupId),
     Post(EditId),
     Relay(PublicKey),
+    Node(Hash, NodeId),
     Key(u32),
 }
 
@@ -41,6 +42,11 @@ impl Given {
     /// The order that the signing key with this serial replaces all before it.
     pub fn replacing_keys(serial: u32) -> Self {
         Self::for_good(Order::ReplaceKey(serial))
+    }
+
+    /// The order that shuts `node` out of `cluster`.
+    pub fn removing(cluster: Hash, node: NodeId) -> Self {
+        Self::for_good(Order::RemoveNode(cluster, node))
     }
 
     fn for_good(order: Order) -> Self {
@@ -54,6 +60,7 @@ impl Given {
             Order::Purge(_, post) => Subject::Post(post),
             Order::RevokeRelay(key) => Subject::Relay(key),
             Order::ReplaceKey(serial) => Subject::Key(serial),
+            Order::RemoveNode(cluster, node) => Subject::Node(cluster, node),
         }
     }
 
@@ -64,7 +71,7 @@ impl Given {
     }
 }
 
-/// The newest order about each group, post, relay and signing key.
+/// The newest order about each group, post, relay, node and signing key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Given>", into = "Vec<Given>")]
 pub struct OrderBook(BTreeMap<Subject, Given>);
@@ -98,6 +105,15 @@ impl OrderBook {
             Some((Subject::Key(serial), _)) => *serial,
             _ => 0,
         }
+    }
+
+    /// The nodes that are shut out of `cluster`.
+    pub fn removed(&self, cluster: Hash) -> impl Iterator<Item = NodeId> {
+        let all = Subject::Node(cluster, NodeId(0))..=Subject::Node(cluster, NodeId(u16::MAX));
+        self.0.range(all).filter_map(|(subject, _)| match subject {
+            Subject::Node(_, node) => Some(*node),
+            _ => None,
+        })
     }
 
     /// Its orders.
@@ -151,7 +167,9 @@ impl Catalog {
                 let turn = Turn { epoch, number };
                 Given { order, turn }
             }
-            Order::Purge(..) | Order::RevokeRelay(_) => Given::for_good(order),
+            Order::Purge(..) | Order::RevokeRelay(_) | Order::RemoveNode(..) => {
+                Given::for_good(order)
+            }
             Order::ReplaceKey(_) => {
                 let (epoch, number) = (self.epoch, 0);
                 let turn = Turn { epoch, number };
@@ -171,6 +189,8 @@ impl Catalog {
             Subject::Group(group) => given.overrules(self.standing(group)),
             Subject::Post(_) | Subject::Relay(_) => !self.orders.has(given.order),
             Subject::Key(serial) => !self.replaced_keys.contains_key(&serial),
+            // A catalog does not know which cluster it is of. It takes removals from a recovery.
+            Subject::Node(..) => false,
         }
     }
 
@@ -180,7 +200,7 @@ impl Catalog {
             match given.subject() {
                 Subject::Group(group) => drop(self.turns.insert(group, given.turn)),
                 Subject::Key(serial) => drop(self.replaced_keys.insert(serial, given.turn)),
-                Subject::Post(_) | Subject::Relay(_) => {}
+                Subject::Post(_) | Subject::Relay(_) | Subject::Node(..) => {}
             }
         }
     }

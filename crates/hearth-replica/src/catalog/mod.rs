@@ -9,6 +9,7 @@ mod book;
 mod heritage;
 mod orders;
 mod plan;
+mod resumption;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use hearth_store::ShardId;
 pub use heritage::Heritage;
 pub use orders::{Order, Orders};
 pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, Plan, PlanError};
+pub use resumption::Resumption;
 pub use roster::{Amendment, Duty, MAX_NODES, NodeId, NodeInfo, Objection, Policy};
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +58,7 @@ pub enum Change {
     Place(ShardId, Placement),
     /// Stops the writes of a group that has lost entries, if the epoch is still this one.
     HaltGroup(GroupId, u64),
-    /// Raises the epoch to this number, and lets halted groups go on.
+    /// Raises the epoch to this number, and lets halted groups go on. Only older logs hold it.
     StartEpoch(u64),
     /// Takes over a backup's groups, in the same command as the founding.
     Inherit(Heritage),
@@ -64,6 +66,12 @@ pub enum Change {
     Order(u64, Order),
     /// Carries out those of the operator's orders that are news.
     Orders(Vec<Given>),
+    /// Begins a recovery's epoch, and lets halted groups go on. No group is added until it ends.
+    Resume(Resumption),
+    /// Lists those of a shard's groups that the catalog has missed.
+    ListGroups(ShardId, Vec<GroupId>),
+    /// Ends the recovery of this epoch, once every shard's groups are listed.
+    Regrouped(u64),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -85,6 +93,9 @@ pub struct Catalog {
     turns: BTreeMap<GroupId, book::Turn>,
     /// The serial of each signing key that replaced another, and when it did.
     replaced_keys: BTreeMap<u32, book::Turn>,
+    /// The last epoch in which each shard was recovered. Format 2 ends before it.
+    recovered: BTreeMap<ShardId, u64>,
+    is_regrouping: bool,
 }
 
 impl Catalog {
@@ -143,7 +154,7 @@ impl Catalog {
         match change {
             Change::Found(plan) => !self.is_founded() && plan.check().is_ok(),
             _ if !self.is_founded() => false,
-            Change::AddGroup(group) => !self.groups.contains_key(group),
+            Change::AddGroup(group) => !self.is_regrouping && !self.groups.contains_key(group),
             Change::Amend(revision, amendment) => {
                 *revision == self.revision && self.check(amendment).is_ok()
             }
@@ -163,6 +174,11 @@ impl Catalog {
             Change::Inherit(heritage) => self.can_inherit(heritage),
             Change::Order(number, _) => *number == self.orders.count + 1,
             Change::Orders(orders) => orders.iter().any(|given| self.lacks_order(*given)),
+            Change::Resume(resumption) => resumption.epoch > self.epoch,
+            Change::ListGroups(shard, groups) => {
+                groups.iter().any(|it| self.lacks_group(*shard, it))
+            }
+            Change::Regrouped(epoch) => self.is_regrouping && *epoch == self.epoch,
         }
     }
 
@@ -202,6 +218,9 @@ impl Catalog {
             Change::Inherit(heritage) => self.inherit(heritage),
             Change::Order(_, order) => self.orders.apply(order),
             Change::Orders(orders) => orders.into_iter().for_each(|it| self.carry_out(it)),
+            Change::Resume(resumption) => self.resume(resumption),
+            Change::ListGroups(shard, groups) => self.list_groups(shard, groups),
+            Change::Regrouped(_) => self.is_regrouping = false,
         }
     }
 }

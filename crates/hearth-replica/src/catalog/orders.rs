@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::{EditId, GroupId, PublicKey};
+use hearth_core::{EditId, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
+
+use super::NodeId;
 
 /// One order of the operator's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,9 @@ pub enum Order {
     RevokeRelay(PublicKey),
     /// Signing keys with a lower serial have been replaced.
     ReplaceKey(u32),
+    /// This node of this cluster is shut out for good. A restore makes another cluster, which
+    /// numbers its nodes from 1 again.
+    RemoveNode(Hash, NodeId),
 }
 
 impl Order {
@@ -26,7 +31,7 @@ impl Order {
     pub fn group(self) -> Option<GroupId> {
         match self {
             Self::Suspend(group) | Self::Resume(group) | Self::Purge(group, _) => Some(group),
-            Self::RevokeRelay(_) | Self::ReplaceKey(_) => None,
+            Self::RevokeRelay(_) | Self::ReplaceKey(_) | Self::RemoveNode(..) => None,
         }
     }
 }
@@ -54,6 +59,8 @@ impl Orders {
             Order::RevokeRelay(key) => self.revoked.contains(&key),
             // The key itself is among the nodes' credentials.
             Order::ReplaceKey(_) => false,
+            // The catalog has a removal among the nodes' duties.
+            Order::RemoveNode(..) => false,
         }
     }
 
@@ -69,7 +76,7 @@ impl Orders {
             Order::Resume(group) => drop(self.suspended.remove(&group)),
             Order::Purge(group, post) => drop(self.purged.insert(post, group)),
             Order::RevokeRelay(key) => drop(self.revoked.insert(key)),
-            Order::ReplaceKey(_) => {}
+            Order::ReplaceKey(_) | Order::RemoveNode(..) => {}
         }
     }
 }

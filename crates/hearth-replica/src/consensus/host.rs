@@ -26,8 +26,6 @@ pub(super) struct Host {
     pub(super) fitness: Fitness,
     /// Whether peers have had their chance to show that this node's disk is old.
     pub(super) vouched: bool,
-    /// The epoch that the operator has just asked for, and so accepted any loss of data.
-    pub(super) new_epoch: Option<u64>,
     /// The size of this node's proposals that the machine has yet to be given.
     pub(super) proposed_bytes: usize,
     /// The size of the commands that the machine has been given and has not applied.
@@ -61,7 +59,6 @@ impl Host {
             output: Output::default(),
             fitness: Fitness::Fit,
             vouched: false,
-            new_epoch: None,
             proposed_bytes: 0,
             machine_bytes: 0,
             cache_full: false,

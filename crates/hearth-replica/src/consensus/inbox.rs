@@ -6,6 +6,7 @@ use rand::Rng;
 use super::packet::{Body, MAX_NUMBER, Message, Notice, Packet, Standing};
 use super::peers::Peer;
 use super::replica::Replica;
+use super::term::epoch_of;
 use super::witness::Finding;
 use super::writer::encode;
 use super::{Consensus, Hint, Leftover, Task};
@@ -146,6 +147,7 @@ impl Consensus {
             if notice.leader.node() != from
                 || notice.leader.0 == 0
                 || !(1..MAX_NUMBER).contains(&notice.term)
+                || epoch_of(notice.term) < self.host.catalog.recovered_in(shard)
             {
                 return;
             }

@@ -192,6 +192,8 @@ pub enum Refusal {
 pub struct ReplicaStatus {
     /// The Raft term.
     pub term: u64,
+    /// The epoch in which its log was last recovered, or 0.
+    pub epoch: u64,
     /// The index of the oldest item that the log still holds.
     pub first_index: u64,
     /// The index of its newest.

@@ -39,8 +39,8 @@ struct Wish {
 impl Keeper {
     /// Takes the catalog from an encoded flush, and gives that flush's index.
     pub(super) fn restore(&mut self, host: &mut Host, flushed: Bytes) -> Option<u64> {
-        // A catalog of format 1 lacks the last two fields, and takes these zeros for empty ones.
-        let (index, catalog): (u64, Catalog) = decode(&[&flushed[..], &[0, 0]].concat())?;
+        // A catalog of an older format lacks the last fields, and takes these zeros for empty ones.
+        let (index, catalog): (u64, Catalog) = decode(&[&flushed[..], &[0; 8]].concat())?;
         host.catalog = Arc::new(catalog);
         (self.flushed, self.flushed_index, self.changed) = (flushed, index, true);
         Some(index)

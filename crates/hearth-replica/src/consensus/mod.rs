@@ -23,8 +23,10 @@ mod log;
 mod members;
 mod packet;
 mod peers;
+mod recovery;
 mod replica;
 mod start;
+mod term;
 mod upkeep;
 mod witness;
 mod writer;
@@ -40,6 +42,7 @@ use inbox::Input;
 pub use io::{Event, Failure, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
 pub use packet::Packet;
 use packet::{Ailment, Message};
+pub use recovery::{Inventory, Obstacle, Recovery};
 use replica::Replica;
 
 use crate::NodeId;
@@ -73,6 +76,8 @@ pub struct Consensus {
     plan: Option<Plan>,
     /// The backup that it is to be founded on, and each shard's flushed index in that.
     heritage: Option<(catalog::Heritage, BTreeMap<ShardId, u64>)>,
+    /// The last epoch that a recovery has had this node enter since it started.
+    entered_epoch: u64,
 }
 
 enum Leftover {
@@ -242,11 +247,15 @@ impl Consensus {
     fn run_catalog_tasks(&mut self) -> bool {
         let is_catalogs = |(shard, _): &mut (ShardId, Task)| *shard == ShardId::CATALOG;
         let tasks: Vec<_> = self.host.output.tasks.extract_if(.., is_catalogs).collect();
-        let any = !tasks.is_empty();
+        let (any, epoch) = (!tasks.is_empty(), self.host.catalog.epoch());
         for (shard, task) in tasks {
             if let Some(report) = self.keeper.run(&mut self.host, task) {
                 self.report(shard, report);
             }
+        }
+        if self.host.catalog.epoch() != epoch {
+            self.touched.extend(self.replicas.keys());
+            self.drop_hints(|_| true);
         }
         any
     }

@@ -87,11 +87,16 @@ pub(super) enum Body {
     Resigned(u64),
     /// Tells the leader which identity the sender has now.
     Identity(ReplicaId),
-    /// Asks the leader to confirm the sender's reads up to this number.
-    Read(u64),
-    /// Those reads may be answered once `index` is applied.
+    /// Asks the leader of `term` to confirm the reads of its member `id`, up to this number.
+    Read {
+        read: u64,
+        term: u64,
+        id: ReplicaId,
+    },
+    /// Those reads may be answered once the item that the leader of `term` has at `index` is applied.
     Confirmed {
         read: u64,
+        term: u64,
         index: u64,
     },
     /// Asks for a chunk of a snapshot. Chunk 0 starts one.
@@ -111,6 +116,24 @@ pub(super) enum Body {
         round: u64,
         claim: Claim,
     },
+}
+
+impl Body {
+    /// The term that it is said in, if it names one.
+    pub(super) fn term(&self) -> Option<u64> {
+        match self {
+            Self::Raft(RaftMessage { term, .. })
+            | Self::Notice(Notice { term, .. })
+            | Self::Resigned(term)
+            | Self::Read { term, .. }
+            | Self::Confirmed { term, .. }
+            | Self::Survey {
+                vote: Some((term, _)),
+                ..
+            } => Some(*term),
+            _ => None,
+        }
+    }
 }
 
 /// A leader's line in its node's heartbeat. It needs no answer while all is well.
@@ -171,10 +194,6 @@ pub(super) struct Claim {
     pub(super) last: (u64, u64),
     /// The earlier identities whose data it still holds.
     pub(super) former: Vec<ReplicaId>,
-    /// The epoch in its node's catalog.
-    pub(super) epoch: u64,
-    /// The epoch that the operator has just asked its node for.
-    pub(super) new_epoch: Option<u64>,
 }
 
 /// One of Raft's own messages. The fields mean what they do in the `raft` crate.

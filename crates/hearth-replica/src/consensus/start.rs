@@ -111,6 +111,7 @@ impl Consensus {
             upkeep: Upkeep::default(),
             plan: None,
             heritage: None,
+            entered_epoch: 0,
         };
         consensus.begin_run();
         Ok((consensus, wal))

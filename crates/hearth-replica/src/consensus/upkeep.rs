@@ -6,7 +6,6 @@ use super::config::{BEAT_MS, SILENCE_MS};
 use super::packet::Fitness;
 use super::writer::key;
 use crate::NodeId;
-use crate::catalog::Change;
 
 /// A longer gap between polls counts as this long. The node was frozen or starved, and heard
 /// nothing because it was not listening, so it should not take its peers for dead.
@@ -23,8 +22,6 @@ const DISK_STALL_MS: u64 = 1_200;
 const MACHINE_STALL_MS: u64 = 5_000;
 /// A node gets its shards back once it has been fit for this long.
 const REST_MS: u64 = 2_000;
-/// The operator's acceptance of a loss holds for this long.
-const ACCEPT_LOSS_MS: u64 = 20_000;
 /// The batches that lagging followers share. One busy shard needs several to outrun its writers.
 const CATCH_UP_BATCHES: usize = 8;
 /// The most snapshots that a node fetches at once.
@@ -43,8 +40,6 @@ pub(super) struct Upkeep {
     weary_ms: u64,
     /// Whether it is about to stop.
     leaving: bool,
-    /// When the operator's acceptance of a loss ends.
-    accepted_until_ms: u64,
 }
 
 impl Consensus {
@@ -67,16 +62,6 @@ impl Consensus {
         self.replicas
             .values()
             .all(|replica| !replica.could_hand_over(&self.host))
-    }
-
-    /// Starts a new epoch, on the operator's word that shards which lost a majority's data may go
-    /// on without it. Each still waits for all of its nodes, which may be empty, and then resumes
-    /// from the most advanced log. `epoch` must be higher than any that was ever used.
-    pub fn start_epoch(&mut self, epoch: u64) {
-        self.upkeep.accepted_until_ms = self.host.now_ms + ACCEPT_LOSS_MS;
-        self.host.new_epoch = Some(epoch);
-        self.keeper
-            .wish(Change::StartEpoch(epoch), self.upkeep.accepted_until_ms);
     }
 
     pub(super) fn set_clock(&mut self, now_ms: u64) {
@@ -151,9 +136,6 @@ impl Consensus {
         host.spare_returns = MAX_RETURNS;
         let lagging: usize = replicas.values().map(|r| r.lagging_followers(host)).sum();
         host.catch_up_bytes = host.config.batch_bytes * (CATCH_UP_BATCHES / lagging.max(1)).max(1);
-        host.new_epoch = host
-            .new_epoch
-            .filter(|_| host.now_ms < self.upkeep.accepted_until_ms);
         host.writer.retry();
         host.writer.look |= host.is_disk_full();
         for peer in host.peers.all.values_mut() {

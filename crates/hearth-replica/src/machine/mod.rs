@@ -169,6 +169,11 @@ impl Machine {
         self.replica(shard).lock().shard.group(group)
     }
 
+    /// The groups that this node's state of a shard has.
+    pub fn groups(&self, shard: ShardId) -> Result<Vec<GroupId>, Error> {
+        self.shard(shard).groups()
+    }
+
     /// The digests of each shard's newest checkpoints, oldest first, for peers to compare. A copy
     /// that is known to be damaged has none.
     pub fn digests(&self) -> BTreeMap<ShardId, Vec<Digest>> {

@@ -1,14 +1,13 @@
 //! What takes the admin token.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_replica::ShardId;
-use hearth_replica::catalog::{Change, Given, Order};
+use hearth_replica::catalog::{Change, Duty, Given, Order};
+use hearth_replica::{NodeId, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -17,8 +16,9 @@ use super::Admin;
 use crate::api::xrpc::{self, Failure};
 use crate::node::Node;
 use crate::orders::book::Addressed;
-use crate::signing::{self, KeyFile, Spread};
-use crate::{backup, loss, orders};
+use crate::recovery::{self, Report, Terms};
+use crate::signing::{self, Spread};
+use crate::{backup, orders};
 
 /// How long an order waits for the catalog.
 const CATALOG_WAIT: Duration = Duration::from_secs(6);
@@ -27,52 +27,40 @@ pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
 }
 
+/// The query of `POST /epoch`. See [`Terms`].
 #[derive(Deserialize)]
-pub(super) struct Above {
-    /// An epoch that has been used, though no node may remember it.
+pub(super) struct EpochQuery {
+    epoch: Option<u32>,
     #[serde(default)]
     above: u32,
+    /// Nodes' numbers, with commas between them.
+    #[serde(default)]
+    without: String,
+}
+
+pub(super) async fn last_epoch(State(admin): State<Admin>) -> Result<Json<u32>, Failure> {
+    Ok(Json(recovery::last_epoch(&admin.node).await?))
 }
 
 /// Begins a new epoch. The body is the authority's newest signing key, or `null`.
 pub(super) async fn epoch(
     State(Admin { node, .. }): State<Admin>,
-    Query(Above { above }): Query<Above>,
+    Query(query): Query<EpochQuery>,
     body: Body,
-) -> Result<Json<Value>, Failure> {
-    let key: Option<KeyFile> = xrpc::input(body).await?;
-    let (catalog, linked) = (node.catalog(), node.peers().linked());
-    let placements = catalog.placements().iter();
-    let stuck = placements.filter(|(shard, _)| node.route(**shard).leader.is_none());
-    let absent = stuck.flat_map(|(_, placement)| &placement.nodes);
-    let absent = absent.filter(|other| **other != node.id() && !linked.contains(other));
-    let absent = Vec::from_iter(BTreeSet::from_iter(absent).iter().map(|it| it.to_string()));
-    let which = match absent.is_empty() {
-        false => format!("these nodes: {}", absent.join(", ")),
-        true => match go_on(&node, key, above).await {
-            Some(epoch) => return Ok(Json(json!({ "epoch": epoch }))),
-            None => "every node".into(),
-        },
+) -> Result<Json<Report>, Failure> {
+    let without = query.without.split_terminator(',');
+    let without: Result<_, _> = without.map(|it| it.parse().map(NodeId)).collect();
+    let invalid = |_| ProblemCode::InvalidRequest.because("`without` must list nodes' numbers");
+    let terms = Terms {
+        epoch: query.epoch,
+        above: query.above,
+        without: without.map_err(invalid)?,
+        key: xrpc::input(body).await?,
     };
-    let advice = format!(
-        "no epoch has begun; try again after starting, on an empty data folder if need be, {which}"
-    );
-    Err(ProblemCode::Unavailable.because(advice).into())
-}
-
-/// No shard resumes before its nodes have every order, and the newest key.
-async fn go_on(node: &Node, key: Option<KeyFile>, above: u32) -> Option<u32> {
-    let last = loss::last_epoch(node).await?.max(above);
-    if last == 1 {
-        // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
-        let order = Given::replacing_keys(node.signing_key().warrant().serial);
-        node.orders.clone().take(vec![order]).await;
-    }
-    orders::unite(node).await.ok()?;
-    if let Some(key) = key {
-        signing::spread(node, &key).await.ok()?;
-    }
-    loss::start_epoch(node, last).await
+    // It goes on if the caller hangs up.
+    let ran = tokio::spawn(recovery::run(node, terms)).await;
+    let stopped = |_| ProblemCode::Unavailable.because("the node is stopping");
+    Ok(Json(ran.map_err(stopped)??))
 }
 
 pub(super) async fn book(State(Admin { node, .. }): State<Admin>) -> Json<Addressed> {
@@ -117,7 +105,7 @@ pub(super) async fn signing_key(
         .ok()
         .and_then(Result::ok)
         .ok_or_else(no_majority)?;
-    let spread = signing::spread(&node, &file).await;
+    let spread = signing::spread(&node, &file, node.catalog().nodes().keys().copied()).await;
     Ok(Json(spread.map_err(Problem::from)?))
 }
 
@@ -132,6 +120,11 @@ async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
     }
     if matches!(order, Order::ReplaceKey(it) if it > node.signing_key().warrant().serial) {
         return Err(ProblemCode::NotFound.because("this node has no such key"));
+    }
+    if matches!(order, Order::RemoveNode(cluster, it)
+        if cluster != node.credentials.cluster() || catalog.duty(it) != Some(Duty::Removed))
+    {
+        return Err(ProblemCode::NotFound.because("the cluster has removed no such node"));
     }
     let (given, mut catalogs) = (catalog.give(order), node.orders.replicated.subscribe());
     let change = Change::Orders(given.clone());

@@ -1,8 +1,6 @@
 //! The commands of `hearth cluster` for disasters and for the operator's orders.
 
 use std::path::{Path, PathBuf};
-use std::thread::sleep;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
@@ -19,11 +17,9 @@ use crate::cli::InitArgs;
 use crate::credentials::{HOST_KEY, HostKey};
 use crate::orders::book;
 use crate::orders::operator::{OrderArgs, OwnRecord};
+use crate::recovery::command::RecoverArgs;
 use crate::signing::{KeyFile, Spread};
 use crate::{cluster, credentials, trust};
-
-/// How long shards get to resume. The nodes accept a loss for less than this.
-const RESUME_WAIT: Duration = Duration::from_secs(25);
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -41,13 +37,7 @@ pub(crate) enum Command {
     /// Writes a new cluster, as `init` does, that goes on from a backup in a new epoch.
     Restore(Box<RestoreArgs>),
     /// Goes on in a new epoch from the replicas that are left, after a majority's disks are lost.
-    Recover {
-        /// Accepts that saved edits may be gone, and that their numbers will be given again.
-        #[arg(long, required = true)]
-        accept_loss: bool,
-        #[command(flatten)]
-        record: OrderArgs,
-    },
+    Recover(RecoverArgs),
     /// Lists the groups that are sealed after a restore or a recovery, and what each waits for.
     Seals(SealsArgs),
     /// Reopens a sealed group, or all of them, to writes. That shows no withheld post.
@@ -118,7 +108,7 @@ impl Command {
                 backup::restore(&args.file, &args.host_key, &args.record, layout, folder)
                     .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
-            Self::Recover { record, .. } => recover(&record),
+            Self::Recover(args) => args.run(),
             Self::Seals(args) => args.run(),
             Self::Unseal(args) => args.run(),
             Self::Blank(node) => {
@@ -160,7 +150,7 @@ pub(super) fn whole_id(client: &AdminClient, group: &str) -> Result<GroupId> {
 
 fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
     let client = record.node.client()?;
-    if let Err(error) = record.note_reached(&client) {
+    if let Err(error) = record.note_reached(&client, 0) {
         tracing::debug!("cannot note the serial and the epoch: {error:#}");
     }
     let saved = backup::save(client.download("/backup")?, file);
@@ -229,30 +219,4 @@ fn replace_key(record: &OrderArgs) -> Result<()> {
         authority.display()
     );
     Ok(())
-}
-
-fn recover(record: &OrderArgs) -> Result<()> {
-    let client = record.node.client()?;
-    let path = format!("/epoch?above={}", record.reached(&client)?.epoch);
-    let started: Value = client.post(&path, &record.remind(&client)?)?;
-    println!("Epoch {} has begun.", started["epoch"]);
-    record.note_reached(&client)?;
-    let since = Instant::now();
-    loop {
-        let status: Value = client.get("/status")?;
-        let shards = status["shards"].as_array().into_iter().flatten();
-        let stuck = shards.filter(|shard| shard["leader"].is_null());
-        let stuck: Vec<_> = stuck.filter_map(|shard| shard["shard"].as_str()).collect();
-        if stuck.is_empty() {
-            println!("Every shard has a leader. Writes resume as the empty nodes catch up.");
-            return Ok(());
-        }
-        ensure!(
-            since.elapsed() < RESUME_WAIT,
-            "these shards did not resume: {}; start all their nodes and try again, or restore a \
-             backup if none of them kept its disk",
-            stuck.join(", ")
-        );
-        sleep(Duration::from_millis(200));
-    }
 }

@@ -68,7 +68,7 @@ impl AdminListener {
     pub(crate) async fn serve(self, admin: Admin) {
         let actions = Router::new()
             .merge(cluster::admin::actions())
-            .route("/epoch", post(actions::epoch))
+            .route("/epoch", get(actions::last_epoch).post(actions::epoch))
             .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
             .route("/backup/look", post(backup::look::look))

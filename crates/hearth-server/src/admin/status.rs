@@ -36,6 +36,7 @@ pub(super) async fn status(
         "suspended": Value::from_iter(catalog.orders().suspended.iter().map(short_id::of)),
         "purged": catalog.orders().purged.len(),
         "host": node.host(),
+        "cluster": node.credentials.cluster(),
         "serial": node.signing_key().warrant().serial,
         "leastSerial": catalog.least_serial(),
         "revokedRelays": catalog.orders().revoked,
@@ -68,6 +69,7 @@ fn whereabouts(node: &Node, shard: ShardId) -> Value {
 
 fn replica(status: &ReplicaStatus) -> Value {
     json!({
+        "epoch": status.epoch,
         "term": status.term,
         "firstIndex": status.first_index,
         "lastIndex": status.last_index,

@@ -21,12 +21,12 @@ use serde::{Deserialize, Serialize};
 use super::file::{DAMAGED, Reader, Record};
 use crate::cluster::{Layout, ensure_empty};
 use crate::credentials::{HostKey, write_all};
-use crate::loss::epoch_after;
 use crate::node::Folder;
 use crate::node::clock::own_ms;
 use crate::orders::book;
 use crate::orders::operator::OwnRecord;
 use crate::orders::reached::Reached;
+use crate::recovery::epoch_after;
 use crate::signing::KeyFile;
 use crate::{Config, files};
 
@@ -145,9 +145,9 @@ pub(crate) fn restore(
         book::add(&holder.join(book::FILE), host, &orders)?;
     }
     let serial = KeyFile::load(&authority)?.warrant.serial;
-    for authority in [&old_authority, &authority] {
-        record.note(host, Some(authority), Reached { serial, epoch });
-    }
+    // The old authority may be read-only. The new one takes its place, and has just been written.
+    (record.note(host, Some(&old_authority), Reached { serial, epoch })).ok();
+    record.note(host, Some(&authority), Reached { serial, epoch })?;
     // A later restore that has none of those notes goes by its clock, and must not be in this second.
     std::thread::sleep(Duration::from_millis(1000 - own_ms() % 1000));
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;

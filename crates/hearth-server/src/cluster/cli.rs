@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use hearth_replica::catalog::Duty;
+use hearth_replica::NodeId;
+use hearth_replica::catalog::{Duty, Order};
+use serde_json::Value;
 
 use super::admin::{Member, NodeChange, Overview, PolicyChange};
 use super::{Addresses, Token};
 use crate::Config;
 use crate::admin::AdminArgs;
 use crate::cli::TlsArgs;
+use crate::orders::operator::OrderArgs;
 
 const POLL: Duration = Duration::from_millis(300);
 
@@ -50,7 +53,12 @@ pub(crate) enum Command {
         tls: TlsArgs,
     },
     /// Moves a node's shards to others, and keeps it empty.
-    Drain(Emptying),
+    Drain {
+        #[command(flatten)]
+        emptying: Emptying,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
     /// Lets a node take shards again, after a drain or an unfinished removal.
     Undrain {
         /// The node's number.
@@ -59,7 +67,7 @@ pub(crate) enum Command {
         admin: AdminArgs,
     },
     /// Moves a node's shards to others, and shuts it out for good. It may be dead already.
-    Remove(Emptying),
+    Remove(Removal),
     /// Changes a node's zone, or the address that clients are told.
     Label {
         /// The node's number.
@@ -93,8 +101,14 @@ pub(crate) struct Emptying {
     /// Returns at once. The cluster goes on by itself either way.
     #[arg(long)]
     no_wait: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Removal {
     #[command(flatten)]
-    admin: AdminArgs,
+    emptying: Emptying,
+    #[command(flatten)]
+    record: OrderArgs,
 }
 
 fn seconds(text: &str) -> Result<u32> {
@@ -137,8 +151,8 @@ impl Command {
                 )?;
                 writeln!(out, "  hearth server --config {}", path.display())?;
             }
-            Self::Drain(emptying) => emptying.run(Duty::Draining, out)?,
-            Self::Remove(emptying) => emptying.run(Duty::Leaving, out)?,
+            Self::Drain { emptying, admin } => drop(emptying.run(&admin, Duty::Draining, out)?),
+            Self::Remove(removal) => removal.run(out)?,
             Self::Undrain { node, admin } => assign(&admin, node, Duty::Serving)?,
             Self::Label {
                 node,
@@ -179,32 +193,47 @@ fn assign(admin: &AdminArgs, node: u16, duty: Duty) -> Result<()> {
     admin.client()?.post("/cluster/node", &change)
 }
 
+impl Removal {
+    /// Run again for a node that is removed already, it only writes the removal down.
+    fn run(self, out: &mut impl Write) -> Result<()> {
+        let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
+        let listed = admin.get::<Overview>("/cluster")?.nodes;
+        let is_listed = listed.iter().any(|it| it.node == node);
+        if is_listed && !self.emptying.run(&self.record.node, Duty::Leaving, out)? {
+            return Ok(());
+        }
+        let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
+        let done = format!("Node {node} is removed. Erase its folder.");
+        (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)
+    }
+}
+
 impl Emptying {
-    fn run(self, duty: Duty, out: &mut impl Write) -> Result<()> {
-        let (node, admin) = (self.node, self.admin.client()?);
+    /// Says whether the node is gone.
+    fn run(&self, args: &AdminArgs, duty: Duty, out: &mut impl Write) -> Result<bool> {
+        let (node, admin) = (self.node, args.client()?);
         ensure!(
             duty != Duty::Leaving || admin.get::<Overview>("/cluster")?.node.0 != node,
             "node {node} cannot see its own removal through; ask another node"
         );
-        assign(&self.admin, node, duty)?;
+        assign(args, node, duty)?;
         if self.no_wait {
-            return Ok(());
+            return Ok(false);
         }
         let mut said = String::new();
         loop {
             let overview: Overview = admin.get("/cluster")?;
             let Some(member) = overview.nodes.iter().find(|it| it.node.0 == node) else {
-                return Ok(writeln!(out, "Node {node} is removed. Erase its folder.")?);
+                ensure!(duty == Duty::Leaving, "node {node} was removed");
+                return Ok(true);
             };
             ensure!(member.duty == duty, "node {node} was given another duty");
             if duty == Duty::Draining
                 && member.shards + overview.moving + overview.leaderless == 0
                 && admin.post("/cluster/drained", &node)?
             {
-                return Ok(writeln!(
-                    out,
-                    "Node {node} is drained, and can be stopped."
-                )?);
+                writeln!(out, "Node {node} is drained, and can be stopped.")?;
+                return Ok(false);
             }
             let (shards, others) = (member.shards, troubles(&overview));
             let news = format!("Node {node} has {shards} shard(s) left. {others}");

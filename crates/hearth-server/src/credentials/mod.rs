@@ -71,6 +71,11 @@ impl Credentials {
         })
     }
 
+    /// Names the cluster whose nodes these credentials link to. A restore makes another.
+    pub(crate) fn cluster(&self) -> Hash {
+        Hash::of(&[self.authority.trim().as_bytes()])
+    }
+
     fn read(folder: &Path) -> Result<Self> {
         let read = |name: &'static str| files::read_text(&folder.join(name)).context(name);
         let id = NodeId(read("node.id")?.trim().parse().context("node.id")?);

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_replica::catalog::{Catalog, Duty};
 use hearth_replica::{NodeId, ShardId};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -33,7 +32,7 @@ impl Request for WhoIsThere {
     type Reply = Listing;
 }
 
-/// What one catalog says.
+/// What one node's catalog and orders say.
 #[derive(Serialize, Deserialize)]
 struct Listing {
     addresses: Vec<(NodeId, String)>,
@@ -41,11 +40,12 @@ struct Listing {
 }
 
 impl Listing {
-    fn of(catalog: &Catalog) -> Self {
+    fn of(node: &Node) -> Self {
+        let catalog = node.catalog();
         let nodes = catalog.nodes().iter();
         Self {
             addresses: nodes.map(|(id, it)| (*id, it.address.clone())).collect(),
-            removed: catalog.with_duty(Duty::Removed).collect(),
+            removed: node.orders.removed().into_iter().collect(),
         }
     }
 }
@@ -58,14 +58,14 @@ pub(super) fn start(node: &Arc<Node>, config: &Config) {
         .map(|(id, it)| (NodeId(*id), it.clone()));
     (node.directory).send_modify(|directory| directory.addresses = addresses.collect());
     let mut catalogs = node.watch_catalog();
-    node.learn(Listing::of(&node.catalog()));
+    node.learn(Listing::of(node));
     let this = node.clone();
     node.peers
-        .on_request(move |_, WhoIsThere| std::future::ready(Listing::of(&this.catalog())));
+        .on_request(move |_, WhoIsThere| std::future::ready(Listing::of(&this)));
     let this = node.clone();
     tokio::spawn(async move {
         while catalogs.changed().await.is_ok() {
-            this.learn(Listing::of(&this.catalog()));
+            this.learn(Listing::of(&this));
         }
     });
     tokio::spawn(ask_around(node.clone(), Dialer::new(node.clone(), config)));
@@ -109,6 +109,11 @@ impl Node {
         if self.is_removed(self.id()) {
             self.stop_as_removed();
         }
+    }
+
+    /// Where the nodes that this one knows of are dialled.
+    pub(crate) fn addresses(&self) -> BTreeMap<NodeId, String> {
+        self.directory.borrow().addresses.clone()
     }
 
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {

@@ -33,7 +33,8 @@ pub(super) enum Input {
     Propose(NodeId, Proposals),
     Read(ShardId, oneshot::Sender<Result<(), Refusal>>),
     ChangeCatalog(Change),
-    StartEpoch(u32),
+    /// Work that needs consensus itself.
+    With(Box<dyn FnOnce(&mut Consensus) + Send>),
     Synced(wal::Done),
     /// The herald has reports that should not wait.
     Reported,
@@ -127,7 +128,7 @@ impl Driver {
                 self.consensus.read(shard, token);
             }
             Input::ChangeCatalog(change) => self.consensus.change_catalog(change),
-            Input::StartEpoch(epoch) => self.consensus.start_epoch(epoch.into()),
+            Input::With(work) => work(&mut self.consensus),
             Input::Synced(done) => self.consensus.job_done(done),
             Input::Status(asker) => {
                 let (ready, replicas) = (self.consensus.is_ready(), self.consensus.status());

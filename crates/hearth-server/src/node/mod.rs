@@ -41,7 +41,7 @@ pub(crate) use folder::Folder;
 use foldhash::HashMap;
 use hearth_core::{GroupId, PublicKey, SigningKey};
 use hearth_replica::catalog::{Catalog, Change};
-use hearth_replica::consensus::{Refusal, ReplicaStatus, Route};
+use hearth_replica::consensus::{Consensus, Refusal, ReplicaStatus, Route};
 use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::Disk;
@@ -212,9 +212,17 @@ impl Node {
         self.tell(Input::ChangeCatalog(change));
     }
 
-    /// Gives the operator's word that lost data is lost for good, and asks for this new epoch.
-    pub fn start_epoch(&self, epoch: u32) {
-        self.tell(Input::StartEpoch(epoch));
+    /// Does `work` on the consensus thread. Gives `None` if the node is stopping.
+    pub(crate) fn with_consensus<
+        T: Send + 'static,
+        F: FnOnce(&mut Consensus) -> T + Send + 'static,
+    >(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        let (sender, done) = oneshot::channel();
+        self.tell(Input::With(Box::new(|it| drop(sender.send(work(it))))));
+        async { done.await.ok() }
     }
 
     /// How the node's replicas stand.

@@ -79,7 +79,7 @@ impl Opened {
         }
 
         let (host, catalog) = (credentials.keyring.host, consensus.catalog().clone());
-        let orders = Orders::open(&config.credentials, host, catalog);
+        let orders = Orders::open(&config.credentials, host, credentials.cluster(), catalog);
         let node = Arc::new(Node {
             peers: Arc::new(Peers::new(credentials.id, Handle::current())),
             credentials,

@@ -5,20 +5,24 @@
 //! ever merged. A node obeys an order from the moment that its book has it: the catalog that the
 //! rest of the node sees is the replicated one with the book applied. Meanwhile the node asks the
 //! replicated catalog, and tells its peers, to take whatever that lacks.
+//!
+//! A completed removal is an order too. A node shuts the removed one out as soon as its book has
+//! that, and the next recovery puts it back into the catalog.
 
 pub(crate) mod book;
 pub(crate) mod operator;
 pub(crate) mod reached;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use hearth_core::PublicKey;
+use hearth_core::{Hash, PublicKey};
 use hearth_replica::NodeId;
-use hearth_replica::catalog::{Catalog, Change, Given, OrderBook};
+use hearth_replica::catalog::{Catalog, Change, Duty, Given, OrderBook};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -36,6 +40,8 @@ const SPREAD_WAIT: Duration = Duration::from_secs(2);
 /// A node's orders, and its copy of the catalog with and without them.
 pub(crate) struct Orders {
     host: PublicKey,
+    /// Names this cluster among those that the host has had.
+    cluster: Hash,
     path: PathBuf,
     /// It is locked while `obeyed` is replaced, so that never goes back. Never lock it while
     /// either catalog is borrowed: the consensus thread holds it while it waits to replace them.
@@ -50,7 +56,12 @@ pub(crate) struct Orders {
 
 impl Orders {
     /// Reads the book in the folder `credentials`.
-    pub(crate) fn open(credentials: &Path, host: PublicKey, catalog: Arc<Catalog>) -> Self {
+    pub(crate) fn open(
+        credentials: &Path,
+        host: PublicKey,
+        cluster: Hash,
+        catalog: Arc<Catalog>,
+    ) -> Self {
         let path = credentials.join(book::FILE);
         let book = book::load(&path, host).unwrap_or_else(|error| {
             tracing::error!("{error:#}; going by the catalog's");
@@ -58,6 +69,7 @@ impl Orders {
         });
         let orders = Self {
             host,
+            cluster,
             path,
             saved: book.clone().into(),
             book: book.into(),
@@ -73,6 +85,16 @@ impl Orders {
         self.book.lock().clone()
     }
 
+    /// The order that shuts `node` out of this cluster.
+    pub(crate) fn removal_of(&self, node: NodeId) -> Given {
+        Given::removing(self.cluster, node)
+    }
+
+    /// The nodes that are shut out of this cluster.
+    pub(crate) fn removed(&self) -> BTreeSet<NodeId> {
+        self.book.lock().removed(self.cluster).collect()
+    }
+
     /// The orders that the replicated catalog lacks, cut into messages.
     fn unreplicated(&self) -> Vec<Vec<Given>> {
         let book = self.book.lock();
@@ -84,6 +106,11 @@ impl Orders {
     pub(crate) fn take_catalog(&self, catalog: Arc<Catalog>) {
         let mut book = self.book.lock();
         book.merge(catalog.given());
+        book.merge(
+            catalog
+                .with_duty(Duty::Removed)
+                .map(|it| self.removal_of(it)),
+        );
         self.obey(&book, catalog.clone());
         self.replicated.send_replace(catalog);
     }
@@ -187,9 +214,10 @@ pub(crate) async fn unite(node: &Node) -> Result<(), Unreachable> {
             orders.extend(part);
         }
     };
-    let books = try_join_all(everyone(node).map(recall)).await?;
+    let mut books = try_join_all(everyone(node).map(recall)).await?;
     let mut all = OrderBook::default();
     all.merge(books.iter().flat_map(|(_, book)| book.iter()));
+    books.retain(|(peer, _)| all.lacks(node.orders.removal_of(*peer)) || *peer == node.id());
     let fill = async |(peer, book): (NodeId, OrderBook)| {
         for part in book::parts(all.iter().filter(|it| book.lacks(*it))) {
             peers.ask(peer, &Obey(part)).await?;
@@ -199,8 +227,10 @@ pub(crate) async fn unite(node: &Node) -> Result<(), Unreachable> {
     try_join_all(books.into_iter().map(fill)).await.map(drop)
 }
 
-fn everyone(node: &Node) -> impl Iterator<Item = NodeId> {
-    node.peers().linked().into_iter().chain([node.id()])
+/// This node, and those that are linked to it. The link to one that was just removed may be open yet.
+pub(crate) fn everyone(node: &Node) -> impl Iterator<Item = NodeId> {
+    let (removed, linked) = (node.orders.removed(), node.peers().linked().into_iter());
+    (linked.filter(move |it| !removed.contains(it))).chain([node.id()])
 }
 
 #[cfg(test)]
@@ -214,7 +244,12 @@ mod tests {
     #[test]
     fn looking_for_unreplicated_orders_never_locks_out_a_new_catalog() {
         let (folder, host) = (tempfile::tempdir().unwrap(), SecretKey::from_seed(&[1; 32]));
-        let orders = Arc::new(Orders::open(folder.path(), host.public(), Arc::default()));
+        let orders = Arc::new(Orders::open(
+            folder.path(),
+            host.public(),
+            Hash([0; 32]),
+            Arc::default(),
+        ));
         let look: fn(&Orders) = |orders| assert!(orders.unreplicated().is_empty());
         let (done, ended) = mpsc::channel();
         for step in [look, |orders| orders.take_catalog(Arc::default())] {

@@ -65,13 +65,19 @@ impl OwnRecord {
         })
     }
 
-    /// Raises those notes where it can. The clock stands in for a missing one, so that stops no command.
-    pub(crate) fn note(&self, host: PublicKey, authority: Option<&Path>, reached: Reached) {
-        for path in self.notes(host, authority) {
-            if let Err(error) = make_room(&path).and_then(|()| reached.raise(&path)) {
-                tracing::debug!("cannot raise {}: {error:#}", path.display());
-            }
-        }
+    /// Raises those notes where it can, and fails if it can nowhere.
+    pub(crate) fn note(
+        &self,
+        host: PublicKey,
+        authority: Option<&Path>,
+        reached: Reached,
+    ) -> Result<()> {
+        let raise = |path: PathBuf| {
+            let raised = make_room(&path).and_then(|()| reached.raise(&path));
+            raised.with_context(|| format!("cannot write {}", path.display()))
+        };
+        let raised = self.notes(host, authority).map(raise).reduce(Result::or);
+        raised.context("there is no folder for the note")?
     }
 }
 
@@ -120,13 +126,12 @@ impl OrderArgs {
         Ok(())
     }
 
-    /// Notes the cluster's present serial and epoch.
-    pub(crate) fn note_reached(&self, client: &AdminClient) -> Result<()> {
+    /// Notes the cluster's present serial and epoch, and an `epoch` that it is about to use.
+    pub(crate) fn note_reached(&self, client: &AdminClient, epoch: u64) -> Result<()> {
         let host = host_of(client)?;
         let authority = self.authority(host)?.map(|(folder, _)| folder);
-        self.own
-            .note(host, authority.as_deref(), client.get("/status")?);
-        Ok(())
+        let reached = Reached { serial: 0, epoch }.max(client.get("/status")?);
+        self.own.note(host, authority.as_deref(), reached)
     }
 
     /// The highest serial and epoch that have been noted for the cluster.

@@ -5,6 +5,7 @@ mod inspect;
 mod network;
 mod oracle;
 mod process;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash};
@@ -277,15 +278,6 @@ impl<M: Machine> Cluster<M> {
     /// What became of a proposal or read, if that is known yet.
     pub fn outcome(&self, token: Token) -> Option<Outcome> {
         self.oracle.outcomes.get(&token).copied()
-    }
-
-    /// Has the operator start epoch 2 on `id`, and accept the loss of all that `id` has not applied.
-    pub fn start_epoch(&mut self, id: NodeId) {
-        let heads: BTreeMap<_, _> = self.shards().map(|s| (s, self.applied(id, s))).collect();
-        self.oracle.forget_after(|shard| heads[&shard]);
-        self.consensus(id)
-            .expect("the node is running")
-            .start_epoch(2);
     }
 
     /// A running node's consensus, to give input to.

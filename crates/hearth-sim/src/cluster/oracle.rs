@@ -5,7 +5,7 @@
 //! - **True answers.** A token comes back once, and with the command that it was proposed with.
 //! - **Fresh reads.** A confirmed read sees all that any node had applied when it was asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hearth_replica::consensus::{Refusal, Report, Task, Token};
@@ -26,10 +26,16 @@ enum Request {
     Read(u64),
 }
 
+/// The index before a task, and its command, which a checkpoint lacks.
+type Step = (u64, Option<Bytes>);
+
 #[derive(Default)]
 pub(super) struct Oracle {
-    /// The index before each task, and its command, which a checkpoint lacks.
-    log: BTreeMap<(ShardId, u64), (u64, Option<Bytes>)>,
+    log: BTreeMap<(ShardId, u64), Step>,
+    /// The tasks that recoveries have given up. A disk from before still replays them at its start.
+    given_up: BTreeSet<((ShardId, u64), Step)>,
+    /// The machines that have done so. They get nothing else until their state is dropped.
+    outdated: BTreeSet<(NodeId, ShardId)>,
     /// The last task that each machine has had.
     cursors: BTreeMap<(NodeId, ShardId), u64>,
     /// The index of each snapshot whose last chunk a machine has.
@@ -87,13 +93,17 @@ impl Oracle {
 
     /// Forgets all after each shard's index in `heads`, as the operator has accepted its loss.
     pub(super) fn forget_after(&mut self, heads: impl Fn(ShardId) -> u64) {
-        self.log.retain(|(shard, index), _| *index <= heads(*shard));
+        let lost = self
+            .log
+            .extract_if(.., |(shard, index), _| *index > heads(*shard));
+        self.given_up.extend(lost);
     }
 
     pub(super) fn stop(&mut self, node: NodeId) {
         self.open.retain(|_, (asked, _)| *asked != node);
         self.cursors.retain(|(of, _), _| *of != node);
         self.imports.retain(|(of, _), _| *of != node);
+        self.outdated.retain(|(of, _)| *of != node);
     }
 
     pub(super) fn start(&mut self, node: NodeId, flushed: &BTreeMap<ShardId, u64>) {
@@ -127,7 +137,7 @@ impl Oracle {
                 let request = self.answer(*token, Outcome::At(cursor));
                 let is_fresh = matches!(request, Request::Read(head) if cursor >= head);
                 return assert!(
-                    is_fresh,
+                    is_fresh && !self.outdated.contains(&(node, shard)),
                     "node {node} confirmed a stale read of shard {shard}"
                 );
             }
@@ -139,6 +149,7 @@ impl Oracle {
             }
             Task::Discard | Task::SetAside { .. } => {
                 self.cursors.remove(&(node, shard));
+                self.outdated.remove(&(node, shard));
                 return;
             }
             Task::Import { .. } | Task::Export { .. } | Task::EndExport { .. } => return,
@@ -148,6 +159,12 @@ impl Oracle {
             Some(known) => *known == step,
             None => cursor == self.head(shard) && index > cursor,
         };
+        let is_one_log = is_one_log && !self.outdated.contains(&(node, shard));
+        if !is_one_log && self.given_up.contains(&((shard, index), step.clone())) {
+            self.outdated.insert((node, shard));
+            self.cursors.insert((node, shard), index);
+            return;
+        }
         assert!(
             is_one_log,
             "node {node} forked shard {shard} at {index}, after {cursor}"

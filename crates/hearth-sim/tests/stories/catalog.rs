@@ -5,7 +5,7 @@ use hearth_replica::catalog::{Amendment, Change, Duty, NodeInfo, Placement};
 
 use super::*;
 
-fn change(cluster: &mut Cluster, through: NodeId, change: Change) {
+pub(super) fn change(cluster: &mut Cluster, through: NodeId, change: Change) {
     cluster
         .consensus(through)
         .unwrap()
@@ -16,13 +16,13 @@ fn change(cluster: &mut Cluster, through: NodeId, change: Change) {
     });
 }
 
-fn amend(cluster: &mut Cluster, amendment: Amendment) {
+pub(super) fn amend(cluster: &mut Cluster, amendment: Amendment) {
     let revision = cluster.view(A).unwrap().catalog().revision();
     change(cluster, A, Change::Amend(revision, amendment.clone()));
     assert!(cluster.view(A).unwrap().catalog().shows(&amendment));
 }
 
-fn join(cluster: &mut Cluster) {
+pub(super) fn join(cluster: &mut Cluster) {
     let id = cluster.add_node();
     let info = NodeInfo {
         address: id.to_string(),
@@ -31,19 +31,19 @@ fn join(cluster: &mut Cluster) {
     amend(cluster, Amendment::Admit(id, info));
 }
 
-fn start_move(cluster: &mut Cluster, shard: ShardId, nodes: &[u16]) {
+pub(super) fn start_move(cluster: &mut Cluster, shard: ShardId, nodes: &[u16]) {
     let version = cluster.view(A).unwrap().catalog().placements()[&shard].version + 1;
     let nodes = nodes.iter().copied().map(NodeId).collect();
     let placement = Placement { version, nodes };
     change(cluster, A, Change::Place(shard, placement));
 }
 
-fn place<const N: usize>(cluster: &mut Cluster, shard: ShardId, nodes: [u16; N]) {
+pub(super) fn place<const N: usize>(cluster: &mut Cluster, shard: ShardId, nodes: [u16; N]) {
     start_move(cluster, shard, &nodes);
     converge(cluster);
 }
 
-fn five_nodes_with_three_replicas() -> Cluster {
+pub(super) fn five_nodes_with_three_replicas() -> Cluster {
     Cluster::new(
         Settings {
             replicas: 3,

@@ -7,6 +7,7 @@ mod custody;
 mod disks;
 mod failover;
 mod forgetting;
+mod recovery;
 mod replication;
 
 use hearth_replica::consensus::{Refusal, ReplicaStatus};

@@ -15,6 +15,7 @@ mod flush;
 mod folder;
 mod group;
 mod keys;
+mod listing;
 mod mend;
 mod merges;
 mod proven;

@@ -173,8 +173,13 @@ fn an_old_backup_is_restored_above_a_serial_and_an_epoch_that_fast_clocks_made()
         dev.fit_clock(node, YEAR_S);
         dev.restart(node);
     }
+    // The operator's clock is as fast as the nodes', and it is the one that sets the epoch.
+    let mut recover = Cli::new(dev.dir()).command(&["cluster", "recover", "--accept-loss"]);
+    recover.arg("--config").arg(dev.config("node-1"));
+    recover.env("LD_PRELOAD", dev.dir().join("clock.so"));
+    recover.env("CLOCK_SHIFT", dev.dir().join("node-1.clock"));
     eventually("a new epoch begins", || {
-        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
+        recover.output().unwrap().status.success()
     });
     let address = &dev.process("node-1").address.clone();
     let mut last = greeting(address);
@@ -189,6 +194,34 @@ fn an_old_backup_is_restored_above_a_serial_and_an_epoch_that_fast_clocks_made()
         assert_eq!(date_a_post(&a, group), 0);
         last = new;
     }
+}
+
+#[test]
+fn a_recovery_takes_its_epoch_from_the_operator_and_notes_it_first() {
+    let mut dev = Dev::start();
+    NODES.iter().for_each(|node| dev.kill(node));
+    for node in NODES {
+        dev.fit_clock(node, YEAR_S);
+        dev.restart(node);
+    }
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    let address = &dev.process("node-1").address.clone();
+    let epoch = || greeting(address).epoch.unwrap();
+    dev.order("node-1", &["recover", "--accept-loss"]);
+    assert_eq!(days_off(&(u64::from(epoch()) * 1000).into()), 0);
+    dev.order(
+        "node-1",
+        &["recover", "--accept-loss", "--above=4000000000"],
+    );
+    assert_eq!(epoch(), 4_000_000_001);
+
+    for folder in ["authority", "orders"] {
+        fs::remove_dir_all(dev.dir().join(folder)).unwrap();
+    }
+    fs::write(dev.dir().join("orders"), "not a folder").unwrap();
+    let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
+    assert!(refused.err.contains("could not be noted"), "{refused:?}");
+    assert_eq!(epoch(), 4_000_000_001);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
 use super::{Custody, Replica};
+use crate::NodeId;
 use crate::catalog::Placement;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, kind};
@@ -72,6 +73,12 @@ impl Replica {
         }
     }
 
+    /// Whether a recovery has left one voter to gather the others. It does not wait for a minority
+    /// that is away, since the operator has chosen to go on without it.
+    fn is_gathering(&self) -> bool {
+        !self.members.is_formed && self.epoch() > 0
+    }
+
     fn next_members(&self, host: &Host) -> Option<Members> {
         let (now, lead) = (&self.members, self.lead.as_ref()?);
         let next = |voters: &[ReplicaId], outgoing: &[ReplicaId], learners| Members {
@@ -80,7 +87,9 @@ impl Replica {
             learners,
             placement: self.placement(host).clone(),
             imposed_by: None,
-            is_formed: now.is_formed || voters.len() >= self.placement(host).nodes.len(),
+            is_formed: now.is_formed
+                || voters.len() >= self.placement(host).nodes.len()
+                || self.is_gathering() && !outgoing.is_empty(),
         };
         if !now.outgoing.is_empty() {
             // A leader that is on its way out hands over, and its successor ends the swap.
@@ -103,11 +112,14 @@ impl Replica {
         let is_ready = |id: &&ReplicaId| self.matched(**id) >= caught_up_index;
         let candidates = || learners.iter().filter(is_ready).chain(&now.voters);
         let voter_on = |node: &_| candidates().find(|id| id.node() == *node).copied();
-        let mut voters: Vec<_> = placement
-            .nodes
-            .iter()
-            .map(voter_on)
-            .collect::<Option<_>>()?;
+        let is_awaited = |node: &&NodeId| {
+            !self.is_gathering() || host.is_present(**node) || voter_on(node).is_some()
+        };
+        let awaited = placement.nodes.iter().filter(is_awaited);
+        let mut voters: Vec<_> = awaited.map(voter_on).collect::<Option<_>>()?;
+        if voters.len() * 2 <= placement.nodes.len() {
+            return None;
+        }
         voters.sort();
         learners.retain(|id| !voters.contains(id));
         (voters != now.voters && !voters.is_empty()).then(|| next(&voters, &now.voters, learners))

@@ -13,6 +13,7 @@
 
 mod custody;
 mod election;
+mod epoch;
 mod export;
 mod feed;
 mod fetch;
@@ -198,14 +199,17 @@ impl Replica {
     }
 
     pub(super) fn receive(&mut self, host: &mut Host, from: NodeId, body: Body) {
+        if !self.admits(host, &body) {
+            return;
+        }
         match body {
             Body::Raft(message) => self.on_raft(host, from, message),
             Body::Notice(notice) => self.on_notice(host, notice),
             Body::Resigned(term) if term == self.raft.term => self.on_peer_gone(host, from),
             Body::Identity(id) if id.node() == from && id.0 != 0 => self.on_identity(id),
             Body::Resigned(_) | Body::Identity(_) => {}
-            Body::Read(read) => self.on_read(from, read),
-            Body::Confirmed { read, index } => self.reads.confirm(read, index),
+            Body::Read { read, term, id } => self.on_read(from, read, term, id),
+            Body::Confirmed { read, term, index } => self.on_confirmed(from, read, term, index),
             Body::Fetch { transfer, number } => self.on_fetch(host, from, transfer, number),
             Body::Chunk(chunk) => self.on_chunk(host, *chunk),
             Body::NoChunk(transfer) => self.on_no_chunk(transfer),
@@ -321,6 +325,7 @@ impl Replica {
 
     /// Acts on all that has changed since the last poll.
     pub(super) fn advance(&mut self, host: &mut Host) {
+        self.keep_to_epoch(host);
         self.advance_fetch(host);
         self.advance_survey(host);
         self.reconcile_members(host);
@@ -380,6 +385,7 @@ impl Replica {
         let placed = &members.placement.nodes;
         ReplicaStatus {
             term: self.raft.term,
+            epoch: self.epoch(),
             first_index: self.log().base().index + 1,
             last_index: self.log().last(),
             commit_index: self.raft.raft_log.committed,

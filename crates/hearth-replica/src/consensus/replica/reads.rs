@@ -14,6 +14,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use super::Replica;
 use crate::NodeId;
 use crate::consensus::host::Host;
+use crate::consensus::members::ReplicaId;
 use crate::consensus::packet::Body;
 use crate::consensus::{Refusal, Task, Token};
 
@@ -47,7 +48,7 @@ impl Reads {
         self.must_ask = true;
     }
 
-    pub(super) fn confirm(&mut self, number: u64, index: u64) {
+    fn confirm(&mut self, number: u64, index: u64) {
         if let Some(last) = self.batches.iter().position(|batch| batch.number == number) {
             for batch in self.batches.range_mut(..=last) {
                 batch.index.get_or_insert(index);
@@ -82,9 +83,20 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn on_read(&mut self, from: NodeId, number: u64) {
-        if let Some(lead) = &mut self.lead {
+    /// An index says something only to a replica that has this leader's log.
+    pub(super) fn on_read(&mut self, from: NodeId, number: u64, term: u64, id: ReplicaId) {
+        let is_member = id.node() == from && self.members.all().any(|member| member == id);
+        if let Some(lead) = &mut self.lead
+            && is_member
+            && term == self.raft.term
+        {
             lead.rounds.requests.insert(from, number);
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, from: NodeId, number: u64, term: u64, index: u64) {
+        if (term, Some(from)) == (self.raft.term, self.leader()) {
+            self.reads.confirm(number, index);
         }
     }
 
@@ -101,9 +113,10 @@ impl Replica {
         if std::mem::take(&mut self.reads.must_ask)
             && let Some(newest) = self.reads.batches.back().filter(|b| b.index.is_none())
         {
+            let (read, term, id) = (newest.number, self.raft.term, self.id());
             match self.leader() {
-                Some(_) if self.is_leading() => self.on_read(host.node, newest.number),
-                Some(leader) => host.send(leader, self.shard, Body::Read(newest.number)),
+                Some(_) if self.is_leading() => self.on_read(host.node, read, term, id),
+                Some(leader) => host.send(leader, self.shard, Body::Read { read, term, id }),
                 None => {}
             }
         }
@@ -161,11 +174,11 @@ impl Replica {
                 continue;
             };
             for (node, read) in under_way.drain(..=at).flat_map(|(_, requests)| requests) {
-                let index = state.index;
+                let (term, index) = (self.raft.term, state.index);
                 if node == host.node {
                     self.reads.confirm(read, index);
                 } else {
-                    host.send(node, self.shard, Body::Confirmed { read, index });
+                    host.send(node, self.shard, Body::Confirmed { read, term, index });
                 }
             }
         }

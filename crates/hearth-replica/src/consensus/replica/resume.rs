@@ -21,6 +21,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
+use crate::consensus::term::epoch_of;
 use crate::consensus::writer::encode;
 
 /// A shard is surveyed once it has had no leader for this long, and again as often.
@@ -183,7 +184,7 @@ impl Replica {
             self.vote(term, candidate);
             self.settle(host);
         }
-        let claim = self.claim(host);
+        let claim = self.claim();
         host.send_after(
             self.write_job,
             from,
@@ -192,20 +193,18 @@ impl Replica {
         );
     }
 
-    fn vote(&mut self, term: u64, candidate: ReplicaId) {
+    pub(super) fn vote(&mut self, term: u64, candidate: ReplicaId) {
         self.raft.become_follower(term, 0);
         self.raft.vote = candidate.0;
     }
 
-    fn claim(&self, host: &Host) -> Claim {
+    fn claim(&self) -> Claim {
         Claim {
             id: self.id(),
             term: self.raft.term,
             vote: self.raft.vote,
             last: (self.raft.raft_log.last_term(), self.log().last()),
             former: self.former.clone(),
-            epoch: host.catalog.epoch(),
-            new_epoch: host.new_epoch,
         }
     }
 
@@ -218,7 +217,7 @@ impl Replica {
             return;
         };
         let claim_of = |node| match node == host.node {
-            true => Some((node, self.claim(host))),
+            true => Some((node, self.claim())),
             false => Some((node, round.claims.get(&node)?.clone())),
         };
         let claims: Option<BTreeMap<_, _>> =
@@ -257,6 +256,9 @@ impl Replica {
         let is_stuck = !self.members.has_majority(is_live)
             || self.vacant_ms(host) >= PATIENCE_MS && !self.members.all_voters().all(is_live);
         let most_advanced = claims.iter().max_by_key(|(_, claim)| claim.last);
+        // Only a recovery can choose between the logs of two epochs.
+        let is_alike = |claim: &Claim| claim.term == 0 || epoch_of(claim.term) == self.epoch();
+        let is_stuck = is_stuck && self.is_in_epoch(host) && claims.values().all(is_alike);
         if !is_stuck || most_advanced.is_none_or(|(node, _)| *node != host.node) {
             return false;
         }
@@ -266,11 +268,6 @@ impl Replica {
         let newest = self.possible_members().last();
         if newest.is_some_and(|m| has_kept(&m.voters) && has_kept(&m.outgoing)) {
             return true;
-        }
-        if let Some(epoch) = claims.values().filter_map(|claim| claim.new_epoch).max() {
-            // Numbers may now be given again, so no node may sign them under the old epoch.
-            return self.shard == ShardId::CATALOG
-                || claims.values().all(|claim| claim.epoch >= epoch);
         }
         if !std::mem::replace(&mut self.survey.warned, true) {
             tracing::error!(
@@ -283,7 +280,12 @@ impl Replica {
     }
 
     /// Leads the present term, in which all of `voters` have voted for this replica.
-    fn impose(&mut self, host: &mut Host, mut voters: Vec<ReplicaId>, placement: Placement) {
+    pub(super) fn impose(
+        &mut self,
+        host: &mut Host,
+        mut voters: Vec<ReplicaId>,
+        placement: Placement,
+    ) {
         voters.sort();
         let members = Members {
             is_formed: self.members.is_formed || voters.len() >= placement.nodes.len(),

@@ -1,0 +1,61 @@
+//! How far a log reaches, in enough detail to tell whether it holds what another has committed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::log::Log;
+use crate::consensus::term::epoch_of;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::consensus) struct Extent {
+    /// The first index and the term of each run of items. The first stands for the log's base.
+    runs: Vec<(u64, u64)>,
+    commit: u64,
+    last: u64,
+}
+
+impl Extent {
+    pub(in crate::consensus) fn of(log: &Log, commit: u64) -> Self {
+        let items = (log.base().index..=log.last()).filter_map(|at| Some((at, log.term_at(at)?)));
+        let mut runs = Vec::from_iter(items);
+        runs.dedup_by_key(|(_, term)| *term);
+        Self {
+            runs,
+            commit,
+            last: log.last(),
+        }
+    }
+
+    pub(super) fn empty() -> Self {
+        Self::of(&Log::default(), 0)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.last == 0
+    }
+
+    fn term_at(&self, index: u64) -> Option<u64> {
+        let run = self.runs.iter().rfind(|(first, _)| *first <= index);
+        run.filter(|_| index <= self.last).map(|(_, term)| *term)
+    }
+
+    /// The epoch and index of the last committed item. The greater has more that must be kept.
+    pub(super) fn committed(&self) -> (u64, u64) {
+        let term = self.term_at(self.commit).unwrap_or(0);
+        (epoch_of(term), self.commit)
+    }
+
+    /// The term and index of the last item.
+    pub(super) fn end(&self) -> (u64, u64) {
+        (self.term_at(self.last).unwrap_or(0), self.last)
+    }
+
+    /// Whether this log has all that `other` has committed. What it has compacted was committed,
+    /// and within an epoch there is only one such history.
+    pub(in crate::consensus) fn holds(&self, other: &Self) -> bool {
+        let (epoch, index) = other.committed();
+        let is_compacted = |(base, term): &(u64, u64)| index < *base && epoch_of(*term) == epoch;
+        index == 0
+            || self.runs.first().is_some_and(is_compacted)
+            || self.term_at(index).is_some() && self.term_at(index) == other.term_at(index)
+    }
+}

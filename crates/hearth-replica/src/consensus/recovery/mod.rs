@@ -1,0 +1,145 @@
+//! Going on in a new epoch, on the operator's word that lost data is lost for good.
+//!
+//! One node drives it, in three steps that every running node takes part in:
+//!
+//! 1. Each gives its [`Inventory`], from which one [`Recovery`] is planned.
+//! 2. Each [enters](Consensus::enter_epoch) the epoch. A copy of a shard that is being recovered
+//!    gives up its identity, and takes a term of the new epoch if the best copy has all that it had
+//!    committed. A node enters an epoch only once, so two plans cannot both get past this.
+//! 3. Each [resumes](Consensus::resume). The best copy leads alone, and takes no commands until it
+//!    has gathered the others, as after a restore. The catalog goes first, because numbers may now
+//!    be given again, and no node may sign them under the old epoch.
+//!
+//! A shard that still has its majority is left alone. If a step fails, the next recovery starts
+//! from whatever it finds.
+
+mod extent;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_store::ShardId;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::extent::Extent;
+pub use self::plan::{Obstacle, Recovery};
+use super::Consensus;
+use super::members::{Members, ReplicaId};
+use super::replica::Replica;
+use super::term::epoch_of;
+use super::writer::encode;
+use crate::NodeId;
+use crate::catalog::{Catalog, Change};
+
+/// All that one node holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    cluster: Option<u64>,
+    catalog: Catalog,
+    copies: BTreeMap<ShardId, Holding>,
+    /// The last epoch that it has entered since it started.
+    entered_epoch: u64,
+    /// Where the nodes that it knows of are dialled, its own address too. The driver fills this in.
+    pub addresses: BTreeMap<NodeId, String>,
+}
+
+/// One node's copy of one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Holding {
+    pub(super) id: ReplicaId,
+    pub(super) term: u64,
+    pub(super) extent: Extent,
+    /// The memberships that may be in effect, oldest first.
+    pub(super) members: Vec<Members>,
+}
+
+impl Inventory {
+    /// The last epoch that the node has any trace of.
+    pub fn last_epoch(&self) -> u64 {
+        let logs = self.copies.values().map(|copy| epoch_of(copy.term));
+        logs.fold(self.catalog.epoch().max(self.entered_epoch), u64::max)
+    }
+
+    /// The nodes that it has heard of, removed ones too.
+    fn nodes(&self) -> BTreeSet<NodeId> {
+        let members = self.copies.values().flat_map(|copy| &copy.members);
+        let members = members.flat_map(Members::all).map(ReplicaId::node);
+        let listed = self.catalog.nodes().keys().chain(self.addresses.keys());
+        members.chain(listed.copied()).collect()
+    }
+}
+
+impl Consensus {
+    /// What this node holds. Gives `None` just after a start, while peers may yet show that its
+    /// disk is old.
+    pub fn inventory(&self) -> Option<Inventory> {
+        let copies = self.replicas.iter();
+        self.host.vouched.then(|| Inventory {
+            cluster: self.record.cluster,
+            catalog: self.host.catalog.outline(),
+            copies: copies.map(|(shard, it)| (*shard, it.holding())).collect(),
+            entered_epoch: self.entered_epoch,
+            addresses: BTreeMap::new(),
+        })
+    }
+
+    /// Takes the second step of `recovery`. Says no, and does nothing, if this node has seen that
+    /// epoch or a later one, or no longer has a copy that a shard is to go on from.
+    pub fn enter_epoch(&mut self, recovery: &Recovery) -> bool {
+        let (epoch, node) = (recovery.epoch(), self.host.node);
+        let mut own = recovery.sources.iter().filter(|(_, it)| it.node == node);
+        let has_copies = own.all(|(shard, source)| match self.replicas.get(shard) {
+            Some(replica) => replica.is_still(&source.extent),
+            None => source.extent.is_empty() && !self.leftovers.contains_key(shard),
+        });
+        if !has_copies || self.inventory().is_none_or(|it| it.last_epoch() >= epoch) {
+            return false;
+        }
+        self.entered_epoch = epoch;
+        for (shard, source) in &recovery.sources {
+            if source.node == node && !self.replicas.contains_key(shard) {
+                let replica = Replica::blank(&mut self.host, *shard);
+                self.replicas.insert(*shard, replica);
+            }
+            if let Some(replica) = self.replicas.get_mut(shard) {
+                let best = (source.node != node).then_some(&source.extent);
+                replica.enter_epoch(&mut self.host, epoch, best);
+                self.touched.insert(*shard);
+            }
+        }
+        true
+    }
+
+    /// Takes the last step of `recovery`, once every node has entered its epoch. Call it until it
+    /// says that this node has done its part.
+    pub fn resume(&mut self, recovery: &Recovery) -> bool {
+        let epoch = recovery.epoch();
+        if self.entered_epoch != epoch {
+            return false;
+        }
+        let change = || Change::Resume(recovery.resumption.clone());
+        let has_begun = self.host.catalog.epoch() >= epoch;
+        if !has_begun && !recovery.sources.contains_key(&ShardId::CATALOG) {
+            self.change_catalog(change());
+        }
+        let mut is_done = has_begun;
+        for (shard, source) in &recovery.sources {
+            let is_catalog = *shard == ShardId::CATALOG;
+            if source.node != self.host.node || !(is_catalog || has_begun) {
+                continue;
+            }
+            let Some(replica) = self.replicas.get_mut(shard) else {
+                return false;
+            };
+            if replica.has_items_of(epoch) {
+                continue;
+            }
+            is_done = false;
+            if replica.lead_alone(&mut self.host, epoch, source.placement.clone()) && is_catalog {
+                replica.enqueue(&mut self.host, encode(&vec![change()]), None);
+            }
+            self.touched.insert(*shard);
+        }
+        is_done
+    }
+}

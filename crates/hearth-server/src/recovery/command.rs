@@ -1,0 +1,61 @@
+//! `hearth cluster recover`.
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use super::{Report, epoch_after};
+use crate::node::clock::own_ms;
+use crate::orders::operator::OrderArgs;
+
+#[derive(Debug, Args)]
+pub(crate) struct RecoverArgs {
+    /// Accepts that saved edits may be gone, and that their numbers will be given again.
+    #[arg(long, required = true)]
+    accept_loss: bool,
+    /// Goes on though these nodes are away, and gives up whatever only they hold.
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    without: Vec<u16>,
+    /// Goes above this epoch, which members have seen though no note or node remembers it.
+    #[arg(
+        long,
+        value_name = "EPOCH",
+        default_value_t = 0,
+        hide_default_value = true
+    )]
+    above: u32,
+    #[command(flatten)]
+    record: OrderArgs,
+}
+
+impl RecoverArgs {
+    pub(crate) fn run(self) -> Result<()> {
+        let (record, client) = (&self.record, self.record.node.client()?);
+        let key = record.remind(&client)?;
+        let noted = record.reached(&client)?.epoch as u32;
+        let last = client.get::<u32>("/epoch")?.max(noted).max(self.above);
+        let epoch = epoch_after(last, own_ms());
+        ensure!(epoch > last, "there is no epoch above {last}");
+        record.note_reached(&client, epoch.into()).context(
+            "no epoch has begun, because it could not be noted; name a folder that you can write \
+             to with --orders",
+        )?;
+        let without = Vec::from_iter(self.without.iter().map(u16::to_string)).join(",");
+        let path = format!("/epoch?epoch={epoch}&without={without}");
+        let Report { epoch, lost, late } = client.post(&path, &key)?;
+        println!("Epoch {epoch} has begun.");
+        ensure!(
+            late.is_empty(),
+            "these shards did not resume: {}; no group can be founded until they have, so check \
+             that all nodes are running and try again",
+            late.join(", ")
+        );
+        ensure!(
+            lost.is_empty(),
+            "these shards did not resume: {}; no running node has a copy of them, so bring back a \
+             disk of each and try again, or restore a backup",
+            lost.join(", ")
+        );
+        println!("Every shard has a leader. Writes resume as the empty nodes catch up.");
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! Driving a [recovery](hearth_replica::consensus::Recovery) from the node that the operator asks.
+
+pub(crate) mod command;
+mod parts;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_replica::catalog::{Change, Given};
+use hearth_replica::consensus::{Inventory, Obstacle, Recovery};
+use hearth_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+pub(crate) use self::parts::serve;
+use self::parts::{Enter, ListGroups, Resume, Stock, TakeStock};
+use crate::node::Node;
+use crate::orders;
+use crate::signing::{self, KeyFile};
+
+/// How long the nodes get to say what they hold.
+const STOCK_WAIT: Duration = Duration::from_secs(12);
+/// How long the shards then get to resume.
+const RESUME_WAIT: Duration = Duration::from_secs(45);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// What the operator asks for.
+#[derive(Default)]
+pub(crate) struct Terms {
+    /// The epoch that the operator has chosen and noted. Without one, the node chooses.
+    pub(crate) epoch: Option<u32>,
+    /// An epoch that has been used, though no node may remember it.
+    pub(crate) above: u32,
+    /// The nodes that are away, and whose copies the operator gives up.
+    pub(crate) without: BTreeSet<NodeId>,
+    /// The authority's newest signing key.
+    pub(crate) key: Option<KeyFile>,
+}
+
+/// How a recovery ended.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    epoch: u32,
+    /// The shards of which no running node has a copy.
+    lost: Vec<String>,
+    /// Those that did not resume in time.
+    late: Vec<String>,
+}
+
+/// The number for the epoch after `last`, which must be the highest that anyone has a record of.
+///
+/// The record gives the order. The time in seconds only lifts the number above epochs of which every
+/// record is lost.
+pub(crate) fn epoch_after(last: u32, now_ms: u64) -> u32 {
+    let now_s = u32::try_from(now_ms / 1000).unwrap_or(0);
+    now_s.max(last.saturating_add(1))
+}
+
+/// The last epoch that any running node has heard of. This one's disk may be empty.
+pub(crate) async fn last_epoch(node: &Node) -> Result<u32, Problem> {
+    unite_orders(node).await?;
+    Ok(last_in(node, &take_stock(node).await?))
+}
+
+fn last_in(node: &Node, stock: &BTreeMap<NodeId, Inventory>) -> u32 {
+    let epochs = stock.values().map(Inventory::last_epoch);
+    epochs.fold(node.orders.book().last_epoch(), u64::max) as u32
+}
+
+/// Begins a new epoch, in which each shard that has no majority goes on from its best copy.
+pub(crate) async fn run(node: Arc<Node>, terms: Terms) -> Result<Report, Problem> {
+    let last = last_epoch(&node).await?.max(terms.above);
+    let epoch = (terms.epoch).unwrap_or_else(|| epoch_after(last, node.clock.now_ms()));
+    if epoch <= last {
+        return Err(refusal(format!("epoch {last} has been used; try again")));
+    }
+    let (recovery, nodes) = plan(&node, epoch, &terms.without).await?;
+
+    // No shard resumes before its nodes have every order, and the newest key.
+    let removals = recovery.removed().iter();
+    let mut news = Vec::from_iter(removals.map(|it| node.orders.removal_of(*it)));
+    if last == 1 {
+        // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
+        news.push(Given::replacing_keys(node.signing_key().warrant().serial));
+    }
+    node.orders.clone().take(news).await;
+    unite_orders(&node).await?;
+    if let Some(key) = &terms.key {
+        signing::spread(&node, key, nodes.iter().copied()).await?;
+    }
+
+    let enter = Enter(recovery.clone());
+    let entered = join_all(nodes.iter().map(|peer| node.peers().ask(*peer, &enter))).await;
+    if !entered.into_iter().all(|it| it.unwrap_or(false)) {
+        return Err(refusal("a node changed or went away meanwhile; try again"));
+    }
+    resume(&node, recovery, &nodes).await
+}
+
+fn refusal(why: impl std::fmt::Display) -> Problem {
+    ProblemCode::Unavailable.because(format!("no epoch has begun: {why}"))
+}
+
+async fn unite_orders(node: &Node) -> Result<(), Problem> {
+    let united = orders::unite(node).await;
+    united.map_err(|silent| refusal(format!("node {} did not answer; try again", silent.0)))
+}
+
+/// The inventory of this node, and of each that is linked to it and not removed.
+async fn take_stock(node: &Node) -> Result<BTreeMap<NodeId, Inventory>, Problem> {
+    let deadline = Instant::now() + STOCK_WAIT;
+    let ask = async |peer: NodeId| loop {
+        match timeout_at(deadline, node.peers().ask(peer, &TakeStock)).await {
+            Ok(Ok(Some(Stock(inventory)))) => return Ok((peer, inventory)),
+            Ok(Ok(None)) => sleep(PAUSE).await,
+            _ => return Err(refusal(format!("node {peer} did not answer; try again"))),
+        }
+    };
+    (join_all(orders::everyone(node).map(ask)).await.into_iter()).collect()
+}
+
+/// Gives the plan, and the nodes that take part. They are not all asked at one instant, so a shard
+/// that is changing its members may seem to have no majority. Two plans in a row must agree.
+async fn plan(
+    node: &Node,
+    epoch: u32,
+    without: &BTreeSet<NodeId>,
+) -> Result<(Recovery, Vec<NodeId>), Problem> {
+    let (deadline, mut before) = (Instant::now() + STOCK_WAIT, None);
+    while Instant::now() < deadline {
+        let stock = take_stock(node).await?;
+        let plan = Recovery::plan(epoch, &stock, &node.orders.removed(), without);
+        let gist = Some(plan.as_ref().map(Recovery::sources).map_err(Clone::clone));
+        if std::mem::replace(&mut before, gist.clone()) == gist {
+            let plan = plan.map_err(|obstacle| refusal(advice(obstacle)))?;
+            let nodes = stock.into_keys().filter(|it| !plan.removed().contains(it));
+            let nodes = nodes.collect();
+            return Ok((plan, nodes));
+        }
+        sleep(PAUSE).await;
+    }
+    Err(refusal("the nodes keep changing; try again"))
+}
+
+fn advice(obstacle: Obstacle) -> String {
+    match obstacle {
+        Obstacle::Away(nodes) => {
+            let nodes = Vec::from_iter(nodes.iter().map(NodeId::to_string));
+            format!(
+                "a node that is away may hold more than the others. Try again after starting, on \
+                 an empty data folder if need be, these nodes: {}. To give up whatever only they \
+                 hold, add --without {}",
+                nodes.join(", "),
+                nodes.join(",")
+            )
+        }
+        Obstacle::TooFew => "too few nodes are running for a majority; start more of them, on \
+                             empty data folders if need be"
+            .into(),
+        Obstacle::Mixed => "a node runs on another cluster's data folder; its log says so".into(),
+        Obstacle::NoCatalog => "no running node has the catalog; start a node that kept its disk, \
+                                or restore a backup"
+            .into(),
+    }
+}
+
+/// Has the shards resume, and then lists their groups in the catalog.
+async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Report, Problem> {
+    let (epoch, lost) = (recovery.epoch(), recovery.lost.clone());
+    let (deadline, request) = (Instant::now() + RESUME_WAIT, Resume(recovery));
+    let resume_on = |peer: &NodeId| {
+        let (peer, request) = (*peer, &request);
+        persist(deadline, move || async move {
+            node.peers().ask(peer, request).await.unwrap_or(false)
+        })
+    };
+    let has_resumed = join_all(nodes.iter().map(resume_on)).await;
+    if node.catalog().epoch() < epoch {
+        return Err(refusal("the catalog did not resume; try again"));
+    }
+
+    let list = |shard: ShardId| async move {
+        let ask_leader = move || async move {
+            let Some(leader) = node.route(shard).leader else {
+                return false;
+            };
+            let listed = node.peers().ask(leader, &ListGroups(shard, epoch)).await;
+            listed.unwrap_or(false)
+        };
+        (!persist(deadline, ask_leader).await).then_some(shard)
+    };
+    let shards = node.catalog().placements().clone().into_keys();
+    let lists = join_all(shards.filter(|it| !lost.contains(it)).map(list)).await;
+    let mut late = BTreeSet::from_iter(lists.into_iter().flatten());
+    let end = || commit(node, Change::Regrouped(epoch));
+    if late.is_empty() && !persist(deadline, end).await {
+        late.insert(ShardId::CATALOG);
+    }
+    tracing::warn!(epoch, ?has_resumed, ?lost, ?late, "a recovery has ended");
+    let names = |shards: BTreeSet<ShardId>| shards.iter().map(ShardId::to_string).collect();
+    Ok(Report {
+        epoch: epoch as u32,
+        lost: names(lost),
+        late: names(late),
+    })
+}
+
+/// Tries until `attempt` succeeds, and says whether it did by `deadline`. It always tries once.
+async fn persist<F: Future<Output = bool>>(deadline: Instant, attempt: impl Fn() -> F) -> bool {
+    while !attempt().await {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(PAUSE).await;
+    }
+    true
+}
+
+/// Asks for a change to the catalog, and says whether this node's copy soon shows it.
+async fn commit(node: &Node, change: Change) -> bool {
+    let mut catalogs = node.watch_catalog();
+    node.change_catalog(change.clone());
+    let shown = catalogs.wait_for(|it| it.is_founded() && !it.lacks(&change));
+    matches!(tokio::time::timeout(20 * PAUSE, shown).await, Ok(Ok(_)))
+}

@@ -1,0 +1,157 @@
+//! The operator's recovery, when the survivors had missed different things.
+
+use std::collections::BTreeSet;
+
+use hearth_core::GroupId;
+use hearth_replica::catalog::Change;
+use hearth_replica::consensus::Obstacle;
+use hearth_store::disk::MemoryDisk;
+
+use super::catalog::{change, five_nodes_with_three_replicas, place, start_move};
+use super::*;
+
+const D: NodeId = NodeId(4);
+const E: NodeId = NodeId(5);
+
+/// Starts these nodes on empty disks, and gives their own.
+fn lose_disks<const N: usize>(cluster: &mut Cluster, ids: [NodeId; N]) -> [MemoryDisk; N] {
+    let old = ids.map(|id| {
+        let disk = cluster.disk(id).clone();
+        cluster.swap_disk(id, MemoryDisk::default());
+        disk
+    });
+    ids.into_iter().for_each(|id| cluster.start(id));
+    old
+}
+
+/// A is away while its shard moves from A, B and C to D, B and C, and takes writes there. Then B and
+/// C lose their disks, and A is back. Gives the index of the last write, which D has.
+fn replace_a_and_lose_the_others(cluster: &mut Cluster) -> u64 {
+    place(cluster, ShardId::CATALOG, [1, 2, 3]);
+    place(cluster, SHARD, [1, 2, 3]);
+    write(cluster, A);
+    cluster.kill(A);
+    let version = cluster.view(B).unwrap().catalog().placements()[&SHARD].version + 1;
+    let nodes = vec![D, B, C];
+    let placement = hearth_replica::catalog::Placement { version, nodes };
+    change(cluster, B, Change::Place(SHARD, placement));
+    cluster.wait_until("D has the shard", |it| answers(it, D));
+    let index = write_many(cluster, B, 5);
+    cluster.wait_until("D has it all", |it| it.applied(D, SHARD) >= index);
+    lose_disks(cluster, [B, C]);
+    cluster.start(A);
+    cluster.wait(3_000);
+    index
+}
+
+#[test]
+fn a_shard_goes_on_from_the_best_copy_though_a_replaced_node_is_asked() {
+    let mut cluster = five_nodes_with_three_replicas();
+    let index = replace_a_and_lose_the_others(&mut cluster);
+    cluster.start_epoch(A);
+    assert!(write(&mut cluster, A) > index);
+    converge(&mut cluster);
+    let placements = cluster.view(A).unwrap().catalog().placements();
+    assert_eq!(placements[&SHARD].nodes, [D, B, C]);
+}
+
+#[test]
+fn a_node_that_is_away_must_be_named_and_changes_nothing_when_it_is_back() {
+    let mut cluster = five_nodes_with_three_replicas();
+    replace_a_and_lose_the_others(&mut cluster);
+    cluster.kill(D);
+    let away = BTreeSet::from([D]);
+    let refusal = cluster.recover(A, &BTreeSet::new());
+    assert_eq!(refusal, Err(Obstacle::Away(away.clone())));
+    assert_eq!(cluster.recover(A, &away), Ok(()));
+    write(&mut cluster, A);
+    cluster.start(D);
+    converge(&mut cluster);
+}
+
+#[test]
+fn two_of_three_nodes_go_on_without_the_third_but_one_alone_does_not() {
+    let mut cluster = cluster(3);
+    let index = write(&mut cluster, A);
+    cluster.wait(500);
+    lose_disks(&mut cluster, [B, C]);
+    [B, C].into_iter().for_each(|id| cluster.kill(id));
+    assert_eq!(cluster.recover(A, &[B, C].into()), Err(Obstacle::TooFew));
+    cluster.start(B);
+    cluster.wait(1_000);
+    assert_eq!(cluster.recover(A, &[C].into()), Ok(()));
+    assert!(write(&mut cluster, A) > index);
+    cluster.start(C);
+    converge(&mut cluster);
+}
+
+#[test]
+fn the_catalog_goes_on_from_a_node_that_only_followed_it() {
+    let mut cluster = five_nodes_with_three_replicas();
+    place(&mut cluster, ShardId::CATALOG, [1, 2, 3]);
+    cluster.kill(A);
+    let group = GroupId([7; 20]);
+    change(&mut cluster, B, Change::AddGroup(group));
+    lose_disks(&mut cluster, [B, C]);
+    cluster.start(A);
+    cluster.wait(3_000);
+    cluster.start_epoch(A);
+    converge(&mut cluster);
+    assert!(
+        cluster
+            .view(A)
+            .unwrap()
+            .catalog()
+            .shard_of(&group)
+            .is_some()
+    );
+}
+
+#[test]
+fn the_catalog_takes_a_placement_that_only_the_shard_remembers() {
+    let mut cluster = five_nodes_with_three_replicas();
+    place(&mut cluster, ShardId::CATALOG, [1, 2, 3]);
+    place(&mut cluster, SHARD, [1, 2, 3]);
+    // D and E get the shard from its leader, but hear nothing from the catalog's.
+    place(&mut cluster, SHARD, [2, 1, 3]);
+    cluster.cut(A, D);
+    cluster.cut(A, E);
+    cluster.kill(C);
+    let version = cluster.view(A).unwrap().catalog().placements()[&SHARD].version + 1;
+    let nodes = vec![B, D, E];
+    let placement = hearth_replica::catalog::Placement { version, nodes };
+    (cluster.consensus(A).unwrap()).change_catalog(Change::Place(SHARD, placement));
+    cluster.wait_until("the shard has moved", |it| answers(it, D) && answers(it, E));
+    let index = write(&mut cluster, B);
+    lose_disks(&mut cluster, [A, B]);
+    cluster.heal();
+    cluster.wait(3_000);
+    cluster.start_epoch(C);
+    assert!(write(&mut cluster, C) > index);
+    converge(&mut cluster);
+    start_move(&mut cluster, SHARD, &[1, 2, 3]);
+    converge(&mut cluster);
+}
+
+#[test]
+fn disks_from_before_a_recovery_are_never_spliced_into_the_new_log() {
+    for (lost_writes, new_writes) in [(12, 30), (30, 3), (1, 1)] {
+        let mut cluster = cluster(3);
+        write(&mut cluster, A);
+        cluster.kill(A);
+        write_many(&mut cluster, B, lost_writes);
+        let old = lose_disks(&mut cluster, [B, C]);
+        cluster.start(A);
+        cluster.wait(3_000);
+        cluster.start_epoch(A);
+        let index = write_many(&mut cluster, A, new_writes);
+        converge(&mut cluster);
+        for (id, disk) in [B, C].into_iter().zip(old) {
+            cluster.swap_disk(id, disk);
+            converge(&mut cluster);
+            assert!(matches!(read(&mut cluster, id), Outcome::At(at) if at >= index));
+        }
+        assert!(write(&mut cluster, B) > index);
+        converge(&mut cluster);
+    }
+}
