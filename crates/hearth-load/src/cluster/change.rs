@@ -14,6 +14,7 @@ impl Cluster {
         let mut command = Command::new(&self.spec.hearth);
         command.arg("cluster").args(words.split(' '));
         command.arg("--config").arg(home.join("config.toml"));
+        command.env("HEARTH_ORDERS", self.spec.folder.join("orders"));
         run_to_end(command.current_dir(&self.spec.folder))
     }
 

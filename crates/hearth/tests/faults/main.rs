@@ -24,4 +24,5 @@ mod forgetting;
 mod growth;
 mod nodes;
 mod readers;
+mod recovery;
 mod scene;

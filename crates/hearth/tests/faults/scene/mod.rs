@@ -134,9 +134,25 @@ impl Scene {
 
     /// Founds the groups, and sets a writer and a reader to work at each node.
     fn populate(&mut self, groups: usize) {
+        self.groups = self.found(groups);
+        for node in self.nodes() {
+            self.writers.push(self.member(&Line::default(), node));
+            self.reader(
+                &Line::default(),
+                node,
+                self.groups[node % groups],
+                Start::Beginning,
+            );
+        }
+        self.traffic = Traffic::start(self.writers.clone(), self.groups.clone());
+        self.progress();
+    }
+
+    /// Founds groups that nobody writes to yet.
+    pub(crate) fn found(&self, groups: usize) -> Vec<Group> {
         let host = self.host();
         let founder = self.stranger(&Line::default(), 0);
-        for number in 0..groups {
+        let found = |number| {
             let profile = Profile {
                 name: format!("Group {number}"),
                 about: String::new(),
@@ -149,22 +165,12 @@ impl Scene {
             let name = "general".into();
             let channel = founder.write(Some(id), Action::CreateChannel { name }, None);
             founder.await_saved(&channel);
-            self.groups.push(Group {
+            Group {
                 id,
                 channel: channel.draft.id,
-            });
-        }
-        for node in self.nodes() {
-            self.writers.push(self.member(&Line::default(), node));
-            self.reader(
-                &Line::default(),
-                node,
-                self.groups[node % groups],
-                Start::Beginning,
-            );
-        }
-        self.traffic = Traffic::start(self.writers.clone(), self.groups.clone());
-        self.progress();
+            }
+        };
+        (0..groups).map(found).collect()
     }
 
     fn host(&self) -> PublicKey {
