@@ -41,8 +41,16 @@ impl RecoverArgs {
         )?;
         let without = Vec::from_iter(self.without.iter().map(u16::to_string)).join(",");
         let path = format!("/epoch?epoch={epoch}&without={without}");
-        let Report { epoch, lost, late } = client.post(&path, &key)?;
+        let Report {
+            epoch,
+            lost,
+            late,
+            unreadable,
+        } = client.post(&path, &key)?;
         println!("Epoch {epoch} has begun.");
+        for part in unreadable {
+            println!("This cannot be read in {part}.");
+        }
         ensure!(
             late.is_empty(),
             "these shards did not resume: {}; no group can be founded until they have, so check \

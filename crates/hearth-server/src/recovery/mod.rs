@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::parts::serve;
-use self::parts::{Enter, ListGroups, Resume, Stock, TakeStock};
+use self::parts::{Enter, ListGroups, Resume, Stock, TakeStock, Unreadable};
 use crate::node::Node;
 use crate::orders;
 use crate::signing::{self, KeyFile};
@@ -48,6 +48,8 @@ pub(crate) struct Report {
     lost: Vec<String>,
     /// Those that did not resume in time.
     late: Vec<String>,
+    /// What the shards' leaders cannot read.
+    unreadable: Vec<String>,
 }
 
 /// The number for the epoch after `last`, which must be the highest that anyone has a record of.
@@ -161,8 +163,8 @@ fn advice(obstacle: Obstacle) -> String {
                              empty data folders if need be"
             .into(),
         Obstacle::Mixed => "a node runs on another cluster's data folder; its log says so".into(),
-        Obstacle::NoCatalog => "no running node has the catalog; start a node that kept its disk, \
-                                or restore a backup"
+        Obstacle::Empty => "every running node's data folder is empty; start a node that kept its \
+                            disk, or restore a backup"
             .into(),
     }
 }
@@ -177,7 +179,7 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
             node.peers().ask(peer, request).await.unwrap_or(false)
         })
     };
-    let has_resumed = join_all(nodes.iter().map(resume_on)).await;
+    join_all(nodes.iter().map(resume_on)).await;
     if node.catalog().epoch() < epoch {
         return Err(refusal("the catalog did not resume; try again"));
     }
@@ -199,12 +201,14 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     if late.is_empty() && !persist(deadline, end).await {
         late.insert(ShardId::CATALOG);
     }
-    tracing::warn!(epoch, ?has_resumed, ?lost, ?late, "a recovery has ended");
+    let unreadable = join_all(nodes.iter().map(|it| node.peers().ask(*it, &Unreadable))).await;
+    tracing::warn!(epoch, ?lost, ?late, "a recovery has ended");
     let names = |shards: BTreeSet<ShardId>| shards.iter().map(ShardId::to_string).collect();
     Ok(Report {
         epoch: epoch as u32,
         lost: names(lost),
         late: names(late),
+        unreadable: unreadable.into_iter().flatten().flatten().collect(),
     })
 }
 

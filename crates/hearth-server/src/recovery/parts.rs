@@ -50,6 +50,15 @@ impl Request for ListGroups {
     type Reply = bool;
 }
 
+/// Asks what a node cannot read of the shards that it leads.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unreadable;
+
+impl Request for Unreadable {
+    const NAME: &str = "unreadable";
+    type Reply = Vec<String>;
+}
+
 /// Carries a value in consensus's own encoding, since requests allow only text as a map's keys.
 mod packed {
     use hearth_core::Blob;
@@ -99,6 +108,22 @@ pub(crate) fn serve(node: &Arc<Node>, config: &Config) {
         let listed = list_groups(this.clone(), shard, epoch);
         async { listed.await.is_some() }
     });
+    let this = node.clone();
+    node.peers().on_request(move |_, Unreadable| {
+        let node = this.clone();
+        async { (spawn_blocking(move || unreadable(&node)).await).unwrap_or_default() }
+    });
+}
+
+fn unreadable(node: &Node) -> Vec<String> {
+    let shards = node.catalog().placements().clone().into_keys();
+    let led =
+        shards.filter(|it| *it != ShardId::CATALOG && node.route(*it).leader == Some(node.id()));
+    let of = |shard| {
+        let parts = node.machine().unreadable(shard).into_iter();
+        parts.map(move |part| format!("shard {shard}: {part}"))
+    };
+    led.flat_map(of).collect()
 }
 
 async fn list_groups(node: Arc<Node>, shard: ShardId, epoch: u64) -> Option<()> {

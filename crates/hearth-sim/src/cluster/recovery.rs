@@ -20,8 +20,8 @@ impl<M: Machine> Cluster<M> {
     /// may then be lost, or what those that are left over from an earlier epoch have.
     pub fn recover(&mut self, id: NodeId, without: &BTreeSet<NodeId>) -> Result<(), Obstacle> {
         let nodes = Vec::from_iter(self.ids().into_iter().filter(|it| self.reaches(id, *it)));
-        let take_stock = |this: &Self| -> Option<BTreeMap<_, _>> {
-            let of = |node: &NodeId| Some((*node, this.view(*node)?.inventory()?));
+        let take_stock = |this: &mut Self| -> Option<BTreeMap<_, _>> {
+            let of = |node: &NodeId| Some((*node, this.consensus(*node)?.inventory()?));
             nodes.iter().map(of).collect()
         };
         self.wait_until("all say what they hold", |it| take_stock(it).is_some());

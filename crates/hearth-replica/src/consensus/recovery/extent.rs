@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::log::Log;
-use crate::consensus::term::epoch_of;
+use crate::consensus::term::{epoch_of, first_of};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::consensus) struct Extent {
@@ -23,6 +23,20 @@ impl Extent {
             commit,
             last: log.last(),
         }
+    }
+
+    /// State with no log. Its term is not known, so it gets one that no committed item has.
+    pub(in crate::consensus) fn of_checkpoint(epoch: u64, index: u64) -> Self {
+        Self {
+            runs: vec![(index, first_of(epoch))],
+            commit: index,
+            last: index,
+        }
+    }
+
+    /// Whether this log could bring `other` up to date without a snapshot.
+    pub(super) fn can_feed(&self, other: &Self) -> bool {
+        self.holds(other) && self.term_at(other.commit).is_some()
     }
 
     pub(super) fn empty() -> Self {

@@ -15,19 +15,21 @@
 
 mod extent;
 mod plan;
+mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::extent::Extent;
+pub(super) use self::plan::Source;
 pub use self::plan::{Obstacle, Recovery};
-use super::Consensus;
 use super::members::{Members, ReplicaId};
-use super::replica::Replica;
 use super::term::epoch_of;
 use super::writer::encode;
+use super::{Consensus, Leftover};
 use crate::NodeId;
 use crate::catalog::{Catalog, Change};
 
@@ -51,6 +53,12 @@ pub(super) struct Holding {
     pub(super) extent: Extent,
     /// The memberships that may be in effect, oldest first.
     pub(super) members: Vec<Members>,
+    /// Whether it has the state that its log goes on from.
+    pub(super) has_state: bool,
+    /// Whether part of that cannot be read.
+    pub(super) is_flawed: bool,
+    /// Whether a leader's log differed from what it had committed.
+    pub(super) is_contradicted: bool,
 }
 
 impl Inventory {
@@ -72,12 +80,21 @@ impl Inventory {
 impl Consensus {
     /// What this node holds. Gives `None` just after a start, while peers may yet show that its
     /// disk is old.
-    pub fn inventory(&self) -> Option<Inventory> {
+    pub fn inventory(&mut self) -> Option<Inventory> {
+        let kept = self
+            .leftovers
+            .iter()
+            .filter(|it| matches!(it.1, Leftover::Kept(..)));
+        for shard in Vec::from_iter(kept.map(|(shard, _)| *shard)) {
+            self.hold(shard);
+        }
         let copies = self.replicas.iter();
         self.host.vouched.then(|| Inventory {
             cluster: self.record.cluster,
             catalog: self.host.catalog.outline(),
-            copies: copies.map(|(shard, it)| (*shard, it.holding())).collect(),
+            copies: copies
+                .filter_map(|(shard, it)| Some((*shard, it.holding()?)))
+                .collect(),
             entered_epoch: self.entered_epoch,
             addresses: BTreeMap::new(),
         })
@@ -97,13 +114,11 @@ impl Consensus {
         }
         self.entered_epoch = epoch;
         for (shard, source) in &recovery.sources {
-            if source.node == node && !self.replicas.contains_key(shard) {
-                let replica = Replica::blank(&mut self.host, *shard);
-                self.replicas.insert(*shard, replica);
+            if source.node == node {
+                self.hold(*shard);
             }
             if let Some(replica) = self.replicas.get_mut(shard) {
-                let best = (source.node != node).then_some(&source.extent);
-                replica.enter_epoch(&mut self.host, epoch, best);
+                replica.enter_epoch(&mut self.host, epoch, source);
                 self.touched.insert(*shard);
             }
         }
@@ -136,7 +151,14 @@ impl Consensus {
             }
             is_done = false;
             if replica.lead_alone(&mut self.host, epoch, source.placement.clone()) && is_catalog {
-                replica.enqueue(&mut self.host, encode(&vec![change()]), None);
+                let founding = recovery.founding.clone().map(Change::Found);
+                let changes = Vec::from_iter(founding.into_iter().chain([change()]));
+                replica.enqueue(&mut self.host, encode(&changes), None);
+                // The cluster's name is kept with the logs, and so may be lost with them.
+                if self.record.cluster.is_none() {
+                    self.record.cluster = Some(self.host.rng.random());
+                    self.begin_run();
+                }
             }
             self.touched.insert(*shard);
         }

@@ -5,15 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_store::ShardId;
 use serde::{Deserialize, Serialize};
 
+use super::stock::Stock;
 use super::{Extent, Holding, Inventory};
 use crate::NodeId;
-use crate::catalog::{Catalog, Duty, NodeInfo, Placement, Resumption};
-use crate::consensus::members::{Members, ReplicaId};
-use crate::consensus::term::epoch_of;
+use crate::catalog::{
+    Catalog, Change, DEFAULT_SHARDS, Duty, NodeInfo, Placement, Plan, Resumption,
+};
 
 /// The plan for one recovery.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recovery {
+    /// What the catalog is founded with again, if no copy of it is left.
+    pub(super) founding: Option<Plan>,
     pub(super) resumption: Resumption,
     /// The copy that each shard with no majority goes on from.
     pub(super) sources: BTreeMap<ShardId, Source>,
@@ -22,9 +25,11 @@ pub struct Recovery {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Source {
-    pub(super) node: NodeId,
-    pub(super) extent: Extent,
+pub(in crate::consensus) struct Source {
+    pub(in crate::consensus) node: NodeId,
+    pub(in crate::consensus) extent: Extent,
+    /// Whether the shard has had two logs in one epoch. Equal terms then prove nothing.
+    pub(in crate::consensus) is_forked: bool,
     pub(super) placement: Placement,
 }
 
@@ -37,12 +42,9 @@ pub enum Obstacle {
     TooFew,
     /// The nodes' data folders are not all of one cluster.
     Mixed,
-    /// No node has a copy of the catalog.
-    NoCatalog,
+    /// No node has a copy of anything.
+    Empty,
 }
-
-/// The inventories of the running nodes.
-struct Stock<'a>(BTreeMap<NodeId, &'a Inventory>);
 
 impl Recovery {
     /// Plans `epoch` from the inventory of every running node. `removed` nodes count as empty, and
@@ -93,11 +95,7 @@ impl Recovery {
 
 impl Stock<'_> {
     fn plan(&self, epoch: u64, removed: BTreeSet<NodeId>) -> Result<Recovery, Obstacle> {
-        let (keeper, _) = self.best(ShardId::CATALOG).ok_or(Obstacle::NoCatalog)?;
-        let catalog = &self.0[&keeper].catalog;
-        if !catalog.is_founded() {
-            return Err(Obstacle::NoCatalog);
-        }
+        let (catalog, founding) = self.catalog(&removed).ok_or(Obstacle::Empty)?;
         let unlisted = self.0.keys().filter(|node| catalog.duty(**node).is_none());
         let mut resumption = Resumption {
             epoch,
@@ -108,33 +106,30 @@ impl Stock<'_> {
         let (mut sources, mut lost) = (BTreeMap::new(), BTreeSet::new());
         for (&shard, listed) in catalog.placements() {
             let best = self.best(shard);
-            let is_sound = best.is_some_and(|(_, copy)| self.is_sound(shard, copy, catalog));
+            let is_sound = best.is_some_and(|(_, copy)| self.is_sound(shard, copy, &catalog))
+                && (shard != ShardId::CATALOG || founding.is_none());
             let own = best.and_then(|(_, copy)| Some(&copy.members.last()?.placement));
             let own = own.filter(|own| own.version >= listed.version && !own.nodes.is_empty());
             let is_member = |node: &NodeId| {
                 catalog.nodes().contains_key(node) && !resumption.removed.contains(node)
             };
             let may_stay = |node: &NodeId| self.0.contains_key(node) || is_sound && is_member(node);
-            let placement = self.place(own.unwrap_or(listed), catalog, may_stay, is_member);
-            if best.is_none() && catalog.has_groups_in(shard) {
+            let mut placement = self.place(own.unwrap_or(listed), &catalog, may_stay, is_member);
+            let has_log = self.copies(shard).any(|(_, it)| !it.extent.is_empty());
+            if best.is_none() && (has_log || catalog.has_groups_in(shard)) {
                 lost.insert(shard);
                 // Its disks may come back, to the nodes that they were on.
                 if listed.nodes.iter().all(is_member) {
                     continue;
                 }
             } else if !is_sound {
-                let running = || placement.nodes.iter().filter(|it| self.0.contains_key(it));
-                let first = running().next();
-                let first = first.filter(|_| running().count() * 2 > placement.nodes.len());
-                let empty = (*first.ok_or(Obstacle::TooFew)?, Extent::empty());
-                let (node, extent) = best.map_or(empty, |(node, it)| (node, it.extent.clone()));
-                let placement = placement.clone();
-                let source = Source {
-                    node,
-                    extent,
-                    placement,
-                };
-                sources.insert(shard, source);
+                let heir = best.and_then(|(_, copy)| self.heir(shard, copy));
+                if let Some(heir) = heir.filter(|it| !placement.nodes.contains(it)) {
+                    placement.nodes.insert(0, heir);
+                    placement.nodes.pop();
+                    placement.version += 1;
+                }
+                sources.insert(shard, self.source(shard, best, placement.clone())?);
             }
             if placement != *listed {
                 resumption.placements.insert(shard, placement);
@@ -142,37 +137,58 @@ impl Stock<'_> {
         }
         resumption.shards = sources.keys().copied().collect();
         Ok(Recovery {
+            founding,
             resumption,
             sources,
             lost,
         })
     }
 
-    fn copies(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &Holding)> {
-        let all = self.0.iter();
-        all.filter_map(move |(node, it)| Some((*node, it.copies.get(&shard)?)))
+    /// A shard that has never had a group needs no `best` copy, and begins again with an empty one.
+    fn source(
+        &self,
+        shard: ShardId,
+        best: Option<(NodeId, &Holding)>,
+        placement: Placement,
+    ) -> Result<Source, Obstacle> {
+        let running = Vec::from_iter(placement.nodes.iter().filter(|it| self.0.contains_key(it)));
+        if running.len() * 2 <= placement.nodes.len() {
+            return Err(Obstacle::TooFew);
+        }
+        Ok(Source {
+            node: best.map_or(*running[0], |(node, _)| node),
+            extent: best.map_or(Extent::empty(), |(_, it)| it.extent.clone()),
+            is_forked: self.copies(shard).any(|(_, it)| it.is_contradicted),
+            placement,
+        })
     }
 
-    /// The most advanced of the copies that hold all that any has committed. What it has beyond
-    /// that may have been acknowledged too, by a leader that is gone.
-    fn best(&self, shard: ShardId) -> Option<(NodeId, &Holding)> {
-        let copies = || self.copies(shard).filter(|(_, it)| !it.extent.is_empty());
-        let (_, surest) =
-            copies().max_by_key(|(_, it)| (it.extent.committed(), it.extent.end()))?;
-        let whole = copies().filter(|(_, it)| it.extent.holds(&surest.extent));
-        whole.max_by_key(|(_, it)| (it.extent.end(), it.extent.committed()))
-    }
-
-    /// Whether the voters that the best copy names still have a majority. Nothing can have been
-    /// committed without one of those, so the shard has lost nothing.
-    fn is_sound(&self, shard: ShardId, best: &Holding, catalog: &Catalog) -> bool {
-        let epochs = self.copies(shard).map(|(_, it)| epoch_of(it.term));
-        let epoch = epochs.fold(catalog.recovered_in(shard), u64::max);
-        let is_live = |id: ReplicaId| {
-            (self.copies(shard)).any(|(_, it)| it.id == id && epoch_of(it.term) == epoch)
+    /// The best copy of the catalog. If none is left but some shard is, it is founded anew by the
+    /// plan that comes with it, and the shards will say what groups they have.
+    fn catalog(&self, removed: &BTreeSet<NodeId>) -> Option<(Catalog, Option<Plan>)> {
+        let kept = self
+            .best(ShardId::CATALOG)
+            .map(|(node, _)| &self.0[&node].catalog);
+        if let Some(catalog) = kept.filter(|it| it.is_founded()) {
+            return Some((catalog.clone(), None));
+        }
+        let copies = self.0.values().flat_map(|it| &it.copies);
+        let held =
+            copies.filter(|(shard, it)| **shard != ShardId::CATALOG && !it.extent.is_empty());
+        let last = held.map(|(shard, _)| shard.0).max()?;
+        let known = self.0.values().flat_map(|it| it.addresses.keys());
+        let nodes = known
+            .chain(self.0.keys())
+            .filter(|it| !removed.contains(it));
+        let nodes = BTreeMap::from_iter(nodes.map(|node| (*node, self.info(*node))));
+        let plan = Plan {
+            replicas: if nodes.len() < 3 { 1 } else { 3 },
+            shards: DEFAULT_SHARDS.max(last + 1),
+            nodes,
         };
-        let has_majority = |members: &Members| members.has_majority(is_live);
-        best.members.last().is_some_and(|it| it.is_formed) && best.members.iter().all(has_majority)
+        let mut catalog = Catalog::default();
+        catalog.apply(Change::Found(plan.clone()));
+        Some((catalog, Some(plan)))
     }
 
     /// `old`, with running nodes in the place of those that may not stay. If there are too few of
@@ -202,11 +218,16 @@ impl Stock<'_> {
         Placement { version, nodes }
     }
 
-    /// Where a node is, by any catalog that lists it, or else by its own word.
+    /// Where a node is, by any catalog that lists it, or else by the address that it is dialled at.
     fn info(&self, node: NodeId) -> NodeInfo {
         let listed = self.0.values().find_map(|it| it.catalog.nodes().get(&node));
         listed.cloned().unwrap_or_else(|| NodeInfo {
-            address: (self.0[&node].addresses.get(&node).cloned()).unwrap_or_default(),
+            address: (self
+                .0
+                .values()
+                .find_map(|it| it.addresses.get(&node))
+                .cloned())
+            .unwrap_or_default(),
             ..NodeInfo::default()
         })
     }

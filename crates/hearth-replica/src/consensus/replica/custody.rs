@@ -19,6 +19,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::Log;
 use crate::consensus::members::ReplicaId;
 use crate::consensus::packet::{Ailment, Notice, Standing};
+use crate::consensus::term::epoch_of;
 use crate::consensus::writer::encode;
 use crate::consensus::{Event, Failure, Task};
 
@@ -39,10 +40,6 @@ pub(super) enum Custody {
     Clearing,
     /// The replica is to be removed, and its state erased.
     Dismissed,
-}
-
-fn epoch_of(term: u64) -> u64 {
-    term >> 30
 }
 
 impl Replica {
@@ -68,7 +65,9 @@ impl Replica {
 
     /// Whether this replica follows, votes and leads.
     pub(super) fn takes_part(&self, host: &Host) -> bool {
-        matches!(self.custody, Custody::Whole | Custody::Stateless) && !self.is_halted(host)
+        matches!(self.custody, Custody::Whole | Custody::Stateless)
+            && !self.is_halted(host)
+            && self.is_in_epoch(host)
     }
 
     /// Whether a committed log of this epoch was contradicted, here or on a peer.
@@ -107,20 +106,19 @@ impl Replica {
     }
 
     /// Decides what a leader's notice means for this copy, and says whether to follow that leader.
+    /// One of a later epoch gets here only if the copy is [empty](Replica::admits).
     pub(super) fn judge_copy(&mut self, host: &mut Host, notice: &Notice) -> bool {
         if notice.term < self.raft.term {
             return self.takes_part(host);
         }
-        let is_later = epoch_of(notice.term) > epoch_of(self.raft.term);
         let committed = self.raft.raft_log.committed;
         match self.custody {
             Custody::Checkpoint(index) => {
                 let is_sound = host.ailment(notice.leader.node(), self.shard).is_none();
-                if is_later || is_sound && notice.last >= index {
+                if is_sound && notice.last >= index {
                     self.set_aside(host);
                 }
             }
-            Custody::Contradicted if is_later => self.set_aside(host),
             // A leader has all that was committed before its term.
             Custody::Whole | Custody::Stateless
                 if notice.term > self.raft.term && notice.last < committed =>
@@ -135,10 +133,7 @@ impl Replica {
                     // Every node follows the catalog, even before its leader knows of the node.
                     && self.shard != crate::ShardId::CATALOG
                 {
-                    match is_later && committed > 0 {
-                        true => self.set_aside(host),
-                        false => self.custody = Custody::Dismissed,
-                    }
+                    self.custody = Custody::Dismissed;
                 }
             }
             _ => {}

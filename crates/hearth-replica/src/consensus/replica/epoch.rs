@@ -6,11 +6,11 @@
 
 use hearth_store::ShardId;
 
-use super::Replica;
+use super::{Custody, Replica};
 use crate::catalog::Placement;
 use crate::consensus::host::Host;
 use crate::consensus::packet::Body;
-use crate::consensus::recovery::{Extent, Holding};
+use crate::consensus::recovery::{Extent, Holding, Source};
 use crate::consensus::term::{epoch_of, first_of};
 
 impl Replica {
@@ -31,19 +31,25 @@ impl Replica {
             || (catalog.recovered_in(self.shard)..=catalog.epoch()).contains(&epoch)
     }
 
-    /// Whether `body` may be acted on.
-    pub(super) fn admits(&mut self, host: &Host, body: &Body) -> bool {
-        let Some(epoch) = body.term().map(epoch_of) else {
+    /// Whether `body` may be acted on. An empty replica takes any later term.
+    pub(super) fn admits(&mut self, host: &mut Host, body: &Body) -> bool {
+        let Some(term) = body.term() else {
             return true;
         };
-        if epoch > self.epoch() && (self.log().last() > 0 || self.fetch.is_some()) {
-            if matches!(body, Body::Notice(_)) {
+        if epoch_of(term) > self.epoch() {
+            let is_empty =
+                self.log().last() == 0 && self.fetch.is_none() && self.custody == Custody::Whole;
+            if is_empty && self.fits_catalog(host, epoch_of(term)) {
+                self.raft.become_follower(first_of(epoch_of(term)), 0);
+                self.settle(host);
+            } else if matches!(body, Body::Notice(_)) && !is_empty && self.holding().is_some() {
                 tracing::warn!(shard = %self.shard, "this copy is from before a recovery");
-                self.broken = true;
+                // The new log begins with old memberships, in which this identity may have a vote.
+                self.renew(host, true);
+                self.set_aside(host);
             }
-            return false;
         }
-        epoch >= self.epoch() && self.fits_catalog(host, epoch)
+        epoch_of(term) == self.epoch() && self.is_in_epoch(host)
     }
 
     /// Neither leads nor follows, while it is out of step with the catalog.
@@ -54,34 +60,56 @@ impl Replica {
         }
     }
 
-    fn extent(&self) -> Extent {
-        Extent::of(self.log(), self.raft.raft_log.committed)
-    }
-
-    pub(in crate::consensus) fn holding(&self) -> Holding {
-        Holding {
+    /// What it has for a recovery, unless it is on its way out.
+    pub(in crate::consensus) fn holding(&self) -> Option<Holding> {
+        let extent = match self.custody {
+            Custody::Checkpoint(index) => Extent::of_checkpoint(self.epoch(), index),
+            Custody::Packing(_) | Custody::Clearing | Custody::Dismissed => return None,
+            _ => Extent::of(self.log(), self.raft.raft_log.committed),
+        };
+        Some(Holding {
             id: self.id(),
             term: self.raft.term,
-            extent: self.extent(),
+            extent,
             members: self.possible_members().cloned().collect(),
-        }
+            has_state: self.has_state(),
+            is_flawed: self.is_flawed,
+            is_contradicted: self.custody == Custody::Contradicted,
+        })
+    }
+
+    fn has_state(&self) -> bool {
+        !self.lacks_state() && self.feed.flushed_index >= self.log().base().task_index
     }
 
     /// Whether it has all that it had committed when its extent was `before`.
     pub(in crate::consensus) fn is_still(&self, before: &Extent) -> bool {
-        self.fetch.is_none() && self.extent().holds(before)
+        self.fetch.is_none() && self.holding().is_some_and(|now| now.extent.holds(before))
     }
 
     /// Leaves the old majority for good. It joins `epoch` if the shard goes on from this copy, or
-    /// from a `best` one that has all that this has committed.
+    /// from one that has all that this has committed.
     pub(in crate::consensus) fn enter_epoch(
         &mut self,
         host: &mut Host,
         epoch: u64,
-        best: Option<&Extent>,
+        source: &Source,
     ) {
-        if self.fetch.is_none() && best.is_none_or(|best| best.holds(&self.extent())) {
-            self.raft.become_follower(first_of(epoch), 0);
+        let is_part = |it: Holding| !source.is_forked && source.extent.holds(&it.extent);
+        let has_log = matches!(self.custody, Custody::Whole | Custody::Stateless);
+        if source.node == host.node
+            || has_log && self.fetch.is_none() && self.holding().is_some_and(is_part)
+        {
+            // A checkpoint is of its own epoch, until it has a log of the new one.
+            if !matches!(self.custody, Custody::Checkpoint(_)) {
+                self.raft.become_follower(first_of(epoch), 0);
+            }
+            if self.custody == Custody::Contradicted {
+                self.custody = match self.has_state() {
+                    true => Custody::Whole,
+                    false => Custody::Stateless,
+                };
+            }
         }
         self.renew(host, true);
     }
@@ -97,13 +125,19 @@ impl Replica {
         epoch: u64,
         placement: Placement,
     ) -> bool {
-        let may_lead = self.epoch() == epoch && host.writer.is_synced(self.write_job);
-        if may_lead {
-            tracing::warn!(shard = %self.shard, epoch, "going on from this node's copy");
+        if let Custody::Checkpoint(index) = self.custody {
+            Self::erase_items(host, self.shard);
+            let is_flawed = self.is_flawed;
+            *self = Self::found_in(host, self.shard, placement, (first_of(epoch), index));
+            self.is_flawed = is_flawed;
+        } else if self.epoch() == epoch && host.writer.is_synced(self.write_job) {
             self.vote(self.raft.term + 1, self.id());
             self.members.is_formed = false;
             self.impose(host, vec![self.id()], placement);
+        } else {
+            return false;
         }
-        may_lead
+        tracing::warn!(shard = %self.shard, epoch, "going on from this node's copy");
+        true
     }
 }

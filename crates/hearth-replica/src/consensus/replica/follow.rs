@@ -7,7 +7,6 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::log::{kind, to_item};
 use crate::consensus::packet::{Body, Fitness, Need, Notice, RaftMessage, Standing};
-use crate::consensus::term::epoch_of;
 
 impl Replica {
     pub(super) fn on_raft(&mut self, host: &mut Host, from: NodeId, message: RaftMessage) {

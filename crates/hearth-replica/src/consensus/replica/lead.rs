@@ -196,8 +196,8 @@ impl Replica {
         } else if wanted_nodes(self.shard, self.placement(host), &host.catalog).contains(&peer) {
             Standing::Wanted
         } else {
-            // A leader that is not yet sure of the membership dismisses nobody.
-            let held = match self.is_membership_sure() {
+            // A leader that is not yet sure of the membership, or lacks its voters, dismisses nobody.
+            let held = match self.is_membership_sure() && self.members.is_formed {
                 true => self.soundly_held_index(host),
                 false => 0,
             };

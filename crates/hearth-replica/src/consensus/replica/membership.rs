@@ -74,7 +74,7 @@ impl Replica {
     }
 
     /// Whether a recovery has left one voter to gather the others. It does not wait for a minority
-    /// that is away, since the operator has chosen to go on without it.
+    /// that is away, or that may need a snapshot which it cannot give.
     fn is_gathering(&self) -> bool {
         !self.members.is_formed && self.epoch() > 0
     }
@@ -113,7 +113,8 @@ impl Replica {
         let candidates = || learners.iter().filter(is_ready).chain(&now.voters);
         let voter_on = |node: &_| candidates().find(|id| id.node() == *node).copied();
         let is_awaited = |node: &&NodeId| {
-            !self.is_gathering() || host.is_present(**node) || voter_on(node).is_some()
+            let can_catch_up = host.is_present(**node) && self.ailment().is_none();
+            !self.is_gathering() || can_catch_up || voter_on(node).is_some()
         };
         let awaited = placement.nodes.iter().filter(is_awaited);
         let mut voters: Vec<_> = awaited.map(voter_on).collect::<Option<_>>()?;

@@ -374,6 +374,7 @@ impl Replica {
             answers: host.vouched
                 && self.caught_up
                 && self.custody == Custody::Whole
+                && self.is_in_epoch(host)
                 && self.fetch.is_none(),
             lags: self.feed.lags && self.leader().is_some() && !self.is_leading(),
         }

@@ -88,12 +88,22 @@ impl Replica {
         placement: Placement,
         index: u64,
     ) -> Self {
+        Self::found_in(host, shard, placement, (1, index))
+    }
+
+    /// The same, with the state standing for a log that ends in `term`.
+    pub(super) fn found_in(
+        host: &mut Host,
+        shard: ShardId,
+        placement: Placement,
+        (term, index): (u64, u64),
+    ) -> Self {
         let id = ReplicaId::fresh(host.node, &mut host.rng);
         let mut saved = Saved::blank(id);
-        (saved.term, saved.commit) = (1, index);
+        (saved.term, saved.commit) = (term, index);
         let base = Position {
             index,
-            term: 1,
+            term,
             task_index: index,
             members: Members {
                 voters: vec![id],
@@ -103,7 +113,7 @@ impl Replica {
         };
         let log = Log::new(base, Vec::new(), Vec::new());
         let mut replica = Self::new(host, shard, &saved, log, index);
-        replica.vote(2, id);
+        replica.vote(term + 1, id);
         replica.impose(host, vec![id], placement);
         replica
     }

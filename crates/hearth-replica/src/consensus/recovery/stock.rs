@@ -1,0 +1,67 @@
+//! Comparing all the copies of a shard.
+
+use std::collections::BTreeMap;
+
+use hearth_store::ShardId;
+
+use super::{Holding, Inventory};
+use crate::NodeId;
+use crate::catalog::Catalog;
+use crate::consensus::members::{Members, ReplicaId};
+use crate::consensus::term::epoch_of;
+
+/// The inventories of the running nodes.
+pub(super) struct Stock<'a>(pub(super) BTreeMap<NodeId, &'a Inventory>);
+
+impl Stock<'_> {
+    pub(super) fn copies(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &Holding)> {
+        let all = self.0.iter();
+        all.filter_map(move |(node, it)| Some((*node, it.copies.get(&shard)?)))
+    }
+
+    /// The most advanced of the copies that hold all that any has committed. What it has beyond
+    /// that may have been acknowledged too, by a leader that is gone.
+    pub(super) fn best(&self, shard: ShardId) -> Option<(NodeId, &Holding)> {
+        let is_of_use = |it: &Holding| {
+            !it.extent.is_empty() && (it.has_state || self.heir(shard, it).is_some())
+        };
+        let copies = || self.copies(shard).filter(|(_, it)| is_of_use(it));
+        let (_, surest) =
+            copies().max_by_key(|(_, it)| (it.extent.committed(), it.extent.end()))?;
+        let whole = copies().filter(|(_, it)| it.extent.holds(&surest.extent));
+        whole.max_by_key(|(_, it)| {
+            (
+                it.extent.end(),
+                it.has_state,
+                !it.is_flawed,
+                it.extent.committed(),
+            )
+        })
+    }
+
+    /// For a log that has lost its state: a node that has state, and can be brought up to date.
+    pub(super) fn heir(&self, shard: ShardId, log: &Holding) -> Option<NodeId> {
+        let can_inherit =
+            |it: &Holding| !log.has_state && it.has_state && log.extent.can_feed(&it.extent);
+        let heirs = self.copies(shard).filter(|(_, it)| can_inherit(it));
+        heirs
+            .max_by_key(|(_, it)| it.extent.committed())
+            .map(|(node, _)| node)
+    }
+
+    /// Whether the voters that the best copy names still have a majority, and can go on by
+    /// themselves. Nothing can have been committed without one of those, so nothing is lost.
+    pub(super) fn is_sound(&self, shard: ShardId, best: &Holding, catalog: &Catalog) -> bool {
+        let copies = || self.copies(shard).map(|(_, it)| it);
+        let epoch =
+            (copies().map(|it| epoch_of(it.term))).fold(catalog.recovered_in(shard), u64::max);
+        let live = || copies().filter(|it| epoch_of(it.term) == epoch);
+        let is_live = |id: ReplicaId| live().any(|it| it.id == id);
+        let can_go_on = |members: &Members| {
+            members.has_majority(is_live) && live().any(|it| it.has_state && members.votes(it.id))
+        };
+        !live().any(|it| it.is_contradicted)
+            && best.members.last().is_some_and(|it| it.is_formed)
+            && best.members.iter().all(can_go_on)
+    }
+}
