@@ -80,7 +80,7 @@ impl Machine for Tally {
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
         match task {
             Task::Apply { index, .. } => self.reports.push((shard, Report::Applied(index))),
-            Task::Checkpoint { index } => {
+            Task::Checkpoint { index, .. } => {
                 self.stores
                     .push_back((shard, index, Report::Flushed(index)))
             }

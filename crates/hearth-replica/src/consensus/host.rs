@@ -1,5 +1,6 @@
 //! What a node's replicas share: its clock, disk, links and budgets.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hearth_store::ShardId;
@@ -26,6 +27,8 @@ pub(super) struct Host {
     pub(super) fitness: Fitness,
     /// Whether peers have had their chance to show that this node's disk is old.
     pub(super) vouched: bool,
+    /// The epoch of each shard's state, as it was at the start.
+    pub(super) flushed_epochs: BTreeMap<ShardId, u64>,
     /// The size of this node's proposals that the machine has yet to be given.
     pub(super) proposed_bytes: usize,
     /// The size of the commands that the machine has been given and has not applied.
@@ -59,6 +62,7 @@ impl Host {
             output: Output::default(),
             fitness: Fitness::Fit,
             vouched: false,
+            flushed_epochs: BTreeMap::new(),
             proposed_bytes: 0,
             machine_bytes: 0,
             cache_full: false,

@@ -45,6 +45,8 @@ pub enum Task {
     Checkpoint {
         /// Its place in the shard's log.
         index: u64,
+        /// The epoch of the log there, which is to be stored too.
+        epoch: u64,
     },
     /// A read is confirmed: the state now holds all that was committed before it was asked for.
     Read(Token),
@@ -192,7 +194,7 @@ pub enum Refusal {
 pub struct ReplicaStatus {
     /// The Raft term.
     pub term: u64,
-    /// The epoch in which its log was last recovered, or 0.
+    /// The epoch in which its log was last recovered or restored, or 0.
     pub epoch: u64,
     /// The index of the oldest item that the log still holds.
     pub first_index: u64,

@@ -58,7 +58,7 @@ impl Keeper {
                 }
                 Some(Report::Applied(index))
             }
-            Task::Checkpoint { index } => {
+            Task::Checkpoint { index, .. } => {
                 (self.flushed, self.flushed_index) = (encode(&(index, &host.catalog)), index);
                 self.write(host);
                 Some(Report::Flushed(index))

@@ -158,6 +158,7 @@ impl Consensus {
             tracing::warn!(epoch = heritage.epoch, "going on from a backup");
         }
         let flushed = flushed.unwrap_or_default();
+        let epoch = heritage.as_ref().map_or(0, |it| it.epoch);
         self.leftovers.retain(|id, _| !flushed.contains_key(id));
         if !self.leftovers.is_empty() {
             return tracing::error!(
@@ -168,7 +169,7 @@ impl Consensus {
         self.record.cluster = Some(host.rng.random());
         for (shard, placement) in plan.placements() {
             let mut replica = match flushed.get(&shard) {
-                Some(index) => Replica::found_on(host, shard, placement, *index),
+                Some(index) => Replica::found_on(host, shard, placement, (epoch, *index)),
                 None => Replica::found(host, shard, placement),
             };
             if shard == ShardId::CATALOG {

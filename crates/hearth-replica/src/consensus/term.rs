@@ -4,7 +4,7 @@
 //! in the first term of the new epoch, and no term is ever used twice. Every item, vote and
 //! snapshot has a term, so each says which epoch it is from, and the later epoch ranks higher.
 //!
-//! A log that was never recovered is of epoch 0.
+//! A log that was never recovered or restored is of epoch 0.
 
 /// An epoch has 32 bits, so this leaves every term below `MAX_NUMBER`. A shard that held an
 /// election every second would take 34 years to use up an epoch's terms.

@@ -84,6 +84,12 @@ impl Machine {
             .collect()
     }
 
+    /// The epoch of each shard's last flush.
+    pub fn epochs(&self) -> BTreeMap<ShardId, u64> {
+        let shards = self.all_replicas().into_keys();
+        shards.map(|id| (id, self.shard(id).head().epoch)).collect()
+    }
+
     /// Does a shard's next task. An error means that the node must stop.
     ///
     /// It waits for the disk only to discard a shard or end an import, and to read cold state.
@@ -139,8 +145,8 @@ impl Machine {
                     .damage()
                     .map_or(Ok(Outcome::Read(token)), |why| Err(Error::Damaged(why)));
             }
-            Task::Checkpoint { index } => {
-                let flush = shard.freeze(index)?;
+            Task::Checkpoint { index, epoch } => {
+                let flush = shard.freeze(index, epoch)?;
                 self.frozen_bytes.fetch_add(flush.size_bytes(), SeqCst);
                 Job::Flush(flush)
             }

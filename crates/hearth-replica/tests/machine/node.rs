@@ -110,7 +110,9 @@ impl Node {
 
     pub(crate) fn freeze(&self) {
         let index = 2 * self.applied as u64;
-        self.machine.run(SHARD, Task::Checkpoint { index }).unwrap();
+        self.machine
+            .run(SHARD, Task::Checkpoint { index, epoch: 0 })
+            .unwrap();
     }
 
     pub(crate) fn flush(&self) -> Result<(), Error> {

@@ -67,6 +67,7 @@ impl Opened {
         };
         let ((mut consensus, wal), machine) =
             recover().with_context(|| format!("cannot recover {}", folder.path.display()))?;
+        consensus.date_state(machine.epochs());
         let plan = folder.plan()?;
         let has_plan = plan.is_some();
         match plan {

@@ -65,7 +65,7 @@ async fn start_epoch(cluster: &Cluster, node: usize) {
 }
 
 /// Has the owner end the seal, which takes the number before their report's.
-async fn report(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
+pub(crate) async fn report(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
     let mut client = cluster.connect(1).await;
     let (epoch, devices) = (client.hello.epoch.unwrap(), Vec::new());
     let (_, report) = owner.edit(group.id, Action::Report { epoch, devices });

@@ -21,6 +21,7 @@ mod moves;
 mod overload;
 mod own_posts;
 mod reader;
+mod recovery;
 mod relay;
 mod revoked;
 mod stalls;

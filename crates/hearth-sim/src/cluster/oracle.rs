@@ -132,7 +132,7 @@ impl Oracle {
                 }
                 (*index, Some(command.clone()))
             }
-            Task::Checkpoint { index } => (*index, None),
+            Task::Checkpoint { index, .. } => (*index, None),
             Task::Read(token) => {
                 let request = self.answer(*token, Outcome::At(cursor));
                 let is_fresh = matches!(request, Request::Read(head) if cursor >= head);

@@ -6,7 +6,7 @@ use hearth_store::disk::Disk;
 use super::*;
 
 /// Kills a node, and renames the files under `from` to lie under `to`, in the place of any there.
-fn move_files(cluster: &mut Cluster, id: NodeId, from: &str, to: &str) {
+pub(super) fn move_files(cluster: &mut Cluster, id: NodeId, from: &str, to: &str) {
     cluster.kill(id);
     let disk = cluster.disk(id);
     for path in disk.paths().iter().filter(|path| path.starts_with(to)) {
@@ -18,7 +18,7 @@ fn move_files(cluster: &mut Cluster, id: NodeId, from: &str, to: &str) {
 }
 
 /// Writes until `id`'s log no longer begins where it ended.
-fn write_past_compaction(cluster: &mut Cluster, id: NodeId) -> u64 {
+pub(super) fn write_past_compaction(cluster: &mut Cluster, id: NodeId) -> u64 {
     let last_index = status(cluster, id).last_index;
     while status(cluster, id).first_index <= last_index + 10 {
         write_many(cluster, id, 100);
@@ -132,6 +132,9 @@ fn a_contradicted_log_is_kept_and_halts_its_shard() {
     cluster.wait(1_000);
     assert_stopped(&mut cluster, &ids);
     assert!(status(&cluster, A).commit_index >= index);
+    cluster.start_epoch(C);
+    assert!(write(&mut cluster, C) > index);
+    converge(&mut cluster);
 }
 
 #[test]

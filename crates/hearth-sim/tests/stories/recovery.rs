@@ -8,6 +8,7 @@ use hearth_replica::consensus::Obstacle;
 use hearth_store::disk::MemoryDisk;
 
 use super::catalog::{change, five_nodes_with_three_replicas, place, start_move};
+use super::custody::{move_files, write_past_compaction};
 use super::*;
 
 const D: NodeId = NodeId(4);
@@ -154,4 +155,40 @@ fn disks_from_before_a_recovery_are_never_spliced_into_the_new_log() {
         assert!(write(&mut cluster, B) > index);
         converge(&mut cluster);
     }
+}
+
+#[test]
+fn state_with_no_log_counts_at_its_index_even_if_no_catalog_is_left() {
+    for without_logs in [&[A, B][..], &[A, B, C]] {
+        let mut cluster = cluster(3);
+        cluster.kill(C);
+        let index = write_past_compaction(&mut cluster, A);
+        cluster.wait(1_000);
+        for id in without_logs {
+            move_files(&mut cluster, *id, "wal/", "away/");
+        }
+        cluster.heal();
+        cluster.wait(4_000);
+        cluster.start_epoch(C);
+        assert!(write(&mut cluster, C) > index);
+        converge(&mut cluster);
+    }
+}
+
+#[test]
+fn a_log_with_no_state_passes_its_items_to_a_copy_that_lags() {
+    let mut cluster = cluster(3);
+    write_past_compaction(&mut cluster, A);
+    cluster.wait(1_000);
+    cluster.kill(C);
+    let index = write_many(&mut cluster, A, 5);
+    move_files(&mut cluster, A, "state/", "away/");
+    lose_disks(&mut cluster, [B]);
+    cluster.swap_disk(C, cluster.disk(C).copy());
+    cluster.start(A);
+    cluster.start(C);
+    cluster.wait(100);
+    cluster.start_epoch(C);
+    assert!(write(&mut cluster, C) > index);
+    converge(&mut cluster);
 }

@@ -26,6 +26,7 @@ const DIGEST_BYTES: usize = 16 << 10;
 pub struct Flush {
     pub(super) shard: Arc<Shard>,
     pub(super) index: u64,
+    pub(super) epoch: u64,
     pub(super) progress: Progress,
     pub(super) groups: Vec<FrozenGroup>,
     pub(super) size_bytes: usize,
@@ -94,6 +95,7 @@ impl Flush {
             digest: writer.digest,
             progress: self.progress,
             log: writer.blocks.sync()?,
+            epoch: self.epoch,
         };
         space.add(writer.layer.finish(codec::encode(&head))?)?;
         Ok(head)

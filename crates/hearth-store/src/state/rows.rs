@@ -21,6 +21,8 @@ pub struct Head {
     pub(super) progress: Progress,
     /// How much of the file of blocks is real.
     pub(super) log: Extent,
+    /// The epoch of the replicated log at that place. Formats 1 and 2 end before it.
+    pub epoch: u64,
 }
 
 /// What commands change in a shard beside its groups.
@@ -34,6 +36,13 @@ pub(super) struct Progress {
     pub(super) groups: GroupNo,
 }
 
+impl Head {
+    /// Reads a head of any format. One that has no epoch takes the zero after it.
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        codec::decode(&[bytes, &[0]].concat())
+    }
+}
+
 impl Default for Head {
     fn default() -> Self {
         Self {
@@ -41,6 +50,7 @@ impl Default for Head {
             digest: Hash([0; 32]),
             progress: Progress::default(),
             log: Extent::default(),
+            epoch: 0,
         }
     }
 }

@@ -109,7 +109,7 @@ impl Space {
                 None => left_over.push(&name.text),
             }
         }
-        let head: Head = codec::decode(&rows.0.last().ok_or(MISSING)?.note)?;
+        let head = Head::decode(&rows.0.last().ok_or(MISSING)?.note)?;
         let log = BlockFile::open(disk, log)?;
         if head.index != index || log.size_bytes()? < head.log.size_bytes {
             return Err(Error::Damaged("the log's file is too short"));

@@ -78,6 +78,15 @@ impl Inventory {
 }
 
 impl Consensus {
+    /// Takes the epoch of each shard's flushed state, which counts where its log is lost. Call it
+    /// before the first poll.
+    pub fn date_state(&mut self, epochs: BTreeMap<ShardId, u64>) {
+        self.host.flushed_epochs = epochs;
+        for replica in self.replicas.values_mut() {
+            replica.date_checkpoint(&mut self.host);
+        }
+    }
+
     /// What this node holds. Gives `None` just after a start, while peers may yet show that its
     /// disk is old.
     pub fn inventory(&mut self) -> Option<Inventory> {

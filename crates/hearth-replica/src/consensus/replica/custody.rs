@@ -51,6 +51,7 @@ impl Replica {
     ) -> Self {
         let mut replica = Self::blank(host, shard);
         replica.custody = Custody::Checkpoint(index);
+        replica.date_checkpoint(host);
         replica
     }
 

@@ -52,6 +52,15 @@ impl Replica {
         epoch_of(term) == self.epoch() && self.is_in_epoch(host)
     }
 
+    /// Has state with no log count as of the epoch that it was flushed in.
+    pub(in crate::consensus) fn date_checkpoint(&mut self, host: &mut Host) {
+        let epoch = host.flushed_epochs.get(&self.shard).copied().unwrap_or(0);
+        if matches!(self.custody, Custody::Checkpoint(_)) && epoch > self.epoch() {
+            self.raft.become_follower(first_of(epoch), 0);
+            self.settle(host);
+        }
+    }
+
     /// Neither leads nor follows, while it is out of step with the catalog.
     pub(super) fn keep_to_epoch(&mut self, host: &mut Host) {
         if self.leader().is_some() && !self.is_in_epoch(host) {
@@ -128,7 +137,7 @@ impl Replica {
         if let Custody::Checkpoint(index) = self.custody {
             Self::erase_items(host, self.shard);
             let is_flawed = self.is_flawed;
-            *self = Self::found_in(host, self.shard, placement, (first_of(epoch), index));
+            *self = Self::found_on(host, self.shard, placement, (epoch, index));
             self.is_flawed = is_flawed;
         } else if self.epoch() == epoch && host.writer.is_synced(self.write_job) {
             self.vote(self.raft.term + 1, self.id());

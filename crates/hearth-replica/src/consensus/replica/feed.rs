@@ -6,6 +6,7 @@ use super::{Custody, Replica};
 use crate::consensus::Task;
 use crate::consensus::host::Host;
 use crate::consensus::log::kind;
+use crate::consensus::term::epoch_of;
 
 /// What a command counts for in the machine's backlog, beside its bytes.
 const OVERHEAD_BYTES: usize = 128;
@@ -94,9 +95,8 @@ impl Replica {
                     return;
                 }
                 self.feed.checkpoint_index = index;
-                host.output
-                    .tasks
-                    .push((self.shard, Task::Checkpoint { index }));
+                let epoch = epoch_of(stub.term);
+                (host.output.tasks).push((self.shard, Task::Checkpoint { index, epoch }));
             } else if stub.kind == kind::COMMAND {
                 if room_bytes == 0 {
                     return;

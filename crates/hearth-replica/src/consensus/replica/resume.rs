@@ -21,7 +21,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
-use crate::consensus::term::epoch_of;
+use crate::consensus::term::{epoch_of, first_of};
 use crate::consensus::writer::encode;
 
 /// A shard is surveyed once it has had no leader for this long, and again as often.
@@ -80,24 +80,15 @@ impl Replica {
         replica
     }
 
-    /// The same for a shard whose state the machine holds as of `index`, from a backup. Its log
-    /// begins there, as if compacted, so the others catch up by snapshot.
+    /// The same for a shard whose state the machine holds as of `index`, with no log. One of
+    /// `epoch` begins there, as if compacted, so the others catch up by snapshot.
     pub(in crate::consensus) fn found_on(
         host: &mut Host,
         shard: ShardId,
         placement: Placement,
-        index: u64,
+        (epoch, index): (u64, u64),
     ) -> Self {
-        Self::found_in(host, shard, placement, (1, index))
-    }
-
-    /// The same, with the state standing for a log that ends in `term`.
-    pub(super) fn found_in(
-        host: &mut Host,
-        shard: ShardId,
-        placement: Placement,
-        (term, index): (u64, u64),
-    ) -> Self {
+        let term = first_of(epoch);
         let id = ReplicaId::fresh(host.node, &mut host.rng);
         let mut saved = Saved::blank(id);
         (saved.term, saved.commit) = (term, index);

@@ -1,0 +1,127 @@
+//! What a recovery goes on from, and whom it shuts out.
+
+use std::fs;
+
+use hearth_core::wire::call::Pages;
+use serde_json::Value;
+
+use crate::support::{Cluster, Group, Member, eventually, http};
+
+async fn recover(cluster: &Cluster, node: usize) {
+    let others = cluster.running().len() - 1;
+    for node in cluster.running() {
+        let is_linked = async || {
+            let status = cluster.admin(node, "/status").await;
+            (status["linked"].as_array()?.len() == others).then_some(())
+        };
+        eventually("all are linked", is_linked).await;
+    }
+    let report: Value = cluster.admin_client(node).post("/epoch", &()).unwrap();
+    assert!(
+        report["lost"] == report["late"] && report["late"][0].is_null(),
+        "{report}"
+    );
+    cluster.ready().await;
+}
+
+/// Waits until `node` has a checkpoint of `group` at `seq`.
+async fn until_flushed(cluster: &Cluster, node: usize, group: Group, seq: u64) {
+    let path = "/xrpc/example.hearth.getPages";
+    let input = format!(r#"{{"group":"{}"}}"#, group.id);
+    let is_flushed = async || {
+        let (_, reply) = http(cluster.configs[&node].listen, "POST", path, &input).await;
+        let pages: Pages = serde_json::from_value(reply).ok()?;
+        (pages.checkpoint?.unverified().ok()?.seq >= seq).then_some(())
+    };
+    eventually("it is flushed", is_flushed).await;
+}
+
+async fn head(cluster: &Cluster, node: usize, group: Group) -> u64 {
+    let path = format!("/xrpc/example.hearth.getGroup?group={}", group.id);
+    let fresh = async || {
+        let (_, reply) = http(cluster.configs[&node].listen, "GET", &path, "").await;
+        reply["seq"].as_u64().filter(|_| reply["stale"] == false)
+    };
+    eventually("a fresh answer", fresh).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_of_a_later_epoch_outranks_a_longer_log_of_an_earlier_one() {
+    let mut cluster = Cluster::start(3).await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    until_flushed(&cluster, 1, group, 2).await;
+    cluster.kill(1);
+    for post in owner.posts(group, 40) {
+        cluster.connect(2).await.save(&[post]).await;
+    }
+    let data = |cluster: &Cluster, node: usize| cluster.configs[&node].data.clone();
+    let old_disk = data(&cluster, 2).with_file_name("unmounted");
+    [2, 3].into_iter().for_each(|node| cluster.kill(node));
+    fs::rename(data(&cluster, 2), &old_disk).unwrap();
+    fs::remove_dir_all(data(&cluster, 3)).unwrap();
+    (1..=3).for_each(|node| cluster.start_node(node));
+    recover(&cluster, 1).await;
+    assert_eq!(crate::loss::report(&cluster, &owner, group).await, 4);
+    until_flushed(&cluster, 1, group, 4).await;
+
+    (1..=3).for_each(|node| cluster.kill(node));
+    for folder in [
+        data(&cluster, 1).join("wal"),
+        data(&cluster, 2),
+        data(&cluster, 3),
+    ] {
+        fs::remove_dir_all(folder).unwrap();
+    }
+    fs::rename(old_disk, data(&cluster, 2)).unwrap();
+    (1..=3).for_each(|node| cluster.start_node(node));
+    recover(&cluster, 2).await;
+    assert_eq!(head(&cluster, 2, group).await, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_shards_tell_a_lost_catalog_of_their_groups() {
+    for nodes in [1, 3] {
+        let mut cluster = Cluster::start(nodes).await;
+        let mut groups = Vec::new();
+        for _ in 0..6 {
+            groups.push(cluster.connect(1).await.found(&Member::new()).await);
+        }
+        for group in &groups {
+            until_flushed(&cluster, 1, *group, 2).await;
+        }
+        for node in 1..=nodes {
+            cluster.kill(node);
+            fs::remove_dir_all(cluster.configs[&node].data.join("wal")).unwrap();
+        }
+        (1..=nodes).for_each(|node| cluster.start_node(node));
+        recover(&cluster, nodes).await;
+        for group in groups {
+            assert_eq!(head(&cluster, nodes, group).await, 2);
+        }
+        cluster.connect(1).await.found(&Member::new()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_outlasts_a_recovery_from_a_node_that_had_missed_it() {
+    let mut cluster = Cluster::start_with(5, |layout| layout.shards = 1).await;
+    [1, 5].into_iter().for_each(|node| cluster.kill(node));
+    let leaving = serde_json::json!({"node": 5, "duty": "leaving"});
+    cluster
+        .admin_client(2)
+        .post::<()>("/cluster/node", &leaving)
+        .unwrap();
+    let book = cluster.configs[&3].credentials.join("orders.json");
+    let is_noted = async || fs::read_to_string(&book).ok()?.find("removeNode");
+    eventually("the removal is written down", is_noted).await;
+    for node in 2..=4 {
+        cluster.kill(node);
+        fs::remove_dir_all(&cluster.configs[&node].data).unwrap();
+    }
+    (1..=4).for_each(|node| cluster.start_node(node));
+    recover(&cluster, 1).await;
+    let overview = cluster.admin(1, "/cluster").await;
+    assert_eq!(overview["nodes"].as_array().unwrap().len(), 4);
+    assert_eq!(overview["nextNode"], 6);
+}
