@@ -39,6 +39,7 @@ use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
 use hearth_store::bodies::{BodyCache, Shelf, Ticket};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::blank::Blanks;
@@ -95,16 +96,19 @@ pub(crate) struct Origin {
 impl Bodies {
     /// It must be called inside the server's runtime, before the node starts.
     pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let bodies = Arc::new(Self {
             node: node.clone(),
             cache: BodyCache::new(
                 node.data().folder("bodies")?,
                 u64::from(config.body_cache_mib) << 20,
-            ),
+            )
+            .with_file_limit(descriptors / 4),
             parts: BodyCache::new(
                 node.data().folder("bodies")?.folder("parts")?,
                 u64::from(config.attachment_cache_mib) << 20,
-            ),
+            )
+            .with_file_limit(descriptors / 8),
             epoch: CacheEpoch::open(node.data().folder("bodies")?, node.epoch())?,
             left_at: AtomicU64::new(0),
             transit: Transit::default(),

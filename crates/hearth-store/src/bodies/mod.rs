@@ -12,6 +12,7 @@ mod shelf;
 mod spent;
 #[cfg(test)]
 mod tests;
+mod unmade;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,6 +29,8 @@ use crate::disk::Disk;
 pub struct BodyCache {
     disk: Arc<dyn Disk>,
     limit_bytes: u64,
+    /// Each file is held open.
+    limit_files: u64,
     is_tended: AtomicBool,
     shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
 }
@@ -38,9 +41,16 @@ impl BodyCache {
         Self {
             disk,
             limit_bytes,
+            limit_files: u64::MAX,
             is_tended: AtomicBool::new(false),
             shelves: RwLock::default(),
         }
+    }
+
+    /// Has it keep no more than about this many files.
+    pub fn with_file_limit(mut self, limit_files: u64) -> Self {
+        self.limit_files = limit_files;
+        self
     }
 
     /// A shard's shelf. The first call lists its files, which [`BodyCache::tend`] then reads.
@@ -52,7 +62,7 @@ impl BodyCache {
         if let Some(shelf) = shelves.get(&shard) {
             return Ok(shelf.clone());
         }
-        let shelf = Arc::new(Shelf::open(self.disk.folder(&shard.to_string())?)?);
+        let shelf = Arc::new(Shelf::open(unmade::folder(&self.disk, shard.to_string())?)?);
         shelves.insert(shard, shelf.clone());
         Ok(shelf)
     }
@@ -72,6 +82,10 @@ impl BodyCache {
         while shelves.iter().map(|shelf| shelf.size_bytes()).sum::<u64>() > self.limit_bytes {
             let largest = shelves.iter().max_by_key(|shelf| shelf.size_bytes());
             largest.expect("a size needs a shelf").evict()?;
+        }
+        while shelves.iter().map(|shelf| shelf.file_count()).sum::<u64>() > self.limit_files {
+            let fullest = shelves.iter().max_by_key(|shelf| shelf.file_count());
+            fullest.expect("a file needs a shelf").evict()?;
         }
         for shelf in &shelves {
             has_more |= shelf.destroy_spent()?;
@@ -93,7 +107,10 @@ impl BodyCache {
     pub fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
         let names = self.disk.folders()?;
         let shards = names.iter().filter_map(|name| name.parse().ok());
-        shards.map(|shard| self.shelf(ShardId(shard))).collect()
+        for shard in shards {
+            self.shelf(ShardId(shard))?;
+        }
+        Ok(self.shelves.read().values().cloned().collect())
     }
 
     /// A shard may have left the node just before it stopped, and then nobody asks for its shelf.

@@ -25,6 +25,10 @@ use crate::disk::{Disk, File};
 const UNWRITTEN_BYTES: usize = 32 << 20;
 /// Linux caches a longer write as one larger page, and goes through all of it for each erasure.
 const WRITE_BYTES: usize = 32 << 10;
+/// Once a shelf has this many files, a start goes on with the newest if that is short. So restarts
+/// do not multiply the files.
+const MANY_FILES: usize = 8;
+const SHORT_FILE_BYTES: u64 = 1 << 20;
 /// Bodies count as at least this long on average, which bounds the index's memory.
 const LEAST_BODY_BYTES: usize = 128;
 /// How many erasures a [`Ticket`] may fall behind and still be honoured.
@@ -50,7 +54,7 @@ struct State {
     /// By [`key`]. Of two posts with one key, the later pushes the earlier out.
     index: Index,
     segments: BTreeMap<u32, Segment>,
-    /// The file that takes new records. A file from before the start never does.
+    /// The file that takes new records. One from before the start does only once it is read.
     newest: u32,
     /// Records to zero.
     erased: Vec<Place>,
@@ -117,12 +121,25 @@ impl Shelf {
         state.unread.sort_unstable();
         let last = state.unread.iter().chain(&state.spent).max();
         state.newest = last.map_or(0, |last| last + 1);
-        Ok(Self {
+        let is_short = |number: &u32| {
+            let size_bytes = (disk.open(&number.to_string())).and_then(|file| file.size_bytes());
+            number + 1 == state.newest && size_bytes.is_ok_and(|size| size < SHORT_FILE_BYTES)
+        };
+        let newest = state.unread.last().copied();
+        let short = newest.filter(|it| state.unread.len() >= MANY_FILES && is_short(it));
+        let shelf = Self {
             disk,
             state: Mutex::new(state),
             files: Mutex::default(),
             destroying: Mutex::default(),
-        })
+        };
+        if let Some(number) = short {
+            shelf.read_newest_unread(&mut shelf.files.lock())?;
+            if shelf.file(number).is_some() {
+                shelf.state.lock().newest = number;
+            }
+        }
+        Ok(shelf)
     }
 
     /// Stores the body of a post's entry, in the order of the log, in place of any earlier one.
@@ -301,6 +318,10 @@ impl Shelf {
         let state = self.state.lock();
         let size_bytes: usize = state.segments.values().map(Segment::len).sum();
         size_bytes.max(state.index.len() * LEAST_BODY_BYTES) as u64
+    }
+
+    pub(super) fn file_count(&self) -> u64 {
+        self.state.lock().segments.len() as u64
     }
 
     /// Says whether it read an old file, and so may have more to read.

@@ -257,3 +257,51 @@ fn no_settled_erasure_is_undone_by_power_loss_or_damage() {
         }
     }
 }
+
+#[test]
+fn a_shelf_with_no_room_for_its_folder_costs_only_bodies() {
+    let disk = MemoryDisk::default();
+    disk.set_out_of_names(true);
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"dropped");
+    cache.tend().unwrap();
+    shelf.put(&post(2), b"of an earlier epoch");
+    cache.discard().unwrap();
+    shelf.settle().unwrap();
+    assert_eq!(shelf.get(&post(2)), None);
+
+    disk.set_out_of_names(false);
+    shelf.put(&post(3), b"kept");
+    cache.tend().unwrap();
+    assert!(holds(&raw(&disk), b"kept"));
+}
+
+#[test]
+fn restarts_add_few_files_and_lose_no_bodies() {
+    let disk = MemoryDisk::default();
+    for number in 0..20 {
+        let (_cache, shelf) = open(&disk, u64::MAX);
+        shelf.put(&post(number), format!("body {number}.").as_bytes());
+    }
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.erase(&post(15));
+    while cache.tend().unwrap() {}
+    shelf.secure().unwrap();
+    assert_eq!(disk.paths().len(), 8);
+    assert!(!holds(&raw(&disk), b"body 15."));
+    assert!((0..20).all(|number| shelf.has(&post(number)) == (number != 15)));
+}
+
+#[test]
+fn the_oldest_files_go_when_there_are_too_many_to_hold_open() {
+    let disk = MemoryDisk::default();
+    for number in 0..6 {
+        let (_cache, shelf) = open(&disk, u64::MAX);
+        shelf.put(&post(number), b"a body");
+    }
+    let cache = BodyCache::new(Arc::new(disk.clone()), u64::MAX).with_file_limit(3);
+    let shelf = cache.shelf(ShardId(0)).unwrap();
+    while cache.tend().unwrap() {}
+    assert_eq!(disk.paths().len(), 3);
+    assert!((0..6).all(|number| shelf.has(&post(number)) == (number >= 3)));
+}

@@ -31,6 +31,7 @@ struct Device {
     inodes: BTreeMap<u64, Inode>,
     next_inode: u64,
     capacity_bytes: u64,
+    is_out_of_names: bool,
     /// How many more changes succeed before all fail.
     changes_left: Option<u64>,
 }
@@ -101,6 +102,11 @@ impl MemoryDisk {
         self.device.lock().capacity_bytes = capacity_bytes;
     }
 
+    /// Sets whether a new folder fails with `StorageFull`, as on a disk with no inode left.
+    pub fn set_out_of_names(&self, is_out: bool) {
+        self.device.lock().is_out_of_names = is_out;
+    }
+
     /// Lets this many more writes, syncs and changes of name succeed, and fails all after them.
     /// `None` mends the disk.
     pub fn fail_after(&self, changes: Option<u64>) {
@@ -166,6 +172,9 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        if self.device.lock().is_out_of_names && !self.folders()?.iter().any(|it| it == name) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         Ok(Arc::new(Self {
             device: self.device.clone(),
             prefix: self.path(name) + "/",
