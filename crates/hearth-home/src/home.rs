@@ -13,7 +13,7 @@ use crate::link::Link;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
-use crate::store::{Database, edits, groups, parcels, records, returning, sweeps};
+use crate::store::{Database, edits, groups, parcels, records, retractions, returning, sweeps};
 use crate::web::Site;
 
 /// A personal server.
@@ -74,6 +74,9 @@ impl Home {
             });
             link.follow(group, view);
         }
+        for (group, uri) in db.read(retractions::all).await? {
+            link.erase(group, uri);
+        }
         for (group, author) in db.read(returning::due).await? {
             link.resume_return(group, author);
         }
@@ -85,8 +88,7 @@ impl Home {
         for (record, stored) in pending.await? {
             link.send(&stored, record, true)?;
         }
-        let residents = Vec::from_iter(members.iter().map(|member| member.did));
-        let home = Arc::new(Self {
+        Ok(Arc::new(Self {
             db,
             keys,
             members: RwLock::new(members),
@@ -98,11 +100,7 @@ impl Home {
             settled: Notify::new(),
             peers,
             site,
-        });
-        for did in residents {
-            home.erase_retracted(did).await?;
-        }
-        Ok(home)
+        }))
     }
 }
 

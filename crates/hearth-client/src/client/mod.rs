@@ -1,5 +1,6 @@
 //! The client as its caller sees it. `io` has the side that faces the sockets.
 
+mod barring;
 mod io;
 mod peer;
 
@@ -27,6 +28,8 @@ use crate::{Config, Following, Queued, Status, View, Window, Writing};
 pub struct Client {
     session: Session,
     followers: BTreeMap<GroupId, Box<Follower>>,
+    /// The bars of the groups that are not followed. The others' are in their views.
+    barred: BTreeMap<GroupId, crate::view::Barred>,
     /// When followers next have something to do.
     due: BTreeSet<(u64, GroupId)>,
     /// How many followers wait for something that a working server gives at once.
@@ -54,6 +57,7 @@ impl Client {
         Self {
             session: Session::new(servers, &config),
             followers: BTreeMap::new(),
+            barred: BTreeMap::new(),
             due: BTreeSet::new(),
             expectant: 0,
             skims: false,
@@ -248,7 +252,8 @@ impl Client {
         self.unfollow(group);
         following.compact &= self.compact_group(tag_of(&group)).is_none();
         self.skims |= following.light;
-        let follower = Box::new(Follower::new(group, following));
+        let mut follower = Box::new(Follower::new(group, following));
+        (follower.view).set_barred(self.barred.remove(&group).unwrap_or_default());
         self.followers.insert(group, follower);
         self.with_follower(group, |_, _| {});
     }
@@ -258,6 +263,9 @@ impl Client {
         let mut follower = self.followers.remove(&group)?;
         follower.unsubscribe(&mut self.session);
         self.note(group, follower.noted, (None, false));
+        if !follower.view.barred.is_empty() {
+            (self.barred).insert(group, std::mem::take(&mut follower.view.barred));
+        }
         Some(follower.view)
     }
 

@@ -1,7 +1,7 @@
 //! What peer sync needs of a client.
 
 use hearth_core::wire::{ClientMessage, Hold, call};
-use hearth_core::{Device, Frame, GroupId, Hash, Invalid, limits};
+use hearth_core::{Device, Frame, GroupId, Hash, Invalid, PublicKey, limits};
 
 use super::Client;
 
@@ -30,6 +30,14 @@ impl Client {
                 ..Hold::default()
             }));
         }
+    }
+
+    /// Connects to a host that another server has told of.
+    pub(crate) fn introduce(&mut self, servers: usize, host: Option<PublicKey>) {
+        let session = &mut self.session;
+        session.host = host;
+        session.link.relist(servers, 0, &mut session.rng);
+        self.connect();
     }
 
     /// The epoch that was last [set](Client::set_epoch).

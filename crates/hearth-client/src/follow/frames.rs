@@ -170,7 +170,8 @@ impl Follower {
                 (_, Some((post, content))) => {
                     self.missing.forget(&post);
                     let live = self.live_after.is_some_and(|head| entry.seq > head);
-                    if body.is_none() && live && self.options.bodies {
+                    let is_wanted = body.is_none() && live && self.options.bodies;
+                    if is_wanted && !self.view.is_barred(owner, post) {
                         let (uri, cid) = (PostUri { owner, post }, content.cid);
                         self.missing.notice(session.now_ms, BodyRef { uri, cid });
                     }

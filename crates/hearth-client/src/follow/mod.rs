@@ -203,7 +203,7 @@ impl Follower {
         });
         posts.drain(..too_old.map_or(0, |place| place + 1));
         for post in &posts {
-            if post.status == PostStatus::Unavailable {
+            if post.status == PostStatus::Unavailable && !self.view.barred.contains(&post.uri) {
                 let (uri, cid) = (post.uri, post.cid);
                 settled &= self.missing.want(session.now_ms, BodyRef { uri, cid });
             }
@@ -214,7 +214,8 @@ impl Follower {
 
     /// Keeps a body if it is one that is missing.
     pub(crate) fn offer(&mut self, body: &Body) -> bool {
-        let found = self.missing.found(body.uri, &body.bytes);
+        let found =
+            self.missing.found(body.uri, &body.bytes) && !self.view.barred.contains(&body.uri);
         if found && !self.options.light {
             let bodies = &mut self.view.bodies;
             bodies.insert(body.uri.post, &body.bytes, body.uncached);

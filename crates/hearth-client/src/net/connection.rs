@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
+use hearth_core::PublicKey;
 use hearth_core::wire::Servers;
 use tokio::time::{Instant, Sleep};
 use tokio_websockets::Message;
@@ -60,6 +61,15 @@ impl Connection {
             lines: Vec::new(),
             timer: None,
             waker: None,
+        }
+    }
+
+    /// Gives a connection that has had no servers its first, and the key that they must present.
+    pub fn introduce(&mut self, network: Network, host: Option<PublicKey>) {
+        let servers = network.servers().len();
+        if self.network.servers().is_empty() && servers > 0 {
+            self.network = network;
+            self.client().introduce(servers, host);
         }
     }
 

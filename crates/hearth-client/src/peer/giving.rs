@@ -287,6 +287,7 @@ impl<S: Site> Access<'_, S> {
             };
             for post in posts.iter().filter_map(|&at| view.post(at)) {
                 if post.seq <= last
+                    && !view.barred.contains(&post.uri)
                     && matches!(post.status, PostStatus::Available | PostStatus::Unavailable)
                 {
                     let (uri, cid, uncached) = (

@@ -98,6 +98,10 @@ pub trait Site: Sync {
     /// Takes receipts that the host signed, for edits of the member's. They are of the view's epoch,
     /// and the site may know of a later one.
     fn settle(&self, receipts: &[&Receipt]);
+    /// Hears of retractions that a fellow member's server has given, before they are carried.
+    fn heed(&self, _retractions: &[&Genuine]) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
     /// Makes durable what has changed in the cargo and the views.
     fn save(&self) -> impl Future<Output = io::Result<()>> + Send;
 }

@@ -16,8 +16,8 @@ const ROUNDS: usize = 1024;
 
 /// All that a server has of one member's.
 pub trait Archive: Site {
-    /// Waits until no other session is taking for this member, and keeps any from doing so while
-    /// the result is held. Two would fetch the same edits.
+    /// Waits a moment for any other session that is taking for this member, and makes others wait
+    /// while the result is held. Two would fetch the same edits.
     fn intake(&self) -> impl Future<Output = impl Send> + Send;
     /// Every edit of theirs, with the marks `WITHDRAWS`, `SAVED_LATE`, `DECIDED` and `ERASED`.
     fn index(&self) -> impl Future<Output = io::Result<Arc<Index>>> + Send;
@@ -60,7 +60,9 @@ impl<L: Line> Session<L> {
         drop(index);
         news.sort_by_key(|(stamp, bare)| (stamp.urgency().0, *bare));
         let mut taken = 0;
-        for alike in news.chunk_by(|a, b| a.1 == b.1).collect::<Vec<_>>() {
+        // What takes something back comes by itself, so that a full disk can take it.
+        let kind = |(stamp, bare): &(Stamp, bool)| (stamp.urgency().0, *bare);
+        for alike in Vec::from_iter(news.chunk_by(|a, b| kind(a) == kind(b))) {
             let ids: Vec<_> = alike.iter().map(|(stamp, _)| stamp.id).collect();
             let (mut ids, bare) = (&ids[..], alike[0].1);
             while !ids.is_empty() {

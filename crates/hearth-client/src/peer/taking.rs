@@ -4,12 +4,12 @@
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
 use hearth_core::{
-    ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits,
+    Action, ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits,
 };
 
 use super::access::{Access, Clearance, first_members};
 use super::session::Question;
-use super::{Failure, Line, Session, Site, Stamp};
+use super::{Failure, Genuine, Line, Session, Site, Stamp};
 use crate::{Client, View};
 
 /// Questions of one kind about one group. What is left waits for the next session.
@@ -150,10 +150,16 @@ impl<L: Line> Session<L> {
             }
             let (mut edits, epoch) = self.fetch(Some(group), &mut ids, false).await?;
             edits.retain(|edit| edit.group == group);
+            let retracts = |it: &&Genuine| matches!(it.action, Action::Retract { .. });
+            site.heed(&Vec::from_iter(edits.iter().filter(retracts)))
+                .await?;
             let (taken, refused) = site.with(|client, cargo| {
                 // A giver who has yet to hear of a loss cannot tell which bodies to withhold.
-                if Some(epoch.unwrap_or(1)) < client.known_epoch() {
-                    edits.iter_mut().for_each(|edit| edit.item.body = None);
+                let is_behind = Some(epoch.unwrap_or(1)) < client.known_epoch();
+                for edit in &mut edits {
+                    if is_behind || edit.uri().is_some_and(|it| client.is_barred(group, &it)) {
+                        edit.item.body = None;
+                    }
                 }
                 cargo.take(client, group, from, edits)
             });
@@ -258,7 +264,8 @@ fn unavailable(client: &mut Client, group: GroupId, channel: ChannelNo) -> Vec<P
         .map_or(0, |view| view.posts(channel, None, u32::MAX).len());
     let window = (held > 0).then(|| client.posts(group, channel, None, held as u32));
     let posts = window.flatten().into_iter().flat_map(|it| it.posts).rev();
-    let missing = posts.filter(|post| post.status == PostStatus::Unavailable);
+    let missing = posts
+        .filter(|it| it.status == PostStatus::Unavailable && !client.is_barred(group, &it.uri));
     missing
         .map(|post| PostAt {
             channel,

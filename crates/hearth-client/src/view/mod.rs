@@ -14,7 +14,7 @@ use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::wire::call::PlacedBody;
 use hearth_core::{
-    Blob, ChannelNo, Did, Effect, FrameHeader, GroupId, Hash, Page, PageKey, Place, PostAt,
+    Blob, ChannelNo, Did, EditId, Effect, FrameHeader, GroupId, Hash, Page, PageKey, Place, PostAt,
     PostUri, PublicKey, Seq, Signed, limits,
 };
 
@@ -23,6 +23,9 @@ use self::history::History;
 use self::pages::Pages;
 use self::recent::Recent;
 use crate::Applied;
+
+/// The posts that are [barred](crate::Client::bar).
+pub(crate) type Barred = foldhash::HashSet<PostUri>;
 
 /// The pages and bodies of a group that a reader holds. Whether it is fresh is for the
 /// [`Client`](crate::Client::status) to say.
@@ -45,6 +48,8 @@ pub struct View {
     pub(crate) pages: Pages,
     pub(crate) bodies: Bodies,
     pub(crate) recent: Recent,
+    /// The client lends these to the view that it follows. They are not saved with it.
+    pub(crate) barred: Barred,
 }
 
 impl View {
@@ -62,6 +67,7 @@ impl View {
             pages: Pages::default(),
             bodies: Bodies::default(),
             recent: Recent::default(),
+            barred: Barred::default(),
         }
     }
 
@@ -204,11 +210,22 @@ impl View {
             let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
             let content =
                 wrapper.showable(self.page(PageKey::marks(at))?.mark(at), self.core()?)?;
-            content.matches(&bytes).then_some(wrapper.id)
+            let (owner, post) = (wrapper.owner, wrapper.id);
+            (content.matches(&bytes) && !self.is_barred(owner, post)).then_some(post)
         };
         if let Some(post) = post() {
             self.bodies.insert(post, &bytes, uncached);
         }
+    }
+
+    pub(crate) fn is_barred(&self, owner: Did, post: EditId) -> bool {
+        self.barred.contains(&PostUri { owner, post })
+    }
+
+    /// Takes over these bars. A view that was saved may be older than they are.
+    pub(crate) fn set_barred(&mut self, barred: Barred) {
+        barred.iter().for_each(|&post| _ = self.drop_body(post));
+        self.barred = barred;
     }
 
     pub(crate) fn set_channels(&mut self, channels: Option<Vec<ChannelNo>>) {
@@ -226,6 +243,9 @@ impl View {
             history.push(bytes);
         }
         self.pages.apply(&entry, self.channels.as_deref());
+        let is_barred = |(post, _)| self.is_barred(entry.author, post);
+        let body =
+            body.filter(|_| self.barred.is_empty() || !entry.content().is_some_and(is_barred));
         match (&entry.effect, entry.content(), body) {
             (Effect::Post(_), _, Some(body)) => self.bodies.add(entry.id, body, false),
             (_, Some((post, _)), Some(body)) => self.bodies.insert(post, body, false),

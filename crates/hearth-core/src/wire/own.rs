@@ -12,6 +12,9 @@ pub struct GetOwnPosts {
     /// The `cursor` of the last reply. Entries up to this number are not searched.
     #[serde(default)]
     pub cursor: Seq,
+    /// Rejected posts of theirs. Those that they have retracted are added to the end of the list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rejected: Vec<EditId>,
 }
 
 /// The author's posts in one stretch of the log.

@@ -39,16 +39,26 @@ const OTHER_PICTURES: [&[u8]; 26] = [
 const FIRST_BOXES: [&[u8]; 7] = [
     b"ftyp", b"moov", b"wide", b"mdat", b"free", b"skip", b"pnot",
 ];
+/// How the streams of an Ogg file of sound begin. The last is only an index of the others.
+const OGG_SOUNDS: [&[u8]; 5] = [
+    b"\x01vorbis",
+    b"OpusHead",
+    b"\x7fFLAC",
+    b"Speex ",
+    b"fishead\0",
+];
 
 /// `kind` is the media type that the file was given, which mostly comes from its name.
 pub(super) fn cleaner(bytes: &[u8], kind: &str) -> Option<Cleaner> {
+    let kind = kind.to_ascii_lowercase();
     if let Some(text) = str::from_utf8(bytes).ok().filter(|it| !it.contains('\0')) {
-        return svg::is_drawing(text).then_some(svg::clean);
+        let is_drawing =
+            svg::is_drawing(text) && (kind.starts_with("image/") || !svg::has_sequel(text));
+        return is_drawing.then_some(svg::clean);
     }
     let has = |at: usize, mark: &[u8]| bytes.get(at..).is_some_and(|it| it.starts_with(mark));
     let is_transport_stream =
         |(first, step): (usize, usize)| (0..5).all(|packet| has(first + packet * step, b"G"));
-    let kind = kind.to_ascii_lowercase();
     Some(if has(0, jpeg::START) {
         jpeg::clean
     } else if has(0, png::START) {
@@ -67,10 +77,23 @@ pub(super) fn cleaner(bytes: &[u8], kind: &str) -> Option<Cleaner> {
         || kind.starts_with("video/")
         || OTHER_PICTURES.iter().any(|start| has(0, start))
         || has(0, b"RIFF") && has(8, b"AVI ")
+        || has(0, b"OggS") && !is_ogg_sound(bytes)
         || [(0, 188), (4, 192)].into_iter().any(is_transport_stream)
     {
         |_| None
     } else {
         return None;
+    })
+}
+
+/// Whether each stream that begins anywhere in an Ogg file is sound.
+fn is_ogg_sound(bytes: &[u8]) -> bool {
+    const SEGMENTS_AT: usize = 26;
+    let pages = (0..bytes.len()).map(|at| &bytes[at..]);
+    let mut first_pages = pages.filter(|it| it.starts_with(b"OggS\0\x02"));
+    first_pages.all(|page| {
+        let segments = page.get(SEGMENTS_AT).map(|it| usize::from(*it));
+        let packet = segments.and_then(|count| page.get(SEGMENTS_AT + 1 + count..));
+        packet.is_some_and(|it| OGG_SOUNDS.iter().any(|start| it.starts_with(start)))
     })
 }

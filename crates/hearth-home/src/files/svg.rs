@@ -17,6 +17,22 @@ pub(super) fn is_drawing(text: &str) -> bool {
     }
 }
 
+/// Whether more of a document follows its first element, as in a page that begins with a logo.
+pub(super) fn has_sequel(text: &str) -> bool {
+    let (mut reader, mut has_ended) = (Reader::from_str(text), false);
+    loop {
+        match reader.read_event() {
+            Ok(Event::Eof) => return false,
+            Ok(Event::Comment(_) | Event::PI(_)) => {}
+            Ok(Event::Text(text)) if text.trim_ascii().is_empty() => {}
+            _ if has_ended => return true,
+            Ok(Event::Start(root)) if reader.read_to_end(root.name()).is_ok() => has_ended = true,
+            Ok(Event::Start(_)) | Err(_) => return false,
+            Ok(_) => {}
+        }
+    }
+}
+
 /// One with a file inside it is refused, unless that is a font.
 pub(super) fn clean(bytes: &[u8]) -> Option<Vec<u8>> {
     let (mut reader, mut writer) = (Reader::from_reader(bytes), Writer::new(Vec::new()));

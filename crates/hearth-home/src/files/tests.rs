@@ -329,3 +329,26 @@ fn any_name_is_made_to_fit() {
         assert_eq!(Attachment::validate(&[attachment]), Ok(()), "{name}");
     }
 }
+
+#[test]
+fn a_text_that_begins_with_a_drawing_stays_whole() {
+    let logo = "<svg><!-- Tidewell --><g/></svg>\n";
+    for rest in ["The minutes", "<p>Hi</p>", "&", "</div>"] {
+        let text = format!("{logo}{rest}");
+        assert_eq!(clean_as(text.as_bytes(), "text/plain").unwrap(), text);
+        assert_eq!(clean(text.as_bytes()).unwrap(), "<svg><g/></svg>");
+    }
+    let alone = clean_as(logo.as_bytes(), "text/plain");
+    assert_eq!(alone.unwrap(), "<svg><g/></svg>");
+}
+
+#[test]
+fn an_ogg_file_is_refused_under_any_name_unless_it_is_sound_alone() {
+    let stream = |packet: &[u8]| [b"OggS\0\x02", &[0; 20][..], &[1, 30], packet].concat();
+    let sound = stream(b"\x01vorbis");
+    assert_eq!(clean_as(&sound, "audio/ogg").unwrap(), sound);
+    for video in [&b"\x80theora"[..], b"OVP80"] {
+        let film = [sound.clone(), stream(video)].concat();
+        assert_eq!(clean_as(&film, "audio/ogg"), None);
+    }
+}

@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use hearth_core::{Did, GroupId, PostUri, Seq};
 
 use super::{Link, Note};
+use crate::store::retractions::Known;
 use crate::store::sweeps::Swept;
 
 /// The members whose records in a group need a sweep.
@@ -18,17 +19,26 @@ pub(crate) struct Sweeps {
     pub(crate) due: HashSet<(GroupId, Did)>,
     /// Whether some are under way.
     pub(crate) running: bool,
+    /// The retractions that are yet to be written. A full disk leaves them here.
+    pub(super) heard: Vec<Known>,
 }
 
 impl Link {
-    /// Drops a post's bodies from the view, and from all that waits to be sent.
+    /// Drops a post's bodies from the view and from all that waits to be sent, and keeps them out.
     pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
         self.cargo.erase(group, uri);
-        if self.client().erase(group, uri)
+        if self.client().bar(group, uri)
             && let Some(followed) = self.followed(group)
         {
             (followed.unsaved, followed.withdrawn) = (true, true);
         }
+    }
+
+    /// The same for anyone's retraction, which is then kept on disk.
+    pub(crate) fn heed(&mut self, known: Known) {
+        let (group, uri) = known.post;
+        self.erase(group, uri);
+        self.sweeps.heard.push(known);
     }
 
     /// Whether any retraction of a member's posts from the entry `oldest` on is sure to be known.

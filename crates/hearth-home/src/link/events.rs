@@ -17,6 +17,7 @@ use super::{Link, News, Note};
 use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
 use crate::store::records;
+use crate::store::retractions::Known;
 
 /// A clock that differs from the host's by less than this is taken to be right.
 const SKEW_SLACK_MS: u64 = 10_000;
@@ -124,6 +125,7 @@ impl Home {
         let found = found.await.inspect_err(|error| tracing::error!("{error}"));
         let (mut bodies, mut link) = (found.unwrap_or_default(), self.link.lock());
         bodies.extend(refs.iter().filter_map(|it| link.cargo.body(group, it)));
+        bodies.retain(|body| !link.client().is_barred(group, &body.uri));
         link.client().supply(token, bodies);
     }
 }
@@ -201,7 +203,11 @@ impl Link {
                 self.waits.jumped(Instant::now(), group);
                 self.followed(group)?.reset(seq);
             }
-            Event::Erase { group, .. } => {
+            Event::Erase { group, posts } => {
+                for uri in posts {
+                    let (post, signer) = ((group, uri), None);
+                    self.heed(Known { post, signer });
+                }
                 let followed = self.followed(group)?;
                 (followed.unsaved, followed.withdrawn) = (true, true);
             }

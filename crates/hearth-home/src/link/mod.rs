@@ -126,7 +126,7 @@ impl Link {
 
     /// Takes the host of the server that this one is paired with, if it has never met one.
     pub(crate) fn adopt_host(&mut self, mut host: Host) -> Result<(), Error> {
-        if self.host.key.is_some() || !self.groups.is_empty() {
+        if self.host.key.is_some() || !(self.groups.is_empty() || self.servers().is_empty()) {
             return Ok(());
         }
         let ours = self.host.clone();
@@ -134,6 +134,14 @@ impl Link {
             (host.servers, host.learned, host.roots) = (ours.servers, Vec::new(), None);
         }
         (host.roots, host.skew_ms) = (ours.roots.or(host.roots), 0);
+        // An import has filled the client, and its edits have yet to hear of any later epoch.
+        if !self.groups.is_empty() {
+            (host.epoch, host.serial) = (ours.epoch, ours.serial);
+            self.connection.introduce(host.network()?, host.key);
+            self.host = host.clone();
+            self.notes.push(Note::Host(host));
+            return Ok(());
+        }
         let mut new = Self::new(host.clone(), host.network()?, Quota::default());
         // This wakes the task that waits on the old connection.
         self.client();

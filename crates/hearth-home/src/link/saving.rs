@@ -26,6 +26,7 @@ use crate::api::KnownDevice;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
+use crate::store::retractions::{self, Known, Post};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
 use crate::store::uploads;
@@ -71,7 +72,7 @@ pub(crate) enum Note {
     LastChannels(GroupId, Did, Vec<Channel>),
     /// A member has seen that a group has this name.
     LastName(GroupId, Did, String),
-    /// A post is no longer hidden, and the host's caches have dropped its files.
+    /// A post is no longer hidden, and the host's caches have dropped its bodies.
     Reshown(GroupId, EditId),
     /// No member here may see a group any more.
     ViewLost(GroupId),
@@ -95,6 +96,7 @@ struct Batch {
     views: Vec<(GroupId, Vec<u8>)>,
     /// The groups among those whose old views hold a body that must leave the disk.
     withdrawn: Vec<GroupId>,
+    retractions: Vec<Known>,
 }
 
 /// What the link must do once a batch is on disk.
@@ -104,6 +106,10 @@ enum Sending {
     /// All that this epoch put in doubt is on disk, and these members have some of it.
     Reopened(Option<u32>, Vec<(GroupId, Did)>),
     Erase(GroupId, PostUri),
+    /// No retraction of this post counts any more.
+    Unbar(Post),
+    /// A post that another device wrote is rejected, and that device may have retracted it long ago.
+    Sweep(GroupId, Did),
     Forget(GroupId, Did),
 }
 
@@ -139,7 +145,7 @@ impl Home {
     async fn save_with(&self, wanted: impl Fn(GroupId) -> bool) -> Result<(), Error> {
         let _saving = self.saving.lock().await;
         let batch = Arc::new(self.link.lock().take_unsaved(&wanted));
-        if batch.notes.is_empty() && batch.views.is_empty() {
+        if batch.notes.is_empty() && batch.views.is_empty() && batch.retractions.is_empty() {
             return Ok(());
         }
         let shared = batch.clone();
@@ -160,6 +166,11 @@ impl Home {
         for change in written {
             match change {
                 Sending::Erase(group, uri) => link.erase(group, uri),
+                Sending::Unbar((group, uri)) => link.client().unbar(group, &uri),
+                Sending::Sweep(group, member) => {
+                    link.sweeps.due.insert((group, member));
+                    self.changed.notify_waiters();
+                }
                 Sending::Forget(group, member) => link.drop_seat(group, member),
                 Sending::Stop(stored) => link.cancel(stored.group, &stored.author, stored.id()),
                 Sending::Reopened(epoch, pairs) => {
@@ -200,11 +211,13 @@ impl Link {
             notes,
             views,
             withdrawn,
+            retractions: std::mem::take(&mut self.sweeps.heard),
         }
     }
 
     fn put_back(&mut self, batch: &Batch) {
         self.notes.splice(..0, batch.notes.iter().cloned());
+        (self.sweeps.heard).splice(..0, batch.retractions.iter().copied());
         for (group, _) in &batch.views {
             if let Some(followed) = self.groups.get_mut(group) {
                 followed.unsaved = true;
@@ -230,13 +243,23 @@ impl Batch {
         let rest = Self {
             notes: self.notes.iter().filter(is_parcel).cloned().collect(),
             views: self.views.iter().map(|it| (it.0, Vec::new())).collect(),
+            retractions: self.retractions.clone(),
             ..Self::default()
         };
         (least, rest)
     }
 
     fn write(&self, db: &Connection) -> Result<Vec<Sending>, Error> {
-        let mut sending = Vec::new();
+        // The posts that have lost a retraction.
+        let (mut sending, mut doubted) = (Vec::new(), Vec::new());
+        for known in &self.retractions {
+            doubted.extend(retractions::add(db, known)?);
+            // An earlier batch may have unbarred it since it was heard of.
+            match known.signer.is_none() || retractions::counts(db, &known.post)? {
+                true => sending.push(Sending::Erase(known.post.0, known.post.1)),
+                false => doubted.push(known.post),
+            }
+        }
         for note in &self.notes {
             match note {
                 Note::Host(host) => settings::set_host(db, host)?,
@@ -256,7 +279,7 @@ impl Batch {
                 Note::Stranded(id) => returning::strand(db, *id)?,
                 Note::Reported(group, author) => returning::reported(db, *group, author)?,
                 Note::Returned(id) => returning::remove(db, *id)?,
-                Note::Settled(id, fate) => sending.extend(settle(db, *id, fate)?),
+                Note::Settled(id, fate) => sending.extend(settle(db, *id, fate, &mut doubted)?),
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Admission(group, member, place) => {
                     groups::put_admission(db, *group, member, *place)?;
@@ -274,13 +297,17 @@ impl Batch {
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
                 Note::Revoked(member, key) => {
                     members::note_device(db, member, &KnownDevice::revoked(*key))?;
+                    doubted.extend(retractions::revoke(db, member, *key)?);
                 }
-                Note::PeerRevoked(owner, key) => peers::revoke(db, owner, *key)?,
+                Note::PeerRevoked(owner, key) => {
+                    peers::revoke(db, owner, *key)?;
+                    doubted.extend(retractions::revoke(db, owner, *key)?);
+                }
                 Note::Parcel(id, parcel) => {
                     parcels::replace(db, *id, parcel.as_deref())?;
-                    parcel
-                        .iter()
-                        .try_for_each(|parcel| keep_if_disowned(db, parcel))?;
+                    if let Some(parcel) = parcel {
+                        doubted.extend(keep_if_disowned(db, parcel)?);
+                    }
                 }
                 Note::NoSuchGroup(group, author, message) => {
                     sending.extend(give_up(db, *group, author, message)?);
@@ -291,6 +318,11 @@ impl Batch {
                         sending.push(Sending::Forget(*group, *author));
                     }
                 }
+            }
+        }
+        for post in doubted {
+            if !retractions::counts(db, &post)? {
+                sending.push(Sending::Unbar(post));
             }
         }
         if !self.withdrawn.is_empty() {
@@ -336,20 +368,29 @@ fn give_up(
     Ok(pending.into_iter().map(Sending::Stop).collect())
 }
 
-/// A revoked device's retraction may come back to its member by way of a fellow member.
-fn keep_if_disowned(db: &Connection, parcel: &Parcel) -> Result<(), Error> {
+/// A revoked device's retraction may come back to its member by way of a fellow member. Returns the
+/// posts that the device has retracted in vain.
+fn keep_if_disowned(db: &Connection, parcel: &Parcel) -> Result<Vec<Post>, Error> {
     if let Some(verdict @ Verdict::Rejected(_)) = parcel.verdict {
         let stored = Stored::open(parcel.run.clone(), Fate::Decided(verdict))?;
         let retracts = matches!(stored.edit.action, Action::Retract { .. });
-        if retracts && stored.is_disowned() && members::lives_here(db, &stored.author)? {
-            edits::put(db, &stored)?;
+        if retracts && stored.is_disowned() {
+            if members::lives_here(db, &stored.author)? {
+                edits::put(db, &stored)?;
+            }
+            return retractions::revoke(db, &stored.author, stored.key);
         }
     }
-    Ok(())
+    Ok(Vec::new())
 }
 
 /// Two rejections are also news: that the post was retracted, or the key revoked, elsewhere.
-fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<Option<Sending>, Error> {
+fn settle(
+    db: &Connection,
+    id: EditId,
+    fate: &Fate,
+    doubted: &mut Vec<Post>,
+) -> Result<Option<Sending>, Error> {
     edits::settle(db, id, fate)?;
     returning::remove(db, id)?;
     if let Fate::Decided(Verdict::Rejected(rejection)) = fate
@@ -357,8 +398,14 @@ fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<Option<Sending>, E
     {
         match (rejection.reason, stored.uri()) {
             (Reason::Retracted, Some(uri)) => return retract(db, stored.group, uri).map(Some),
-            (Reason::KeyRevoked, _) => {
+            (Reason::KeyRevoked, uri) => {
+                doubted.extend(uri.map(|uri| (stored.group, uri)));
                 members::note_device(db, &stored.author, &KnownDevice::revoked(stored.key))?;
+            }
+            (_, Some(uri))
+                if uri.post == id && !members::signs_here(db, &stored.author, stored.key)? =>
+            {
+                return Ok(Some(Sending::Sweep(stored.group, stored.author)));
             }
             _ => {}
         }

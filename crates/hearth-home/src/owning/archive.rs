@@ -22,7 +22,7 @@ use crate::peers::whole_item;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::{attestations, closings, offers, returning};
-use crate::store::{members, records, settings};
+use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
 use hearth_core::{Attestation, Signed};
@@ -269,6 +269,8 @@ impl Checked {
             }
             let retracted = edit.stored.retracts().map(|uri| (group, uri));
             self.tombstones.extend(retracted);
+            // The device that made it may have had to guess its group.
+            edit.is_guess = is_unsent && retracted.is_some();
             if edit.store_only(db)? {
                 let stored = &mut edit.stored;
                 stored.withheld = closings::withhold(db, stored.group)?;
@@ -283,10 +285,17 @@ impl Checked {
         for (group, uri) in std::mem::take(&mut self.tombstones) {
             if records::is_retracted(db, group, &uri)? || is_believed(db, group, &uri)? {
                 records::retract(db, group, &uri)?;
-                self.tombstones.push((group, uri));
+                let counts = retractions::counts(db, &(group, uri))?;
+                self.tombstones.extend(counts.then_some((group, uri)));
             } else {
                 self.doubted.push((group, uri));
             }
+        }
+        if added
+            .iter()
+            .any(|it| it.stored.edit.action.content().is_some())
+        {
+            guesses::forget_placed(db)?;
         }
         for edit in &mut added {
             let sent = edit.stored.fate == Fate::Pending;
@@ -318,6 +327,9 @@ impl Checked {
             // Its sender may not have heard of a retraction. A pending post waits for its verdict.
             match (&edit.stored.edit.action, edit.stored.seq()) {
                 (Action::Post { .. }, Some(seq)) => link.doubt_records(group, author, seq),
+                (Action::Post { .. }, None) if !edit.stored.stands() => {
+                    link.sweeps.due.insert((group, author));
+                }
                 (Action::Revise { .. }, _) => link.doubt_records(group, author, 0),
                 (Action::Found { .. }, None) => link.note(Note::MaybeUnfounded(group, author)),
                 _ => {}

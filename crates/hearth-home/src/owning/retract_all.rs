@@ -26,6 +26,8 @@ use crate::writes::writing;
 const HEAD_START: Duration = Duration::from_secs(1);
 /// How long one request searches, unless a slow reply is under way.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
+/// The retractions that are stored together.
+const RETRACTED_AT_ONCE: usize = 500;
 
 impl Home {
     pub(crate) async fn retract_all(
@@ -91,9 +93,9 @@ impl Home {
         let rest = self.retract_found(member, found).await?;
         edits.extend(rest.into_iter().filter(|edit| !listed.contains(&edit.id)));
         // In a new epoch the same numbers may be other entries'.
-        let marked = self.db.write(move |db| {
+        let marked = self.db.write_urgently(move |db| {
             let same = settings::host(db)?.epoch == epoch;
-            for (group, seq) in marks.into_iter().filter(|_| same) {
+            for (group, seq) in marks.iter().copied().filter(|_| same) {
                 groups::put_searched(db, group, &did, seq)?;
             }
             Ok(same)
@@ -159,7 +161,11 @@ impl Home {
         }
         self.save(false).await?;
         let mut edits = self.states(&under_way).edits;
-        edits.extend(self.accept(prepared).await?);
+        // A full disk has room only for a small transaction.
+        while !prepared.is_empty() {
+            let some = prepared.drain(..prepared.len().min(RETRACTED_AT_ONCE));
+            edits.extend(self.accept(some.collect()).await?);
+        }
         Ok(edits)
     }
 

@@ -47,7 +47,9 @@ impl Home {
             searched => return searched,
         }
         loop {
-            let list = self.own_posts(member, group, traces.reached).await?;
+            let list = self
+                .own_posts(member, group, traces.reached, Vec::new())
+                .await?;
             for post in list.posts {
                 traces.posts.insert(post.id);
                 traces.retracted.extend(post.retracted.then_some(post.id));
@@ -66,8 +68,13 @@ impl Home {
         member: &Member,
         group: GroupId,
         cursor: Seq,
+        rejected: Vec<EditId>,
     ) -> Result<PostList, Problem> {
-        let request = GetOwnPosts { group, cursor };
+        let request = GetOwnPosts {
+            group,
+            cursor,
+            rejected,
+        };
         let found = self
             .call_within(LOG_PATIENCE, &member.device, request)
             .await?;

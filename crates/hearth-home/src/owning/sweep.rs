@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause};
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Did, GroupId, PostUri};
+use hearth_core::wire::call::PostList;
+use hearth_core::{Did, EditId, GroupId, PostUri, Seq, limits};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::home::Home;
 use crate::link::{Link, Note};
-use crate::store::{records, sweeps};
+use crate::store::sweeps;
 use crate::views::CONFIRM_PATIENCE;
 
 /// How often the records are swept of a group that has no view to tell of retractions.
@@ -75,24 +76,43 @@ impl Home {
         tokio::time::timeout(CONFIRM_PATIENCE, sweeps).await.ok();
     }
 
-    /// Erases from the views what a member is known to have retracted. A view that comes from the
-    /// disk or from another device may be older than that.
-    pub(crate) async fn erase_retracted(&self, owner: Did) -> Result<(), Error> {
-        let retracted = (self.db)
-            .read(move |db| records::tombstones(db, &owner))
-            .await?;
+    /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the
+    /// group does not know the member.
+    async fn hear_list(
+        &self,
+        group: GroupId,
+        owner: Did,
+        from: Seq,
+        rejected: Vec<EditId>,
+    ) -> Result<Option<PostList>, Error> {
+        let member = self.member(Some(owner.as_str())).await?;
+        let list = match self.own_posts(&member, group, from, rejected).await {
+            Ok(list) => list,
+            Err(problem) if problem.error == ProblemCode::NotFound => return Ok(None),
+            Err(problem) => return Err(Error::Unavailable(problem.message)),
+        };
         let mut link = self.link.lock();
-        for (group, post) in retracted {
-            link.erase(group, PostUri { owner, post });
+        for post in list.posts.iter().filter(|it| it.retracted).map(|it| it.id) {
+            link.note(Note::Retracted(group, PostUri { owner, post }));
         }
-        Ok(())
+        Ok(Some(list))
     }
 
     async fn sweep(&self, group: GroupId, owner: Did) -> Result<(), Error> {
         // A verdict that is not yet on disk may be that of the oldest post.
         self.save(false).await?;
-        let oldest = (self.db).read(move |db| sweeps::oldest_post(db, group, &owner));
-        let Some(oldest) = oldest.await? else {
+        let held = self.db.read(move |db| {
+            let rejected = sweeps::rejected_posts(db, group, &owner)?;
+            Ok((sweeps::oldest_post(db, group, &owner)?, rejected))
+        });
+        let (oldest, rejected) = held.await?;
+        // No entry tells of their retraction, so they are asked about by name.
+        for some in rejected.chunks(limits::CALL_ITEMS) {
+            self.hear_list(group, owner, Seq::MAX, some.to_vec())
+                .await?;
+            self.save(false).await?;
+        }
+        let Some(oldest) = oldest else {
             return Ok(());
         };
         let sweep = {
@@ -103,17 +123,10 @@ impl Home {
         let Some(mut sweep) = sweep else {
             return Ok(());
         };
-        let member = self.member(Some(owner.as_str())).await?;
         while let Some(from) = sweep.cursor() {
-            let list = match self.own_posts(&member, group, from).await {
-                Ok(list) => list,
-                Err(problem) if problem.error == ProblemCode::NotFound => return Ok(()),
-                Err(problem) => return Err(Error::Unavailable(problem.message)),
-            };
-            sweep.hear(&list);
-            let mut link = self.link.lock();
-            for post in list.posts.iter().filter(|it| it.retracted).map(|it| it.id) {
-                link.note(Note::Retracted(group, PostUri { owner, post }));
+            match self.hear_list(group, owner, from, Vec::new()).await? {
+                Some(list) => sweep.hear(&list),
+                None => return Ok(()),
             }
         }
         if let Some(swept) = sweep.swept() {

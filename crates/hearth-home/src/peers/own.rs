@@ -75,10 +75,6 @@ impl Resident {
                 }
             }
         }
-        if !wanted.is_empty() {
-            let erased = self.home.erase_retracted(self.member.did).await;
-            erased.map_err(io::Error::from)?;
-        }
         session.sync_own(self).await?;
         let spread = self.home.spread_revocations(&self.member).await;
         Ok(spread.map_err(io::Error::from)?)

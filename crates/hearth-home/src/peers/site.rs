@@ -3,20 +3,26 @@
 use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hearth_client::Client;
 use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Item, Site, Stamp};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Device, EditId, GroupId, Receipt};
+use hearth_core::{Class, Device, EditId, GroupId, Receipt};
 use rusqlite::Connection;
+use tokio::time::timeout;
 
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
 use crate::owning::Checked;
-use crate::store::edits::{self, Stored};
+use crate::store::edits::{self, Fate, Stored};
+use crate::store::retractions::{self, Known};
 use crate::store::{attestations, members, records, settings, stamps};
+
+/// How long a sync waits for another, which may have stalled. After that both may fetch the same edits.
+const INTAKE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A member, at home.
 pub(super) struct Resident {
@@ -115,6 +121,27 @@ impl Site for Resident {
         }
     }
 
+    async fn heed(&self, retractions: &[&Genuine]) -> io::Result<()> {
+        if retractions.is_empty() {
+            return Ok(());
+        }
+        let runs = Vec::from_iter(retractions.iter().map(|it| it.item.run.clone()));
+        let counting = self.home.db.read(move |db| {
+            let mut counting = Vec::new();
+            for run in runs {
+                let it = Stored::open(run, Fate::Pending)?;
+                if !retractions::is_revoked(db, &it.author, it.key)? {
+                    let (post, signer) = (it.retracts().map(|uri| (it.group, uri)), Some(it.key));
+                    counting.extend(post.map(|post| Known { post, signer }));
+                }
+            }
+            Ok(counting)
+        });
+        let (counting, mut link) = (counting.await?, self.home.link.lock());
+        counting.into_iter().for_each(|known| link.heed(known));
+        Ok(())
+    }
+
     async fn save(&self) -> io::Result<()> {
         // With the host in reach, a view that a crash sets back is soon made up.
         let views = self.home.link.lock().trouble().is_some();
@@ -124,7 +151,7 @@ impl Site for Resident {
 
 impl Archive for Resident {
     async fn intake(&self) -> impl Send {
-        self.member.intake.lock().await
+        timeout(INTAKE_PATIENCE, self.member.intake.lock()).await
     }
 
     async fn index(&self) -> io::Result<Arc<Index>> {
@@ -144,21 +171,26 @@ impl Archive for Resident {
     async fn keep(&self, edits: Vec<Genuine>, epoch: Option<u32>) -> io::Result<()> {
         let (did, _turn) = (self.member.did, self.member.turn.lock().await);
         self.home.link.lock().assume_epoch(epoch);
-        let stored = self.home.db.write(move |db| {
+        let takes_back = |it: &Genuine| it.item.erased || it.action.class() == Class::Withdrawal;
+        let is_urgent = edits.iter().all(takes_back);
+        let store = move |db: &Connection| {
             let mut checked = Checked {
                 epoch,
                 ..Checked::default()
             };
-            for edit in edits {
+            for edit in &edits {
                 let erased = edit.uri().filter(|_| edit.item.erased);
                 checked
                     .tombstones
                     .extend(erased.map(|uri| (edit.group, uri)));
-                checked.add(edit.item)?;
+                checked.add(edit.item.clone())?;
             }
             checked.store(db, &did)
-        });
-        let (checked, added) = stored.await?;
+        };
+        let (checked, added) = match is_urgent {
+            true => self.home.db.write_urgently(store).await?,
+            false => self.home.db.write(store).await?,
+        };
         let mut link = self.home.link.lock();
         checked.take_up(&mut link, added)?;
         link.stirred.insert(did);

@@ -158,7 +158,9 @@ impl Writer {
                     }
                 }
             }
-            self.finish(Ok(()));
+            if self.finish(Ok(())) && ballast::lack(&self.db).is_ok_and(|rows| rows > 0) {
+                self.lacks_ballast = ballast::restore(&self.db).is_err();
+            }
             // Outside a transaction, each statement would lock the file and look for a journal.
             let begun = !reads.is_empty() && self.db.execute_batch("BEGIN").is_ok();
             reads.into_iter().for_each(|read| read(&self.db));

@@ -8,8 +8,24 @@ use rusqlite::Connection;
 use super::{execute, rows};
 use crate::Error;
 
+/// Whether the post of the retraction in `edits` is here, in the same group.
+const IS_PLACED: &str =
+    "EXISTS (SELECT 1 FROM edits AS made WHERE made.id = edits.post AND made.grp = edits.grp)";
+
+/// Adds a retraction that is stored, unless its post is here.
 pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
-    execute(db, "INSERT OR IGNORE INTO guesses (id) VALUES (?)", [id.0]).map(drop)
+    let sql = format!(
+        "INSERT OR IGNORE INTO guesses (id) SELECT id FROM edits WHERE id = ? AND NOT {IS_PLACED}"
+    );
+    execute(db, &sql, [id.0]).map(drop)
+}
+
+/// Forgets those whose posts have come since.
+pub(crate) fn forget_placed(db: &Connection) -> Result<(), Error> {
+    let sql = format!(
+        "DELETE FROM guesses WHERE EXISTS (SELECT 1 FROM edits WHERE id = guesses.id AND {IS_PLACED})"
+    );
+    execute(db, &sql, []).map(drop)
 }
 
 /// Notes whether one has `missed` its post. One that has not is forgotten.

@@ -38,6 +38,12 @@ pub(crate) fn lives_here(db: &Connection, did: &Did) -> Result<bool, Error> {
         .exists([did.as_str()])?)
 }
 
+/// Whether this server signs for a member with this key.
+pub(crate) fn signs_here(db: &Connection, did: &Did, key: PublicKey) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM members WHERE did = ? AND device = ?";
+    Ok(db.prepare_cached(sql)?.exists((did.as_str(), key.0))?)
+}
+
 /// Adds a member, or gives one who is here already a new device key.
 pub(crate) fn put(db: &Connection, member: &Row) -> Result<(), Error> {
     let sql = "INSERT INTO members VALUES (?1, ?2, ?3, ?4)

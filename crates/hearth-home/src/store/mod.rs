@@ -18,6 +18,7 @@ pub(crate) mod peers;
 pub(crate) mod read_marks;
 pub(crate) mod records;
 pub(crate) mod resends;
+pub(crate) mod retractions;
 pub(crate) mod returning;
 mod schema;
 pub(crate) mod searching;

@@ -1,7 +1,7 @@
 //! How far members' records have been held against the retractions that their host knows of.
 
 pub(crate) use hearth_client::home::Swept;
-use hearth_core::{Did, GroupId, Place, Seq};
+use hearth_core::{Did, EditId, GroupId, Place, Seq};
 use rusqlite::Connection;
 
 use super::{did, execute, rows};
@@ -45,4 +45,17 @@ pub(crate) fn oldest_post(
         "SELECT min(iif(id IS NULL, 0, seq)) FROM records LEFT JOIN edits ON id = records.post
                WHERE owner = ? AND records.grp = ?";
     Ok(db.query_row(sql, (owner.as_str(), group.0), |row| row.get(0))?)
+}
+
+/// A member's rejected posts that have records here.
+pub(crate) fn rejected_posts(
+    db: &Connection,
+    group: GroupId,
+    owner: &Did,
+) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT DISTINCT id FROM records JOIN edits ON id = records.post
+               WHERE owner = ? AND records.grp = ? AND reason NOT NULL";
+    rows(db, sql, (owner.as_str(), group.0), |row| {
+        Ok(EditId(row.get(0)?))
+    })
 }

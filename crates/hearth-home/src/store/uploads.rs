@@ -14,11 +14,10 @@ pub(crate) fn remove(db: &Connection, id: EditId) -> Result<(), Error> {
     execute(db, "DELETE FROM uploads WHERE id = ?", [id.0]).map(drop)
 }
 
-/// Owes a post's files again. A post with a single record has none.
+/// Owes a post's text and files again.
 pub(crate) fn renew(db: &Connection, group: GroupId, post: EditId) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO uploads SELECT id FROM edits
-               WHERE post = ?1 AND grp = ?2 AND seq NOT NULL AND NOT withdraws
-               AND (SELECT count(*) FROM records WHERE records.post = ?1) > 1";
+               WHERE post = ?1 AND grp = ?2 AND seq NOT NULL AND NOT withdraws";
     execute(db, sql, (post.0, group.0)).map(drop)
 }
 

@@ -46,17 +46,26 @@ impl Home {
             Some(name) => self.group_named(member, &name).await?,
             None => self.group_of(member, uri).await?,
         };
-        if let Some(file) = self.unsaved_file(member, uri, file).await? {
-            return Ok(Fetched {
-                file,
-                as_of: AsOf {
-                    stale: false,
-                    ..AsOf::NOTHING
-                },
-            });
+        let own = |file, stale| {
+            let as_of = AsOf {
+                stale,
+                ..AsOf::NOTHING
+            };
+            Fetched { file, as_of }
+        };
+        if let Some(file) = self.own_file(member, uri, file, false).await? {
+            return Ok(own(file, false));
         }
-        let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
-        visit.view(&mut self.link.lock())?;
+        let visit = self.visit(member, group, CONFIRM_PATIENCE).await;
+        let seen = visit.and_then(|it| it.view(&mut self.link.lock()).map(|_| it));
+        let visit = match seen {
+            // A ban takes nothing of a member's own.
+            Err(refusal @ Error::Forbidden(_)) => {
+                let file = self.own_file(member, uri, file, true).await?;
+                return Ok(own(file.ok_or(refusal)?, true));
+            }
+            seen => seen?,
+        };
         let unknown = || {
             Error::NotFound(format!(
                 "the post {uri} is not in this group, or not saved yet"
@@ -95,25 +104,30 @@ impl Home {
                 attachment.join(&Vec::from_iter(parts))?.into()
             }
         };
-        let mut link = self.link.lock();
-        keep(&mut link, Download::Whole(bytes.clone()))?;
+        let as_of = {
+            let mut link = self.link.lock();
+            keep(&mut link, Download::Whole(bytes.clone()))?;
+            visit.view(&mut link)?.1
+        };
+        self.save_view(group).await;
         let file = whole(attachment, bytes);
-        let as_of = visit.view(&mut link)?.1;
         Ok(Fetched { file, as_of })
     }
 
-    /// A file of a post of the member's that is pending or rejected, and so is in their records alone.
-    async fn unsaved_file(
+    /// A file from the member's records, of a post that is pending or rejected, or may be saved.
+    async fn own_file(
         &self,
         member: &Member,
         uri: PostUri,
         file: u8,
+        may_be_saved: bool,
     ) -> Result<Option<File>, Error> {
         let did = member.did;
         let found = self.db.read(move |db| {
-            let is_unsaved =
-                |it: &Stored| it.author == did && it.uri() == Some(uri) && it.seq().is_none();
-            let Some(post) = edits::get(db, uri.post)?.filter(is_unsaved) else {
+            let is_meant = |it: &Stored| {
+                it.author == did && it.uri() == Some(uri) && (may_be_saved || it.seq().is_none())
+            };
+            let Some(post) = edits::get(db, uri.post)?.filter(is_meant) else {
                 return Ok(None);
             };
             let record = post.record(db)?.ok_or_else(retracted)?;
@@ -218,10 +232,12 @@ fn current(
     at: PostAt,
     uri: PostUri,
 ) -> Result<(BodyRef, Option<Blob>), Error> {
+    let is_barred = link.client().is_barred(visit.group, &uri);
     let post = visit.view(link)?.0.post(at).filter(|post| post.uri == uri);
     let post = post.ok_or_else(unavailable)?;
     match post.status {
         PostStatus::Retracted => Err(retracted()),
+        _ if is_barred => Err(retracted()),
         PostStatus::Hidden => Err(Error::NotFound("the post is hidden by a moderator".into())),
         // What is withheld from the group is withheld from its author's housemates too.
         _ if post.withheld && uri.owner != visit.member.did => Err(Error::Unavailable(

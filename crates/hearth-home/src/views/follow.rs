@@ -2,7 +2,7 @@
 //!
 //! Listeners share one short buffer, so a slow one costs nobody else anything: it is told openly
 //! that it has skipped ahead. One that lags is marked stale, and gets no text that has been withdrawn
-//! in the meantime.
+//! in the meantime. It is told of an entry only once the view on disk has that, so no crash takes it back.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use hearth_core::wire::PostStatus;
 use hearth_core::{ChannelNo, Effect, GroupId, Place, PostAt};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::deeds::deed;
 use super::{CONFIRM_PATIENCE, Visit, text_of};
@@ -28,6 +28,10 @@ use crate::members::Member;
 use crate::writes::channel_in;
 
 const BEAT: Duration = Duration::from_secs(1);
+/// Writing the view is followed by a rest this many times as long, in which updates are gathered.
+const REST_FACTOR: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_millis(500);
+const GATHER_PAUSE: Duration = Duration::from_millis(2);
 
 struct Listener {
     home: Arc<Home>,
@@ -42,6 +46,11 @@ struct Listener {
     epoch: Option<u32>,
     /// Whether it is told again after each quiet [`BEAT`].
     beats: bool,
+    /// A place that the view on disk is known to have reached.
+    saved: Place,
+    rest_ends: Instant,
+    /// Why it ends, once it has been told what came before that.
+    ending: Option<Error>,
 }
 
 impl Home {
@@ -74,7 +83,14 @@ impl Home {
                     .listen(told.seq),
             )
         };
+        self.save_view(group).await;
         let listener = Listener {
+            saved: Place {
+                epoch: epoch.unwrap_or_default(),
+                seq: told.seq,
+            },
+            rest_ends: Instant::now(),
+            ending: None,
             home: self,
             member,
             group,
@@ -87,7 +103,7 @@ impl Home {
         let first = listener.lines(vec![told.into()]);
         let updates = stream::unfold(Some(listener), async |listener| {
             let mut listener = listener?;
-            Some(match listener.next().await {
+            Some(match listener.next_saved().await {
                 Ok(updates) => (listener.lines(updates), Some(listener)),
                 Err(error) => {
                     let message = error.to_string();
@@ -132,6 +148,52 @@ impl Listener {
         updates.into_iter().map(line).collect()
     }
 
+    fn place(&self) -> Place {
+        let (epoch, seq) = (self.epoch.unwrap_or_default(), self.told.seq);
+        Place { epoch, seq }
+    }
+
+    /// Where the view is.
+    fn reached(&self) -> Option<Place> {
+        self.home.link.lock().client().view(self.group)?.place()
+    }
+
+    /// The next updates, once the view that has them is on disk.
+    async fn next_saved(&mut self) -> Result<Vec<Update>, Error> {
+        self.ending.take().map_or(Ok(()), Err)?;
+        let before = self.place();
+        let mut updates = self.next().await?;
+        if self.place() <= self.saved {
+            return Ok(updates);
+        }
+        while Instant::now() < self.rest_ends
+            && self.reached().map(|it| it.epoch) == Some(before.epoch)
+        {
+            match self.news.is_empty() {
+                true => sleep(GATHER_PAUSE).await,
+                false => match self.next().await {
+                    Ok(more) => updates.extend(more),
+                    Err(error) => {
+                        self.ending = Some(error);
+                        break;
+                    }
+                },
+            }
+        }
+        let (group, began) = (self.group, Instant::now());
+        let reached = self.reached();
+        self.home.save_view(group).await;
+        self.saved = reached.unwrap_or(self.saved);
+        self.rest_ends = Instant::now() + (REST_FACTOR * began.elapsed()).min(LONGEST_REST);
+        let withdrawn = withdrawn_after(&mut self.home.link.lock(), group, before);
+        for update in &mut updates {
+            if let Update::Entry(entry) = update {
+                withdrawn.apply(entry);
+            }
+        }
+        Ok(updates)
+    }
+
     async fn next(&mut self) -> Result<Vec<Update>, Error> {
         let patience = if self.beats { BEAT } else { Duration::MAX };
         let news = match timeout(patience, self.news.recv()).await {
@@ -146,8 +208,7 @@ impl Listener {
             self.home.check_standing(&member.device, group).await;
         }
         let mut link = self.home.link.lock();
-        let (epoch, seq) = (self.epoch.unwrap_or_default(), self.told.seq);
-        let withdrawn = withdrawn_after(&mut link, group, Place { epoch, seq });
+        let withdrawn = withdrawn_after(&mut link, group, self.place());
         let visit = Visit {
             member,
             group,

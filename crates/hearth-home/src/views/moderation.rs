@@ -42,13 +42,15 @@ impl Home {
     ) -> Result<Requests, Error> {
         let group = self.group_named(member, &request.group).await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
-        let mut link = self.link.lock();
-        let (view, as_of) = visit.view(&mut link)?;
-        let core = view.core().expect("a shown view has its core");
-        Ok(Requests {
-            as_of,
-            requests: core.door.requests.clone(),
-        })
+        let shown = {
+            let mut link = self.link.lock();
+            let (view, as_of) = visit.view(&mut link)?;
+            let core = view.core().expect("a shown view has its core");
+            let requests = core.door.requests.clone();
+            Requests { as_of, requests }
+        };
+        self.save_view(group).await;
+        Ok(shown)
     }
 
     pub(crate) async fn audit(&self, member: &Member, request: ListAudit) -> Result<Audit, Error> {
@@ -68,7 +70,19 @@ impl Home {
             let earlier = self.load_acts(visit, before, limit + LOOK_BACK);
             ((), founding) = tokio::join!(earlier, self.entry_at(visit, 1));
         }
+        let audit = self.held_acts(visit, before, limit, founding)?;
+        self.save_view(group).await;
+        Ok(audit)
+    }
 
+    /// The newest acts before an entry, as far as the view holds them.
+    fn held_acts(
+        &self,
+        visit: Visit,
+        before: Option<Seq>,
+        limit: usize,
+        founding: Option<Entry>,
+    ) -> Result<Audit, Error> {
         let mut link = self.link.lock();
         let (view, mut as_of) = visit.view(&mut link)?;
         let Search {

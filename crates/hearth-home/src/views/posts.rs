@@ -172,11 +172,13 @@ impl Home {
         let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
         let names = held_names(&mut self.link.lock(), group, reader, &authors).0;
         let own: Vec<_> = {
-            let link = self.link.lock();
-            posts
-                .iter()
-                .map(|post| link.is_home_of(&post.uri.owner))
-                .collect()
+            let mut link = self.link.lock();
+            let is_own = |post: &PostView| {
+                let is_barred = post.status == PostStatus::Unavailable
+                    && link.client().is_barred(group, &post.uri);
+                link.is_home_of(&post.uri.owner) && !is_barred
+            };
+            posts.iter().map(is_own).collect()
         };
         let filled = self.db.read(move |db| {
             let mut missed = Vec::new();

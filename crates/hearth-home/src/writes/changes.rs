@@ -17,7 +17,7 @@ use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::peers::card_channel;
-use crate::store::{guesses, resends};
+use crate::store::resends;
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
@@ -118,13 +118,14 @@ impl Home {
             change => plain(self.action(member, group, change).await?),
         };
         let composed = (Writing { nonce, ..asked }, parts);
-        let edits = self.submit(member, group, composed).await?;
+        let edits = match is_guess {
+            true => {
+                let edit = self.prepare(&member.device, Some(group), composed.0)?;
+                self.accept(vec![Prepared { is_guess, ..edit }]).await?
+            }
+            false => self.submit(member, group, composed).await?,
+        };
         let id = edits[0].id;
-        if is_guess {
-            self.db
-                .write_urgently(move |db| guesses::add(db, id))
-                .await?;
-        }
         let code = secret.map(|secret| InviteCode {
             group,
             invite: id,

@@ -45,6 +45,8 @@ pub(crate) struct Prepared {
     pub(crate) parts: Vec<Blob>,
     /// Whether it may wait behind live edits.
     pub(crate) backlog: bool,
+    /// Whether it is a retraction whose group is not known to hold its post.
+    pub(crate) is_guess: bool,
 }
 
 /// A live edit, made now.
@@ -72,6 +74,7 @@ impl Prepared {
             record,
             parts: item.parts,
             backlog: true,
+            is_guess: false,
         })
     }
 
@@ -113,6 +116,9 @@ impl Prepared {
         if added && stored.edit.action.class() != Class::Withdrawal {
             resends::tie(db, stored)?;
         }
+        if added && self.is_guess {
+            crate::store::guesses::add(db, stored.id())?;
+        }
         Ok(added)
     }
 }
@@ -142,6 +148,7 @@ impl Home {
             record,
             parts: Vec::new(),
             backlog: queued.backlog,
+            is_guess: false,
         })
     }
 

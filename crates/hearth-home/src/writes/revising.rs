@@ -104,9 +104,9 @@ impl Home {
         };
         shown.await.map_err(|why| {
             Error::Unavailable(format!(
-                "this server cannot get the post with all its files now ({why}), so a revision \
-                 could lose them; try again later or on the device that wrote it, or retract it \
-                 and post anew"
+                "this server cannot get all of the post now ({why}), so a revision could lose its \
+                 attachments; try again later or on the device that wrote it, or retract it and \
+                 post anew"
             ))
         })
     }

@@ -92,13 +92,14 @@ impl Home {
             parts: cids.collect(),
             warm: true,
         };
-        if self.fetch_parts(&member, all, |_| Ok(())).await.is_ok() {
-            return Ok(true);
-        }
-        // The server that made a later version owes its files.
+        let has_parts = self.fetch_parts(&member, all, |_| Ok(())).await.is_ok();
+        // An owner's call for their own record has every replica cache that too.
         let (group, refs) = (stored.group, vec![post]);
         let reply = self.call(&member.device, GetBodies { group, refs }).await;
-        let absent = reply.into_iter().filter(|it| !it.stale);
-        Ok((absent.flat_map(|it| it.absent)).any(|it| it.why == Absent::Replaced))
+        Ok(reply.is_ok_and(|reply| {
+            // The server that made a later version owes its files.
+            let is_replaced = reply.absent.iter().any(|it| it.why == Absent::Replaced);
+            !reply.stale && (is_replaced || has_parts && !reply.bodies.is_empty())
+        }))
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::sign_view;
+use hearth_core::rules::Barred;
 use hearth_core::wire::call::{
     Bodies, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts, GetView,
     Group, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PostList, Posts, Verdicts,
@@ -320,6 +321,12 @@ impl Answerer<'_> {
             let retracted = mark.is_some_and(|mark| mark.retracted.is_some());
             OwnPost { id, retracted }
         });
+        let mut posts = Vec::from_iter(posts);
+        for &id in &get.rejected {
+            let retracted = self.group.is_barred(&author, Barred::Post(id));
+            let retracted = retracted.map_err(unreadable)?;
+            posts.extend(retracted.then_some(OwnPost { id, retracted }));
+        }
         let list = PostList {
             v: FORMAT_VERSION,
             group: self.id,
@@ -328,7 +335,7 @@ impl Answerer<'_> {
             after,
             last,
             more: last < end,
-            posts: posts.collect(),
+            posts,
         };
         Ok(OwnPosts {
             stale: self.stale,

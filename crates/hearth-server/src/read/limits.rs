@@ -15,7 +15,8 @@ pub(super) const PAYLOAD_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 2;
 pub(super) fn check(call: &Call) -> Result<(), Invalid> {
     let rows = |limit: Option<u32>| limit.unwrap_or(DEFAULT_ROWS) as usize;
     let (what, count) = match call {
-        Call::GetGroup(_) | Call::GetLog(_) | Call::GetOwnPosts(_) => return Ok(()),
+        Call::GetGroup(_) | Call::GetLog(_) => return Ok(()),
+        Call::GetOwnPosts(get) => ("the number of posts asked about", get.rejected.len()),
         Call::GetAttestations(get) => ("the number of edits asked about", get.ids.len()),
         Call::GetMembers(get) => ("the number of members asked for", rows(get.limit)),
         Call::GetPosts(get) => ("the number of posts asked for", rows(get.limit)),

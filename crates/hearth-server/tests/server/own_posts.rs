@@ -18,7 +18,16 @@ impl Client {
     ) -> Result<(Vec<OwnPost>, Vec<Seq>), Problem> {
         let (mut posts, mut ends, mut next) = (Vec::new(), Vec::new(), Some(0));
         while let Some(cursor) = next {
-            let found = self.call(GetOwnPosts { group, cursor }, Some(by)).await?;
+            let found = self
+                .call(
+                    GetOwnPosts {
+                        group,
+                        cursor,
+                        rejected: Vec::new(),
+                    },
+                    Some(by),
+                )
+                .await?;
             let list = found.signed.verify(self.hello.host).unwrap();
             assert_eq!((list.author, &list.posts), (by.device.author, &found.posts));
             posts.extend(found.posts);
@@ -50,7 +59,14 @@ async fn a_banned_author_learns_of_their_own_posts_and_a_stranger_of_no_group() 
         let found = client.own_posts(group.id, &kept).await;
         assert_eq!(found, Ok((own.into(), vec![ban])));
         let (group, cursor) = (group.id, Seq::MAX);
-        let beyond = client.call(GetOwnPosts { group, cursor }, Some(&kept));
+        let beyond = client.call(
+            GetOwnPosts {
+                group,
+                cursor,
+                rejected: Vec::new(),
+            },
+            Some(&kept),
+        );
         assert_eq!(beyond.await.unwrap().signed.unverified().unwrap().last, ban);
 
         let missing = client.own_posts(GroupId([7; 20]), &kept).await;

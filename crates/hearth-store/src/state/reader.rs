@@ -170,7 +170,11 @@ impl GroupReader {
 
     /// Whether `did` has revoked `key` in this group.
     pub fn is_revoked(&self, did: &Did, key: PublicKey) -> Result<bool, Error> {
-        let barred = Barred::Key(key);
+        self.is_barred(did, Barred::Key(key))
+    }
+
+    /// Whether `did` has set this bar in this group.
+    pub fn is_barred(&self, did: &Did, barred: Barred) -> Result<bool, Error> {
         let held = |group: &Group| group.tombstones.peek(&(*did, barred)).is_some();
         let (_, revoked) = self.read(held, |stored, _, held| {
             Ok(held.unwrap_or(false) || stored.tombstone(did, &barred)?.is_some())

@@ -11,13 +11,17 @@ use crate::harness::{Cli, Dev, Fields, eventually, post};
 const HOME: &str = "small";
 
 fn start() -> Option<(Volume, Dev, Cli)> {
+    start_on(32 << 20)
+}
+
+fn start_on(disk_bytes: u64) -> Option<(Volume, Dev, Cli)> {
     if !rustix::process::geteuid().is_root() {
         // Written past the test harness, which would hide it.
         let _ = writeln!(stderr(), "SKIPPED a personal server's own disk: not root");
         return None;
     }
     let mut dev = Dev::start();
-    let volume = Volume::open(&dev.dir().join(HOME), 32 << 20).unwrap();
+    let volume = Volume::open(&dev.dir().join(HOME), disk_bytes).unwrap();
     let member = dev.add_home(HOME);
     Some((volume, dev, member))
 }
@@ -95,4 +99,45 @@ fn on_a_full_disk_it_starts_retracts_and_erases() {
 
     std::fs::remove_file(a.home.join("filler")).unwrap();
     a.post(group, "room again");
+}
+
+#[test]
+fn on_a_full_disk_it_retracts_all_of_thousands_of_posts() {
+    let Some((_volume, _dev, a)) = start_on(96 << 20) else {
+        return;
+    };
+    let group = &a.found_with(&[]);
+    a.queue_posts(group, 2500);
+    a.ok(&["flush"]);
+    fill(&a);
+    a.ok(&["retract-all", group]);
+    assert!(a.records(group).is_empty());
+    assert_eq!(a.texts(group), ["(retracted)"; 2500]);
+}
+
+#[test]
+fn on_a_full_disk_it_takes_and_sends_the_retractions_of_a_paired_server() {
+    let Some((volume, mut dev, phone)) = start() else {
+        return;
+    };
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let uris = Vec::from_iter((0..50).map(|it| a.post(group, &format!("regret {it}"))));
+    phone.ok(&["pair", &a.ok(&["pair"]).text("code")]);
+    phone.texts(group);
+    dev.go_offline("home-a");
+    fill(&phone);
+    let (api, more) = (phone.api(), post(group, "a few words"));
+    assert!((0..10_000).any(|_| api.call(&more).is_err()));
+    dev.kill(HOME);
+    for uri in &uris {
+        a.queue(&["retract", uri]);
+    }
+    dev.restart(HOME);
+    eventually("all are retracted", || {
+        b.texts(group)[..50] == ["(retracted)"; 50]
+    });
+    eventually("they are in no block", || {
+        volume.copies_of("regret ").unwrap() == 0
+    });
 }

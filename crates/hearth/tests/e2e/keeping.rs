@@ -7,7 +7,7 @@ use crate::attachments::{file, save, until_cached};
 use crate::harness::{Cli, Dev, Fields, NODES, eventually, thin_link};
 
 /// Starts a personal server for the member on `old`, which has never synced with that one.
-fn recovered(dev: &mut Dev, old: &Cli, name: &str) -> Cli {
+pub(crate) fn recovered(dev: &mut Dev, old: &Cli, name: &str) -> Cli {
     let (new, phrase) = (dev.add_home(name), old.ok(&["key", "phrase"]));
     new.typing(&phrase.text("phrase"))
         .ok(&["account", "recover"]);
@@ -140,7 +140,10 @@ fn a_pairing_that_breaks_off_fails_and_so_does_flush_until_a_sync_is_whole() {
     let (a, _) = dev.members();
     let (group, album) = (&a.found_with(&[]), &file(&folder, "album", 4 << 20));
     a.ok(&["post", group, "general", "album", "--attach", album]);
-    let (new, code) = (dev.add_home("new"), a.ok(&["pair"]).text("code"));
+    // The old server cannot dial the new one, so the thin link is the only way between them.
+    let nowhere = format!("--peer-address={}", dev.reserve_port());
+    let new = dev.add_home_with("new", &[nowhere]);
+    let code = a.ok(&["pair"]).text("code");
     let (secret, address) = code.split_once('@').unwrap();
     let (address, [_, down]) = thin_link(address.parse().unwrap());
     down.bytes_s.store(20_000, Relaxed);
@@ -164,7 +167,7 @@ fn a_pairing_that_breaks_off_fails_and_so_does_flush_until_a_sync_is_whole() {
 }
 
 #[test]
-fn a_file_that_a_hiding_took_from_the_caches_is_copied_there_again() {
+fn what_a_hiding_took_from_the_caches_is_copied_there_again() {
     let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (a, b) = dev.members();
     let (group, plans) = (&b.found_with(&[&a]), &file(&folder, "plans", 100));
@@ -195,4 +198,60 @@ fn an_upload_stays_owed_however_long_the_host_has_no_majority() {
     std::thread::sleep(OUTAGE);
     NODES[1..].iter().for_each(|node| dev.restart(node));
     until_cached(&dev, "plans 30000");
+}
+
+#[test]
+fn the_text_of_a_post_that_was_hidden_is_copied_to_the_caches_again() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let uri = &a.post(group, "hidden by mistake");
+    a.texts(group);
+    b.ok(&["hide", uri]);
+    (NODES.iter()).for_each(|node| dev.until_erased(node, "by mistake"));
+    b.ok(&["unhide", uri]);
+    until_cached(&dev, "by mistake");
+}
+
+#[test]
+fn a_banned_member_can_save_their_own_file_and_nobody_elses() {
+    let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let (group, plans) = (&b.found_private_with(&[&a]), &file(&folder, "plans", 100));
+    let post = |on: &Cli| {
+        on.ok(&["post", group, "general", "", "--attach", plans])
+            .text("uri")
+    };
+    let (own, theirs) = (&post(&a), &post(&b));
+    b.ok(&["ban", group, &a.did()]);
+    eventually("it has heard", || a.run(&["read", group]).code == 1);
+    assert_eq!(save(&a, group, own, "1", plans), Ok(()));
+    assert!(save(&a, group, theirs, "1", plans).is_err());
+    assert!(save(&a.housemate("eve"), group, own, "1", plans).is_err());
+}
+
+#[test]
+fn a_sync_that_crawls_does_not_keep_out_another_devices_retraction() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, _) = dev.members();
+    let (group, album) = (&a.found_with(&[]), &file(&folder, "album", 4 << 20));
+    let uri = &a.post(group, "regretted");
+    let phone = dev.add_paired(&a, "phone");
+    let laptop = recovered(&mut dev, &a, "laptop");
+    laptop.texts(group);
+    laptop.ok(&["post", group, "general", "album", "--attach", album]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    let card = laptop.peer_address();
+    let (key, address) = card.split_once('@').unwrap();
+    let (address, [_, down]) = thin_link(address.parse().unwrap());
+    down.bytes_s.store(10_000, Relaxed);
+    let mut adding = a.command(&["peer", "add", &format!("{key}@{address}")]);
+    let mut adding = adding.spawn().unwrap();
+    eventually("the file is on its way", || {
+        down.bytes.load(Relaxed) > 20_000
+    });
+    phone.queue(&["retract", uri]);
+    eventually("it is erased", || a.records(group).is_empty());
+    adding.kill().unwrap();
+    adding.wait().unwrap();
 }

@@ -38,6 +38,7 @@ mod reads;
 mod refilling;
 mod rejections;
 mod resending;
+mod retracted;
 mod returning;
 mod running;
 mod scale;

@@ -41,6 +41,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("8-read-replies.sql"),
             // Groups' last names, and pairings that broke off.
             include_str!("8-keeping.sql"),
+            // Retractions that outlast a view.
+            include_str!("8-retractions.sql"),
         ],
     ),
 ];

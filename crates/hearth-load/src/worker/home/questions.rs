@@ -140,7 +140,12 @@ impl Resident {
             Asked::Standing(inquiry) => inquiry.question().into_call(),
             Asked::Posts(sweep) => {
                 let cursor = sweep.cursor().expect("the sweep is not over");
-                GetOwnPosts { group, cursor }.into_call()
+                GetOwnPosts {
+                    group,
+                    cursor,
+                    rejected: Vec::new(),
+                }
+                .into_call()
             }
         };
         let token = client.call(call, Some(&self.devices[&did]));

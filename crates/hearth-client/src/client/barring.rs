@@ -1,0 +1,35 @@
+//! The posts that the caller knows to be retracted, though a view may not show that.
+//!
+//! The retraction may have yet to reach the host, or the host may have lost it. A view takes no body
+//! of such a post, from a frame, a reply or a peer, and asks for none. The post shows as unavailable.
+
+use hearth_core::{GroupId, PostUri};
+
+use super::Client;
+use crate::view::Barred;
+
+impl Client {
+    /// [Erases](Client::erase) a post's bodies, and keeps them out of the group's views from now on.
+    pub fn bar(&mut self, group: GroupId, post: PostUri) -> bool {
+        self.barred_in(group).insert(post);
+        self.erase(group, post)
+    }
+
+    /// Lets them be fetched again, since the retraction does not count.
+    pub fn unbar(&mut self, group: GroupId, post: &PostUri) {
+        self.barred_in(group).remove(post);
+    }
+
+    /// Whether a post is [barred](Client::bar).
+    pub fn is_barred(&self, group: GroupId, post: &PostUri) -> bool {
+        let followed = self.followers.get(&group).map(|it| &it.view.barred);
+        (followed.or(self.barred.get(&group))).is_some_and(|it| it.contains(post))
+    }
+
+    fn barred_in(&mut self, group: GroupId) -> &mut Barred {
+        match self.followers.get_mut(&group) {
+            Some(follower) => &mut follower.view.barred,
+            None => self.barred.entry(group).or_default(),
+        }
+    }
+}

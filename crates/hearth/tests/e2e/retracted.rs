@@ -1,0 +1,209 @@
+//! A text stays away from a personal server that knows of its retraction, whatever its view says.
+
+use std::io::{BufRead, BufReader};
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
+use crate::keeping::recovered;
+
+const TEXT: &str = "a text to regret";
+
+/// Whether a read shows the text, fresh or not.
+fn shows(member: &Cli, group: &str) -> bool {
+    let texts = member.ok(&["read", group]).column("posts", "text");
+    texts.contains(&TEXT.into())
+}
+
+#[test]
+fn the_author_does_not_fetch_a_text_back_while_its_retraction_is_pending() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let uri = &a.post(group, TEXT);
+    assert_eq!([a.texts(group), b.texts(group)], [[TEXT]; 2]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    a.queue(&["retract", uri]);
+
+    // Its peer has the text, and no room to carry the retraction.
+    dev.add_option("home-b", "--peer-quota=0");
+    dev.go_offline("home-b");
+    for _ in 0..2 {
+        a.meet_once(&b);
+        assert!(!shows(&a, group));
+        dev.until_erased("home-a", TEXT);
+        dev.go_offline("home-a");
+    }
+}
+
+#[test]
+fn a_peer_that_has_taken_a_retraction_erases_the_text_for_good() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let c = dev.add_home("home-c");
+    let group = &a.found_with(&[&b, &c]);
+    let uri = &a.post(group, TEXT);
+    for member in [&a, &b, &c] {
+        assert_eq!(member.texts(group), [TEXT]);
+        member.fresh(&["members", group]);
+    }
+    NODES.iter().for_each(|node| dev.kill(node));
+    a.queue(&["retract", uri]);
+    a.meet_once(&b);
+    dev.kill("home-a");
+    assert_eq!(b.carrying(), 1);
+    assert!(dev.files_holding("home-b", TEXT).is_empty());
+
+    dev.go_offline("home-b");
+    b.meet_once(&c);
+    assert!(!shows(&b, group));
+    dev.until_erased("home-b", TEXT);
+}
+
+#[test]
+fn a_text_is_shown_again_once_its_retraction_proves_to_be_a_revoked_devices() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let uri = &a.post(group, TEXT);
+    let [phone, stolen] = ["phone", "stolen"].map(|name| dev.add_paired(&a, name));
+    for member in [&b, &phone, &stolen] {
+        assert_eq!(member.texts(group), [TEXT]);
+        member.fresh(&["members", group]);
+    }
+    let key = &stolen.ok(&["whoami"]).text("device");
+    let homes = ["home-b", "phone", "stolen"];
+    homes.iter().for_each(|name| dev.kill(name));
+    a.ok(&["device", "revoke", key]);
+    dev.kill("home-a");
+    homes.iter().for_each(|name| dev.restart_offline(name));
+    let retraction = stolen.queue(&["retract", uri]);
+    for (member, name) in [(&b, "home-b"), (&phone, "phone")] {
+        stolen.meet_once(member);
+        assert!(!shows(member, group), "{name}");
+    }
+    dev.kill("stolen");
+
+    for (member, name) in [(&b, "home-b"), (&phone, "phone")] {
+        dev.go_online(name);
+        eventually("it is shown", || shows(member, group));
+        dev.go_offline(name);
+        assert!(shows(member, group), "{name}");
+    }
+    assert_eq!(phone.edit(&retraction)["reason"], "key_revoked");
+}
+
+#[test]
+fn a_reader_who_saw_a_retraction_shows_no_text_after_the_host_has_lost_it() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let uri = &a.post(group, TEXT);
+    let laptop = dev.add_paired(&a, "laptop");
+    dev.back_up_host();
+    dev.kill("laptop");
+    a.ok(&["retract", uri]);
+    assert_eq!(b.texts(group), ["(retracted)"]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    dev.restart("laptop");
+    dev.until_noticed("laptop");
+    laptop.texts(group);
+
+    let newcomer = dev.add_home("newcomer");
+    eventually("the host serves it", || newcomer.texts(group) == [TEXT]);
+    for _ in 0..2 {
+        assert_eq!(b.texts(group), ["(unavailable)"]);
+        dev.go_online("home-b");
+    }
+    assert!(dev.files_holding("home-b", TEXT).is_empty());
+}
+
+#[test]
+fn a_crash_takes_back_nothing_that_follow_has_printed() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    for _ in 0..3 {
+        let uri = &a.post(group, TEXT);
+        b.texts(group);
+        let mut follow = b.command(&["follow", group, "--json"]).spawn().unwrap();
+        let lines = BufReader::new(follow.stdout.take().unwrap()).lines();
+        let mut lines = lines.map(|it| serde_json::from_str::<Value>(&it.unwrap()).unwrap());
+        lines.next();
+        a.ok(&["retract", uri]);
+        let printed = lines.find(|it| it["event"] == "entry").unwrap();
+        dev.go_offline("home-b");
+        follow.kill().unwrap();
+        follow.wait().unwrap();
+        assert_eq!(b.ok(&["read", group])["seq"], printed["seq"]);
+        assert!(!shows(&b, group));
+        dev.go_online("home-b");
+    }
+}
+
+#[test]
+fn a_retraction_for_the_wrong_group_finds_its_post_when_a_paired_server_sends_it() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let [right, wrong] = &[(); 2].map(|()| b.found_with(&[&a]));
+    let (phone, third) = (
+        dev.add_paired(&a, "phone"),
+        recovered(&mut dev, &a, "third"),
+    );
+    dev.go_offline("home-a");
+    dev.go_offline("phone");
+    third.texts(right);
+    let uri = &third.post(right, TEXT);
+    let retraction = a.queue(&["retract", uri, "--group", wrong]);
+    a.ok(&["peer", "sync"]);
+    dev.kill("home-a");
+    dev.go_online("phone");
+    eventually("it is told", || {
+        phone.edit(&retraction)["why"] == "no_such_post"
+    });
+    eventually("the post goes", || b.texts(right) == ["(retracted)"]);
+}
+
+#[test]
+fn a_server_that_imported_before_it_was_paired_gets_its_host_and_sends_its_retraction() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let uri = &a.post(group, TEXT);
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    a.ok(&["export-records", &export]);
+    let laptop = dev.add_home_with("laptop", &[]);
+    let phrase = a.ok(&["key", "phrase"]).text("phrase");
+    laptop.typing(&phrase).ok(&["account", "recover"]);
+    laptop.ok(&["import-records", &export]);
+    laptop.ok(&["pair", &a.ok(&["pair"]).text("code")]);
+    dev.kill("home-a");
+    laptop.ok(&["retract", uri]);
+    dev.go_online("laptop");
+    assert_eq!(laptop.texts(group), ["(retracted)"]);
+}
+
+#[test]
+fn an_import_brings_back_no_rejected_post_that_was_retracted_since() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.texts(group);
+    b.ok(&["ban", group, &a.did()]);
+    let post = |text| ["post", group, "general", text];
+    let [_, rejected] = ["kept", TEXT].map(|text| a.expect(REJECTED, &post(text)));
+    dev.go_offline("home-a");
+    let pending = a.queue(&post(TEXT));
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    a.ok(&["export-records", &export]);
+    dev.go_online("home-a");
+    for post in [rejected, pending] {
+        a.verdict(&post);
+        a.ok(&["retract", &post.text("uri")]);
+    }
+    let new = recovered(&mut dev, &a, "new");
+    new.ok(&["import-records", &export]);
+    dev.until_erased("new", TEXT);
+    assert_eq!(new.records(group), ["kept"]);
+}
