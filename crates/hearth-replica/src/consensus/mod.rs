@@ -119,10 +119,11 @@ impl Consensus {
     }
 
     /// Proposes a command. The token comes back in [`Task::Apply`] or [`Event::Refused`].
-    pub fn propose(&mut self, shard: ShardId, command: Bytes, token: Token) {
+    /// Returns `false` if it is refused at once.
+    pub fn propose(&mut self, shard: ShardId, command: Bytes, token: Token) -> bool {
         self.request(shard, token, |replica, host| {
             replica.propose(host, command, Some(token))
-        });
+        })
     }
 
     /// Asks a majority to confirm a read of this node's replica, leader or not. The token comes
@@ -136,7 +137,7 @@ impl Consensus {
         shard: ShardId,
         token: Token,
         make: impl FnOnce(&mut Replica, &mut Host) -> Result<(), Refusal>,
-    ) {
+    ) -> bool {
         let outcome = match self.replicas.get_mut(&shard) {
             Some(replica) => make(replica, &mut self.host),
             None => Err(self
@@ -148,6 +149,7 @@ impl Consensus {
             Ok(()) => drop(self.touched.insert(shard)),
             Err(refusal) => self.host.refuse(token, refusal),
         }
+        outcome.is_ok()
     }
 
     /// Asks, from any node, for a change to the catalog, and keeps asking for five seconds. Success

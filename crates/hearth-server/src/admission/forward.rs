@@ -2,10 +2,11 @@
 //!
 //! A batch is kept until it is answered, and is sent again as soon as its shard has another leader.
 //! That is always safe: if the first copy was committed after all, the second is given the stored
-//! verdicts. A shard's batches are always sent oldest first, so they are decided in order.
+//! verdicts. Each names the shard's unanswered batch before it, and a leader takes it only after that one.
+//! So they are decided in order, whichever of them are refused or lost on the way.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -78,6 +79,8 @@ pub(super) struct Forwarder<'a> {
     node: &'a Node,
     /// By id, which is the order that they were made in.
     batches: BTreeMap<u64, Batch>,
+    /// The same ids, by shard.
+    by_shard: BTreeSet<(ShardId, u64)>,
     /// Batches with this id or a higher one have never been looked at for sending.
     first_new_id: u64,
     next_id: u64,
@@ -111,6 +114,7 @@ impl<'a> Forwarder<'a> {
         Self {
             node,
             batches: BTreeMap::new(),
+            by_shard: BTreeSet::new(),
             first_new_id: next_id,
             next_id,
             id_step: gates as u64,
@@ -198,6 +202,7 @@ impl<'a> Forwarder<'a> {
                 sent_to: None,
             };
             self.batches.insert(self.next_id, batch);
+            self.by_shard.insert((shard, self.next_id));
             self.next_id += self.id_step;
         }
         self.send_from(self.first_new_id, now, courier);
@@ -270,9 +275,10 @@ impl<'a> Forwarder<'a> {
             Fate::DiskFull => {
                 self.answer(id, courier, &[], |_| retry(Wait::Busy, DISK_FULL_DELAY_MS))
             }
-            Fate::NotLeader | Fate::Busy => {
+            Fate::NotLeader | Fate::Busy | Fate::OutOfTurn => {
                 match fate {
                     Fate::Busy => count!("proposal_retries.leader_busy", batch.edits),
+                    Fate::OutOfTurn => count!("proposal_retries.out_of_turn", batch.edits),
                     _ => count!("proposal_retries.not_leader", batch.edits),
                 }
                 batch.sent_to = None;
@@ -304,15 +310,19 @@ impl<'a> Forwarder<'a> {
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
             if (is_lost || age > ANSWER_WAIT) && (!is_strained || age > STRAINED_WAIT) {
                 count!("proposals_given_up", batch.edits);
+                self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard)) {
                 if batch.sent_to.replace(leader) != Some(leader) {
                     count!("edits_proposed", batch.edits);
                     let runs = batch.tickets.iter();
                     let runs = runs.map(|ticket| ticket.submission.run.clone()).collect();
+                    let before = self.by_shard.range((shard, 0)..(shard, id)).next_back();
                     parcels.entry(leader).or_default().push(Proposal {
                         id,
                         shard,
+                        gate: (id % self.id_step) as u16,
+                        follows: before.map(|(_, id)| *id),
                         live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
                         runs,
@@ -371,6 +381,7 @@ impl<'a> Forwarder<'a> {
         let Some(batch) = self.batches.remove(&id) else {
             return;
         };
+        self.by_shard.remove(&(batch.shard, id));
         self.windows[batch.tempo as usize].used_edits -= batch.counted_edits;
         if batch.tempo == Tempo::Live
             && let Entry::Occupied(mut overdue) = self.overdue.entry(batch.shard)

@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::herald::Herald;
-use super::proposal::{Origin, Proposals, Replies};
+use super::proposal::{Fate, Origin, Proposals, Replies, Succession};
 use super::strangers::Strangers;
 use super::{Lane, Node, Status, clock, peers};
 
@@ -69,6 +69,7 @@ pub(super) struct Driver {
     pub(super) has_plan: bool,
     pub(super) clock_alarm: clock::Alarm,
     pub(super) waiters: HashMap<Token, Waiter>,
+    pub(super) succession: Succession,
     pub(super) next_token: Token,
     pub(super) handing_over: Option<oneshot::Sender<()>>,
 }
@@ -144,8 +145,20 @@ impl Driver {
 
     fn propose(&mut self, node: NodeId, proposals: Proposals) {
         self.read_clocks();
+        let mut replies = Replies::default();
         for proposal in proposals.0 {
-            let (shard, id, attest) = (proposal.shard, proposal.id, proposal.attest);
+            let shard = proposal.shard;
+            let origin = Origin {
+                node,
+                shard,
+                gate: proposal.gate,
+                id: proposal.id,
+                attest: proposal.attest,
+            };
+            if !self.succession.is_next(origin, proposal.follows) {
+                replies.push(origin, Fate::OutOfTurn);
+                continue;
+            }
             let strangers = self.strangers.allowance(shard);
             let command = Command::encode_in(
                 self.consensus.catalog().epoch() as u32,
@@ -154,9 +167,12 @@ impl Driver {
                 proposal.live,
                 proposal.runs.iter().map(|run| &run[..]),
             );
-            let token = self.token_for(Waiter::Proposal(Origin { node, id, attest }));
-            self.consensus.propose(shard, command, token);
+            let token = self.token_for(Waiter::Proposal(origin));
+            if self.consensus.propose(shard, command, token) {
+                self.succession.note_taken(origin);
+            }
         }
+        replies.send(&self.node.peers);
     }
 
     fn read_clocks(&mut self) {
@@ -242,7 +258,10 @@ impl Driver {
         for event in events {
             match event {
                 Event::Refused(token, refusal) => match self.waiters.remove(&token) {
-                    Some(Waiter::Proposal(origin)) => replies.push(origin, refusal.into()),
+                    Some(Waiter::Proposal(origin)) => {
+                        self.succession.note_refused(origin);
+                        replies.push(origin, refusal.into());
+                    }
                     Some(Waiter::Read(reader)) => drop(reader.send(Err(refusal))),
                     None => {}
                 },

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hearth_core::wire::call::Readers;
 use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq};
 use hearth_replica::consensus::Refusal;
@@ -18,6 +19,10 @@ pub(crate) struct Proposal {
     /// The sender's name for it.
     pub(crate) id: u64,
     pub(crate) shard: ShardId,
+    /// The sender's gate that made it.
+    pub(crate) gate: u16,
+    /// That gate's last proposal for the shard before this one, if it is still unanswered.
+    pub(crate) follows: Option<u64>,
     /// Whether members are waiting on it, unlike backlog.
     pub(crate) live: bool,
     /// Whether any of their senders wants proof of the verdicts.
@@ -65,6 +70,8 @@ pub(crate) enum Fate {
     Busy,
     /// The leader's disk is nearly full.
     DiskFull,
+    /// The proposal that it follows is not the last that this node took from its gate.
+    OutOfTurn,
 }
 
 impl From<Refusal> for Fate {
@@ -91,8 +98,36 @@ impl Message for Fates {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Origin {
     pub(super) node: NodeId,
+    pub(super) shard: ShardId,
+    pub(super) gate: u16,
     pub(super) id: u64,
     pub(super) attest: bool,
+}
+
+/// The last proposal that this node has taken from each gate for each shard.
+///
+/// A gate sends without waiting, and sends again whatever was refused or lost. So a proposal is taken
+/// only straight after the one that it follows, or it would pass that one.
+#[derive(Default)]
+pub(super) struct Succession(HashMap<(NodeId, u16, ShardId), u64>);
+
+impl Succession {
+    pub(super) fn is_next(&self, origin: Origin, follows: Option<u64>) -> bool {
+        let last = self.0.get(&(origin.node, origin.gate, origin.shard));
+        follows.is_none_or(|it| last == Some(&it))
+    }
+
+    pub(super) fn note_taken(&mut self, origin: Origin) {
+        (self.0).insert((origin.node, origin.gate, origin.shard), origin.id);
+    }
+
+    /// If the proposal had been taken, it may have left the log, and so may all that were taken after it.
+    pub(super) fn note_refused(&mut self, origin: Origin) {
+        let key = (origin.node, origin.gate, origin.shard);
+        if self.0.get(&key).is_some_and(|last| *last >= origin.id) {
+            self.0.remove(&key);
+        }
+    }
 }
 
 /// Fates that are gathered into one message for each node.
@@ -110,5 +145,30 @@ impl Replies {
         for (node, fates) in std::mem::take(&mut self.0) {
             peers.send(node, &fates).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proposal_is_taken_only_after_the_one_that_it_follows() {
+        let origin = |gate, id| Origin {
+            node: NodeId(1),
+            shard: ShardId(1),
+            gate,
+            id,
+            attest: false,
+        };
+        let mut taken = Succession::default();
+        assert!(!taken.is_next(origin(0, 2), Some(1)), "the first was lost");
+        assert!(taken.is_next(origin(0, 1), None));
+        taken.note_taken(origin(0, 1));
+        taken.note_taken(origin(1, 9));
+        assert!(taken.is_next(origin(0, 2), Some(1)));
+        assert!(!taken.is_next(origin(0, 3), Some(2)), "the second was busy");
+        taken.note_refused(origin(0, 1));
+        assert!(!taken.is_next(origin(0, 2), Some(1)), "the lead was lost");
     }
 }

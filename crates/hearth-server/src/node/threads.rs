@@ -181,6 +181,7 @@ impl Opened {
             has_plan: self.has_plan,
             waiters: Default::default(),
             clock_alarm: Default::default(),
+            succession: Default::default(),
             next_token: 0,
             handing_over: None,
         };

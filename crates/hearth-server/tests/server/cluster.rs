@@ -2,12 +2,13 @@
 
 use std::fs;
 
-use hearth_core::wire::{Outcome, Submit};
-use hearth_core::{Retry, Seq, Wait};
+use hearth_core::wire::{ClientMessage, Outcome, Submit};
+use hearth_core::{Answer, Retry, Seq, Wait};
 use hearth_server::{Server, Tls};
 use rustls::pki_types::ServerName;
 use serde_json::json;
 use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
 
 use crate::support::*;
 
@@ -70,6 +71,46 @@ async fn pipelined_runs_are_numbered_in_the_order_sent() {
     let (mut client, owner) = (cluster.connect(2).await, Member::new());
     let group = client.found(&owner).await;
     assert_eq!(client.save(&owner.posts(group, 2000)).await, range(3, 2000));
+}
+
+#[tokio::test]
+async fn runs_keep_the_order_sent_through_a_rolling_restart() {
+    /// The runs that are on their way at a time, each in a message of its own.
+    const BURST: usize = 512;
+
+    let mut cluster = Cluster::start_with(5, |layout| layout.shards = 16).await;
+    let (mut client, owner) = (cluster.connect(5).await, Member::new());
+    let mut groups = Vec::new();
+    for _ in 0..16 {
+        groups.push(client.found(&owner).await);
+    }
+    let mut newest = vec![0; groups.len()];
+    for node in (1..5).cycle().take(8) {
+        let restart = spawn_blocking(move || {
+            cluster.stop(node);
+            cluster.start_node(node);
+            cluster
+        });
+        while !restart.is_finished() {
+            for (token, group) in (0..BURST as u64).zip(groups.iter().cycle()) {
+                let mut runs = owner.posts(*group, 1);
+                runs[0].token = token;
+                let submit = Submit { runs, epoch: None };
+                client.send(ClientMessage::Submit(submit)).await;
+            }
+            for (place, outcome) in client.outcomes(BURST).await.into_iter().enumerate() {
+                if let Outcome::Answers(answers) = outcome
+                    && let [Answer::Saved(seq)] = answers[..]
+                {
+                    let before = std::mem::replace(&mut newest[place % groups.len()], seq);
+                    assert!(before < seq, "{seq} was sent after {before}");
+                }
+            }
+        }
+        cluster = restart.await.unwrap();
+        cluster.ready().await;
+    }
+    assert!(newest.iter().any(|seq| *seq > 0));
 }
 
 #[tokio::test]
