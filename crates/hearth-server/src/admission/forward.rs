@@ -18,6 +18,7 @@ use hearth_replica::{NodeId, ShardId};
 use super::attest;
 use super::delays::Delays;
 use super::ticket::{Courier, Tempo, Ticket, retry};
+use super::undecided::Undecided;
 use super::window::Window;
 use crate::node::Node;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
@@ -94,8 +95,7 @@ pub(super) struct Forwarder<'a> {
     live_shards: HashMap<ShardId, Instant>,
     /// When each shard last decided a batch, or said that it is busy.
     answered: HashMap<ShardId, Instant>,
-    /// When the first and the last live batch were made, of those since one was last decided.
-    undecided: Option<(Instant, Instant)>,
+    undecided: Undecided,
     /// The live edits in each shard's overdue batches.
     overdue: HashMap<ShardId, usize>,
     /// Whether a shard was stuck at the last review.
@@ -122,7 +122,7 @@ impl<'a> Forwarder<'a> {
             leaderless: Default::default(),
             live_shards: Default::default(),
             answered: Default::default(),
-            undecided: None,
+            undecided: Undecided::default(),
             overdue: Default::default(),
             is_stuck: false,
             windows: [Instant::now(); 2].map(Window::new),
@@ -189,8 +189,7 @@ impl<'a> Forwarder<'a> {
             self.windows[tempo as usize].used_edits += counted_edits;
             if tempo == Tempo::Live {
                 self.live_shards.insert(shard, now);
-                let spell = self.undecided.filter(|(_, last)| now - *last < ANSWER_WAIT);
-                self.undecided = Some((spell.map_or(now, |(first, _)| first), now));
+                self.undecided.note_made(shard, now);
             }
             let batch = Batch {
                 shard,
@@ -226,12 +225,8 @@ impl<'a> Forwarder<'a> {
         self.is_stuck = false;
         let now = Instant::now();
         self.send_from(0, now, courier);
-        // Answers that never come would otherwise never be late.
-        if let Some((first, last)) = self.undecided
-            && now - first > OVERDUE
-            && now - last < ANSWER_WAIT
-        {
-            self.note_late(now - first);
+        if let Some(late) = self.undecided.longest(now).filter(|it| *it > OVERDUE) {
+            self.note_late(late);
         }
     }
 
@@ -260,7 +255,7 @@ impl<'a> Forwarder<'a> {
                 self.windows[tempo as usize].note_answer(late, queued, now);
                 if tempo == Tempo::Live {
                     self.note_late(late);
-                    self.undecided = None;
+                    self.undecided.note_decided();
                 }
                 let mut answers = answers.into_iter();
                 self.answer(id, courier, &added, |ticket| match answers.next() {
@@ -273,6 +268,7 @@ impl<'a> Forwarder<'a> {
             }
             _ if batch.sent_to != Some(from) => {}
             Fate::DiskFull => {
+                self.undecided.excuse(batch.shard);
                 self.answer(id, courier, &[], |_| retry(Wait::Busy, DISK_FULL_DELAY_MS))
             }
             Fate::NotLeader | Fate::Busy | Fate::OutOfTurn => {
@@ -308,6 +304,9 @@ impl<'a> Forwarder<'a> {
             let leader = self.node.route(shard).leader;
             let is_lost = leader.is_none()
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
+            if is_lost && !is_strained {
+                self.undecided.excuse(shard);
+            }
             if (is_lost || age > ANSWER_WAIT) && (!is_strained || age > STRAINED_WAIT) {
                 count!("proposals_given_up", batch.edits);
                 self.by_shard.remove(&(shard, id));

@@ -26,6 +26,7 @@ mod pace;
 mod queue;
 mod submitter;
 mod ticket;
+mod undecided;
 mod window;
 
 use std::sync::Arc;
