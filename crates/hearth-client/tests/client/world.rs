@@ -23,6 +23,8 @@ pub(crate) enum Health {
     CutOff,
     /// Refuses edits as overload.
     Busy,
+    /// Takes only withdrawals and moderation.
+    Suspended,
     /// Keeps edits unanswered, and says so with each pong.
     Queueing,
 }
@@ -90,6 +92,11 @@ fn pack(message: &ServerMessage, feed: &Feed) -> Option<Vec<u8>> {
         follow.bodies,
     )?;
     Some(packed.message(told).into())
+}
+
+fn is_ordinary(submission: &Submission) -> bool {
+    let edits = Run::open(&submission.run).unwrap().edits;
+    (edits.iter()).any(|(_, it)| it.action.class() == Class::Ordinary)
 }
 
 pub(crate) fn config() -> Config {
@@ -210,6 +217,11 @@ impl World {
 
     pub(crate) fn count(&self, wanted: impl Fn(&Event) -> bool) -> usize {
         self.events.iter().filter(|event| wanted(event)).count()
+    }
+
+    /// The oldest socket that is open.
+    pub(crate) fn socket(&self) -> Socket {
+        *self.lines.keys().next().unwrap()
     }
 
     /// The servers that the client has used, in order.
@@ -395,6 +407,7 @@ impl World {
                         outcome: match health {
                             Health::CutOff => retry(Wait::NoMajority),
                             Health::Busy => retry(Wait::Busy),
+                            Health::Suspended if is_ordinary(run) => retry(Wait::Suspended),
                             _ => (host.refusal(run).map(Outcome::Refused))
                                 .unwrap_or_else(|| Outcome::Answers(host.submit(run))),
                         },

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hearth_client::View;
-use hearth_core::{Action, Did, EditId, Invalid, Reason, Retry, Verdict, Wait};
+use hearth_core::{Action, Class, Did, EditId, Invalid, Reason, Retry, Verdict, Wait};
 use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
@@ -199,7 +199,9 @@ impl Link {
             return ("offline", message);
         }
         let id = stored.id();
-        if let Some(earlier) = self.client().held_for(stored.group, stored.author, id) {
+        if stored.edit.action.class() != Class::Withdrawal
+            && let Some(earlier) = self.client().held_for(stored.group, stored.author, id)
+        {
             let message = format!(
                 "It waits for your earlier edit {earlier}; `hearth outbox` says what holds that up."
             );

@@ -41,7 +41,7 @@ pub(super) struct Mark {
     /// Whether it ends someone's right to read.
     pub(super) is_barrier: bool,
     pub(super) has_body: bool,
-    /// Whether it is moderation that a seal may let through.
+    /// Whether it is moderation, which a seal or a suspension may let through.
     pub(super) may_pass_seal: bool,
 }
 
@@ -49,10 +49,6 @@ impl Mark {
     pub(super) fn of(edit: &Edit) -> Self {
         let action = &edit.action;
         let rank = rank(action);
-        let lifts = matches!(
-            action,
-            Action::Ban { .. } | Action::Hide { .. } | Action::Timeout { .. }
-        ) && rank != Rank::Guard;
         Self {
             rank,
             after: edit.after.filter(|_| rank != Rank::Withdrawal),
@@ -77,7 +73,7 @@ impl Mark {
                 _ => false,
             },
             has_body: action.content().is_some(),
-            may_pass_seal: action.class() == Class::Moderation && !lifts,
+            may_pass_seal: action.class() == Class::Moderation,
         }
     }
 

@@ -33,7 +33,7 @@ type Place = u64;
 /// Why an edit may wait for very long, directly or through one that it needs. The worst comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Jam {
-    /// For a seal to end. Only moderation that the seal may let through passes it.
+    /// For a seal or a suspension to end. Only moderation passes it.
     Sealed,
     /// For its turn in a slow channel.
     Slow,
@@ -74,7 +74,8 @@ struct Entry {
     told: Option<Jam>,
     /// Whether it is sent without its `after`, whatever the plan says.
     is_cut: bool,
-    /// Whether an earlier entry waits for it, so that it was written before that and came here late.
+    /// Whether it was written before an entry that came here first and waits for it. If it waited for
+    /// that in turn, neither would ever go.
     is_misplaced: bool,
     /// Whether it is a join by someone who is in the group already.
     is_needless: bool,
@@ -253,12 +254,15 @@ impl Order {
                 mark.channel.into_iter().for_each(|it| self.note_slow(it));
                 Some(Jam::Slow)
             }
-            (Wait::Sealed, _) => Some(Jam::Sealed),
+            (Wait::Sealed | Wait::Suspended, _) => Some(Jam::Sealed),
             (Wait::OldHost, _) => Some(Jam::Early),
             (Wait::Waiting, Some(awaited)) => match self.places.get(&awaited) {
                 Some(&later) if later > place => {
-                    self.is_stale |=
-                        !std::mem::replace(&mut self.entry_mut(later).is_misplaced, true);
+                    for (_, entry) in self.entries.range_mut(place + 1..=later) {
+                        let is_news = entry.id <= awaited && !entry.is_misplaced;
+                        entry.is_misplaced |= is_news;
+                        self.is_stale |= is_news;
+                    }
                     None
                 }
                 Some(_) => {

@@ -190,9 +190,10 @@ impl Order {
         };
         let unmet = needs.iter().copied().filter(|it| !is_enforced(*it)).max();
         // A chain is no guard for a text: a link that is abandoned is decided early.
-        let guards = mark.has_body && !is_free;
+        let guards = mark.has_body && prospect != Prospect::Void;
         let mut barriers = self.plan.barriers.iter().copied().take_while(|_| guards);
-        let unmet = unmet.or_else(|| barriers.find(|it| Some(*it) != follows));
+        let is_earlier = |it| !entry.is_misplaced || self.entries[&it].id < entry.id;
+        let unmet = unmet.or_else(|| barriers.find(|it| Some(*it) != follows && is_earlier(*it)));
         let is_held = |it: &Place| matches!(self.entries[it].gate, Gate::Held(_));
         let gate = match unmet.or(after.filter(|it| !is_free && is_held(it))) {
             Some(need) => Gate::Held(self.entries[&need].id),

@@ -266,3 +266,50 @@ fn an_edit_is_freed_from_one_that_was_refused() {
     world.drain();
     assert_eq!(world.seq_of(post), 6);
 }
+
+#[test]
+fn moderation_is_saved_while_a_suspension_holds_up_what_was_written_before_it() {
+    let mut world = World::offline();
+    world.health = [Health::Suspended; 3];
+    let held = [
+        world.post("owner", "held"),
+        world.write("owner", channel("new")),
+    ];
+    let mut moderation = vec![world.write("owner", ban("bob", true))];
+    world.client.connect();
+    world.run(1_000);
+    moderation.push(world.write("owner", ban("bob", false)));
+    world.run(1_000);
+    assert_saved_in_order(&world, &moderation);
+    world.health = [Health::Up; 3];
+    world.drain();
+    assert_saved_in_order(&world, &held);
+}
+
+#[test]
+fn another_devices_edits_that_arrive_out_of_order_are_all_decided_and_no_post_passes_a_ban() {
+    let (mut laptop, mut world, other) = (World::offline(), World::online(), device("owner"));
+    let actions = [
+        laptop.writing("before").action,
+        ban("bob", true),
+        laptop.writing("secret").action,
+        channel("new"),
+    ];
+    let stored = actions.map(|action| {
+        laptop.run(1);
+        let writing = Writing::new(action, laptop.now_ms * 1000);
+        store(&mut laptop, &other, writing)
+    });
+    let (group, key) = (world.host.group, other.key.public());
+    for Queued { draft, .. } in [3, 0, 1, 2].map(|it| &stored[it]) {
+        let edit = cbor::decode(&draft.bytes).unwrap();
+        (world.client).expect(group, other.author, key, draft.id, &edit);
+    }
+    for edit in [3, 0, 2] {
+        world.client.carry(alone(&other, &stored[edit])).unwrap();
+    }
+    world.run(5_000);
+    world.client.carry(alone(&other, &stored[1])).unwrap();
+    world.drain();
+    assert_saved_in_order(&world, &[1, 2, 3].map(|it| stored[it].draft.id));
+}
