@@ -28,7 +28,7 @@ impl Client {
         let session = &self.session;
         let deadlines = [
             session.link.deadline_ms(),
-            session.outbox.deadline_ms(),
+            session.outbox.deadline_ms(&session.flow),
             session.oldest_call().map(|(_, at_ms)| at_ms),
             self.due.first().map(|(at_ms, _)| *at_ms),
             Some(session.views.paused_ms).filter(|at_ms| *at_ms > session.now_ms),
@@ -255,7 +255,8 @@ impl Client {
             ServerMessage::Reply(response) => self.reply(response.token, response.reply),
             ServerMessage::Servers(servers) => self.directions = Some(Box::new(servers)),
             ServerMessage::Pong(beat) => {
-                if let Some(sent_ms) = session.uplink.ponged(session.now_ms, beat.token) {
+                let outbox = &mut session.outbox;
+                if let Some(sent_ms) = session.uplink.ponged(session.now_ms, beat.token, outbox) {
                     session.link.arrived(session.now_ms, sent_ms);
                 }
                 session.link.ponged(session.now_ms, beat.token);
@@ -282,7 +283,7 @@ impl Client {
 
     fn expire(&mut self) {
         let now_ms = self.session.now_ms;
-        self.session.outbox.expire(now_ms);
+        self.session.outbox.expire(now_ms, &self.session.flow);
         while let Some((token, at_ms)) = self.session.oldest_call()
             && at_ms <= now_ms
         {

@@ -12,12 +12,14 @@ use super::lane::{Kind, LaneKey};
 use super::order::{Order, Sending};
 use super::{AWAITED_MS, LIVE_MS, Outbox, QueueId};
 use crate::link::{Link, Owed};
+use crate::silence::Flow;
 use crate::uplink::Urgency;
 use crate::{Event, count};
 
 /// A message takes no further run once it has this many bytes, so urgent ones never wait long.
 pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
-/// How long a run may go unanswered, unless the server says that it only waits for its turn.
+/// How long a run may go unanswered in [silence](crate::silence). That begins once it has arrived, and
+/// anew whenever the server says that it only waits for its turn.
 const RESEND_MS: u64 = 60_000;
 /// The longest pause for an edit that waits for another, whose verdict may come by another way.
 const WAIT_MAX_MS: u64 = 2_000;
@@ -132,9 +134,16 @@ impl Outbox {
         self.dialled = None;
     }
 
-    /// The server says that the runs which it has not answered wait for their turn.
+    /// The runs that the server has not answered wait for their turn, or are still arriving.
     pub(crate) fn excused(&mut self, now_ms: u64) {
         self.excused_ms = now_ms;
+    }
+
+    /// What was sent by `sent_ms` has only now arrived.
+    pub(crate) fn arrived(&mut self, now_ms: u64, sent_ms: u64) {
+        if (self.flights.values().next()).is_some_and(|oldest| sent_ms <= oldest.sent_ms) {
+            self.excused(now_ms);
+        }
     }
 
     pub(crate) fn disconnected(&mut self, now_ms: u64) {
@@ -163,19 +172,23 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn deadline_ms(&self) -> Option<u64> {
+    pub(crate) fn deadline_ms(&self, flow: &Flow) -> Option<u64> {
         let resume_ms = self.parked.first().map(|(at_ms, _)| *at_ms);
         let oldest = self.flights.values().next();
-        let resend_ms = oldest.map(|flight| flight.sent_ms.max(self.excused_ms) + RESEND_MS);
+        let resend_ms = oldest.map(|flight| self.resend_ms(flight, flow));
         resume_ms.into_iter().chain(resend_ms).min()
     }
 
+    fn resend_ms(&self, flight: &Flight, flow: &Flow) -> u64 {
+        flow.ends_ms(flight.sent_ms.max(self.excused_ms), RESEND_MS)
+    }
+
     /// Makes ready what has waited long enough.
-    pub(crate) fn expire(&mut self, now_ms: u64) {
+    pub(crate) fn expire(&mut self, now_ms: u64, flow: &Flow) {
         self.sweep();
         self.replan_all();
         while let Some((&token, oldest)) = self.flights.first_key_value()
-            && oldest.sent_ms.max(self.excused_ms) + RESEND_MS <= now_ms
+            && self.resend_ms(oldest, flow) <= now_ms
         {
             let flight = self.land(token);
             count!("edit_retries.unanswered", flight.ordinals.len());

@@ -46,6 +46,8 @@ pub(crate) struct Uplink {
     control: VecDeque<ClientMessage>,
     /// Only the first is under way. No message passes one that is at least as urgent.
     long: VecDeque<Long>,
+    /// When the last piece of one was sent.
+    cut_ms: Option<u64>,
     /// What is counted already, and goes next.
     due: VecDeque<ClientMessage>,
     /// What each urgency above bulk has sent since the window was last open. Each may send one stretch.
@@ -61,6 +63,7 @@ impl Uplink {
             cuts,
             control: VecDeque::new(),
             long: VecDeque::new(),
+            cut_ms: None,
             due: VecDeque::new(),
             overdrawn_bytes: [0; 3],
             supplies_first: true,
@@ -72,8 +75,14 @@ impl Uplink {
     }
 
     /// Returns the time up to which all that was sent has arrived, if the pong shows that.
-    pub(crate) fn ponged(&mut self, now_ms: u64, token: u64) -> Option<u64> {
-        self.window.ponged(now_ms, token)
+    pub(crate) fn ponged(&mut self, now_ms: u64, token: u64, outbox: &mut Outbox) -> Option<u64> {
+        let sent_ms = self.window.ponged(now_ms, token)?;
+        // Any run may be in a message that goes in pieces, or behind it.
+        match Some(sent_ms) <= self.cut_ms {
+            true => outbox.excused(now_ms),
+            false => outbox.arrived(now_ms, sent_ms),
+        }
+        Some(sent_ms)
     }
 
     /// Whether an upload may explain the server's silence. It does not while a ping ahead of it is unanswered.
@@ -111,7 +120,7 @@ impl Uplink {
                     }
                     (urgency, bytes, message)
                 }
-                None => self.cut(is_open, has_room)?,
+                None => self.cut(now_ms, is_open, has_room)?,
             };
             if let Some(overdrawn_bytes) = self.overdrawn_bytes.get_mut(urgency as usize) {
                 *overdrawn_bytes += bytes;
@@ -180,7 +189,12 @@ impl Uplink {
     }
 
     /// The next piece, which is as urgent as whatever waits behind it.
-    fn cut(&mut self, is_open: bool, has_room: bool) -> Option<(Urgency, usize, ClientMessage)> {
+    fn cut(
+        &mut self,
+        now_ms: u64,
+        is_open: bool,
+        has_room: bool,
+    ) -> Option<(Urgency, usize, ClientMessage)> {
         let urgency = self.long.iter().map(|long| long.urgency).min()?;
         if !has_room || !self.may_send(urgency, is_open) {
             return None;
@@ -192,6 +206,7 @@ impl Uplink {
         if last {
             self.long.pop_front();
         }
+        self.cut_ms = Some(now_ms);
         let piece = ClientMessage::Piece(Piece { bytes, last });
         Some((urgency, size_bytes, piece))
     }

@@ -78,6 +78,28 @@ fn a_link_of_32_kbit_is_not_taken_for_a_silent_server() {
 }
 
 #[test]
+fn a_post_that_takes_minutes_to_upload_is_sent_once_on_each_connection() {
+    let (mut world, _) = world(600, 300, true);
+    queue(&mut world, 1, 60_000, false);
+    world.drain();
+    assert_eq!(world.client.sent(), 1 + world.servers().len() as u64);
+}
+
+#[test]
+fn a_run_is_not_sent_again_while_its_answer_stands_behind_a_long_message() {
+    let (mut world, _) = world(THIN, 50, true);
+    world.health = [Health::Frozen; 3];
+    world.post("ann", "answered late");
+    for _ in 0..2_000 {
+        world.run(50);
+        world.client.receiving(world.socket(), 100);
+    }
+    world.health = [Health::Up; 3];
+    world.drain();
+    assert_eq!((world.client.sent(), world.servers()), (2, vec![0]));
+}
+
+#[test]
 fn edits_pass_a_long_answer_to_a_want_and_a_retraction_empties_those_that_wait() {
     let (mut world, post) = world(THIN, 50, true);
     let owner = device("ann").author;
