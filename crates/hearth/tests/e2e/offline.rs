@@ -1,5 +1,6 @@
 //! Personal servers with no network.
 
+mod order;
 mod thin_uplink;
 
 use std::time::{Duration, Instant};
