@@ -29,6 +29,11 @@ const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 pub(super) struct CaughtUp(RwLock<BTreeMap<ShardId, Option<u64>>>);
 
 impl CaughtUp {
+    /// Whether the replica has been confirmed since it started or was replaced.
+    pub(super) fn has(&self, shard: ShardId) -> bool {
+        self.0.read().contains_key(&shard)
+    }
+
     fn is_within(&self, shard: ShardId, span_ms: u64) -> bool {
         let asked_ms = self.0.read().get(&shard).copied().flatten();
         asked_ms.is_some_and(|asked_ms| now_ms() < asked_ms + span_ms)
@@ -36,7 +41,7 @@ impl CaughtUp {
 
     /// It is called in the order of the log, so it cannot overtake a [removal](Self::remove).
     pub(super) fn add(&self, shard: ShardId) {
-        if !self.0.read().contains_key(&shard) {
+        if !self.has(shard) {
             self.0.write().entry(shard).or_default();
         }
     }

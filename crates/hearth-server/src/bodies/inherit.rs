@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::Body;
 use hearth_core::{GroupId, Seq};
 use hearth_replica::catalog::Duty;
@@ -28,6 +29,8 @@ const LISTED: usize = 512;
 const BATCH_BYTES: usize = crate::door::REQUEST_BYTES / 2;
 /// The pause before whatever failed is tried again.
 const PAUSE: Duration = Duration::from_millis(200);
+/// The pause after copying has failed, as it does each time on a full disk.
+const AFTER_FAILURE: Backoff = Backoff::new(100, 10_000);
 /// How often a replica is asked for one batch, before the copying goes on without it.
 const TRIES: u32 = 5;
 /// How long moves wait for a replica that cannot be reached, and for one that says "try later".
@@ -81,13 +84,18 @@ impl Bodies {
 
     pub(super) async fn keep_inheriting(self: Arc<Self>) {
         let mut routes = self.node.watch_routes();
+        let mut failures = 0;
         loop {
-            let owed = self.owed();
+            let (owed, mut has_failed) = (self.owed(), false);
             for &debt in &owed {
                 if self.node.route(debt.shard).answers && self.is_worth_copying(debt).await {
                     self.arrears.lock().remove(&debt.shard);
-                    self.inherit(debt).await;
+                    has_failed |= self.inherit(debt).await.is_none();
                 }
+            }
+            failures = if has_failed { failures + 1 } else { 0 };
+            if has_failed {
+                sleep(Duration::from_millis(AFTER_FAILURE.ms(failures))).await;
             }
             tokio::select! {
                 _ = routes.changed() => {}

@@ -41,11 +41,10 @@ impl Bodies {
 
     /// Those of `wanted` that are cached here, unless that cannot be told now.
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
-        let shelves = self.shelves(origin.shard).ok()?;
         let is_sure = || {
             self.is_in(origin.epoch)
                 && self.is_caught_up(origin.shard)
-                && shelves.iter().all(|it| it.is_indexed())
+                && self.is_indexed(origin.shard)
         };
         is_sure().then_some(())?;
         let held = self.door(origin.shard, origin.group).ok()?.lend(wanted)?;

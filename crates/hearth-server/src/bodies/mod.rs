@@ -22,6 +22,7 @@ mod owners;
 mod parts;
 mod purge;
 mod recipients;
+mod revised;
 mod share;
 mod stock;
 mod transit;
@@ -79,6 +80,7 @@ pub(crate) struct Bodies {
     orders_done: AtomicU64,
     /// The catalog's revision at which the node was last told to erase its bodies, or 0.
     left_at: AtomicU64,
+    doubts: revised::Doubts,
     debts: Debts,
     arrears: Mutex<BTreeMap<ShardId, Arrears>>,
     /// The connections that have offered their members' bodies.
@@ -119,8 +121,11 @@ impl Bodies {
             orders_done: AtomicU64::new(0),
             debts: Debts::open(node.data().folder("bodies")?)?,
             arrears: Mutex::default(),
+            doubts: Mutex::default(),
             holders: Arc::default(),
         });
+        // Only shelves that are open have their files read.
+        bodies.cache.all().and(bodies.parts.all())?;
         tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_inheriting());
@@ -209,6 +214,7 @@ impl Bodies {
     fn tend(&self) -> io::Result<bool> {
         self.cache_latecomers();
         self.erase_purged()?;
+        self.settle_due_doubts()?;
         self.tend_caches()
     }
 
@@ -229,6 +235,11 @@ impl Bodies {
     /// A shard's shelf of records, and its shelf of parts.
     fn shelves(&self, shard: ShardId) -> io::Result<[Arc<Shelf>; 2]> {
         Ok([self.cache.shelf(shard)?, self.parts.shelf(shard)?])
+    }
+
+    /// Whether a shard's files have all been read since the start. Until then a miss proves nothing.
+    pub(crate) fn is_indexed(&self, shard: ShardId) -> bool {
+        (self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_indexed()))
     }
 
     fn with_shelves(&self, shard: ShardId, work: impl FnOnce([&Shelf; 2]) -> io::Result<()>) {
@@ -264,16 +275,30 @@ impl Observer for Bodies {
                 .iter()
                 .flat_map(|(_, entries)| entries.entries())
             {
+                let content = entry.content().filter(|_| !has_left);
+                let body = content.and_then(|_| transit.take_cacheable(&entry.id));
                 let outdated = match &entry.effect {
-                    Effect::Revise(revised) => Some(revised.post),
+                    Effect::Revise(revised) => {
+                        let mut doubts = self.doubts.lock();
+                        if let Some((post, content)) = content
+                            && body.is_none()
+                            && !self.caught_up.has(shard)
+                        {
+                            doubts.entry(shard).or_default().insert(post, content);
+                            continue;
+                        }
+                        if let Some(doubts) = doubts.get_mut(&shard) {
+                            doubts.remove(&revised.post);
+                        }
+                        Some(revised.post)
+                    }
                     _ => entry.withdraws(),
                 };
                 if let Some(post) = &outdated {
                     shelf.erase(post);
                     parts::erase(parts, post);
                 }
-                if let Some((post, _)) = entry.content().filter(|_| !has_left)
-                    && let Some(body) = transit.take_cacheable(&entry.id)
+                if let Some(((post, _), body)) = content.zip(body)
                     && !catalog.orders().purged.contains_key(&post)
                 {
                     match post == entry.id {
@@ -291,6 +316,7 @@ impl Observer for Bodies {
     }
 
     fn before_flush(&self, shard: ShardId) -> io::Result<()> {
+        self.settle_doubts(shard)?;
         self.shelves(shard)?
             .iter()
             .try_for_each(|shelf| shelf.secure())

@@ -228,11 +228,16 @@ impl Replica {
         // Records are sought once, and so are the parts that one of them pins.
         let (mut seeks_records, mut seeks_parts) = (true, true);
         loop {
+            let is_indexed = self.all.bodies.is_indexed(self.shard);
             let Answer {
-                reply,
+                mut reply,
                 mut missing,
                 warmed,
             } = self.build(&call, &fetched, asker, stale, line).await?;
+            // What is missing may be in a file that has yet to be read, since a restart.
+            if !is_indexed && !missing.is_empty() {
+                reply.mark_stale();
+            }
             missing.retain(|it| it.part.map_or(seeks_records, |_| seeks_parts));
             let Some(first) = missing.first() else {
                 self.all.bodies.share(origin, warmed).await;

@@ -2,11 +2,13 @@
 
 use std::fs;
 
-use hearth_core::Action;
+use hearth_core::wire::PostStatus;
+use hearth_core::{Action, Content};
 use hearth_replica::catalog::Order;
 use serde_json::{Value, json};
 
 use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, until_copies};
+use crate::calls::newest;
 use crate::support::{Cluster, Member, eventually};
 
 impl Cluster {
@@ -82,6 +84,44 @@ async fn a_debt_outlasts_a_restart_and_the_absence_of_the_only_replica_that_can_
     cluster.start_node(1);
     until_copies(&cluster, FILE, 3).await;
     until_copies(&cluster, TEXT, 0).await;
+}
+
+#[tokio::test]
+async fn a_revision_that_is_replayed_keeps_its_text_and_a_first_fresh_read_finds_it() {
+    let mut cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (post, seq) = client.post(&owner, group, FILE).await;
+    cluster.until_checkpoint(1, group, seq).await;
+    let mut replaces = post;
+    for text in [b"a first correction", TEXT] {
+        let content = Content::of(text);
+        let (id, run) = owner.edit(
+            group.id,
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            },
+        );
+        replaces = id;
+        client.save(&[attach(run, text, false)]).await;
+    }
+    until_copies(&cluster, TEXT, 1).await;
+    // The first start replays the revisions, and the second has nothing to replay.
+    for _ in 0..2 {
+        cluster.kill(1);
+        cluster.start_node(1);
+        cluster.ready().await;
+        let posts = eventually("a read is fresh", async || {
+            let mut client = cluster.connect(1).await;
+            let posts = client.call(newest(group), None).await;
+            posts.ok().filter(|it| !it.stale)
+        });
+        assert_eq!(posts.await.posts[0].status, PostStatus::Available);
+        cluster.until_checkpoint(1, group, seq + 2).await;
+    }
+    assert_eq!(cluster.copies_on(1, FILE), 0);
 }
 
 #[tokio::test]

@@ -130,7 +130,9 @@ async fn admits(cluster: &Cluster, node: usize, submission: Submission) -> bool 
     let is_sealed = |it: &Answer| matches!(it, Answer::Retry(it) if it.why == Wait::Sealed);
     let answer = async || {
         let mut client = cluster.connect(node).await;
-        let outcomes = client.submit(std::slice::from_ref(&submission)).await;
+        client.send_runs(std::slice::from_ref(&submission)).await;
+        // A node that takes a new key or epoch closes its connections.
+        let outcomes = client.try_outcomes(1).await?;
         match outcomes[0] {
             Outcome::Refused(_) => Some(false),
             Outcome::Answers(ref all) if is_sealed(&all[0]) => Some(false),

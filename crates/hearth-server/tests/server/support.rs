@@ -252,9 +252,14 @@ impl Client {
 
     /// The outcomes of the `count` runs that were sent last, in their order.
     pub(crate) async fn outcomes(&mut self, count: usize) -> Vec<Outcome> {
+        self.try_outcomes(count).await.expect("still open")
+    }
+
+    /// The same, unless the node closes the connection first.
+    pub(crate) async fn try_outcomes(&mut self, count: usize) -> Option<Vec<Outcome>> {
         let mut outcomes = BTreeMap::new();
         while outcomes.len() < count {
-            if let ServerMessage::Answers(answers) = self.receive().await.expect("still open") {
+            if let ServerMessage::Answers(answers) = self.receive().await? {
                 self.credit = answers.credit;
                 for run in answers.runs {
                     assert!(
@@ -264,7 +269,7 @@ impl Client {
                 }
             }
         }
-        outcomes.into_values().collect()
+        Some(outcomes.into_values().collect())
     }
 
     /// Submits runs once.
