@@ -7,7 +7,7 @@
 //! retracted. One call is out at a time, and wishes gather meanwhile.
 
 use hearth_core::log::frame::follows;
-use hearth_core::proof::{Proven, check_pages, check_view};
+use hearth_core::proof::{PAGES_BYTES, Proven, check_pages, check_view};
 use hearth_core::wire::call::{self, GetPages, GetView};
 use hearth_core::wire::{Call, Reply};
 use hearth_core::{Invalid, Page, PageKey, Seq, limits};
@@ -38,7 +38,7 @@ struct Asked {
     token: u64,
     sent_ms: u64,
     purpose: Purpose,
-    /// The pages that must come.
+    /// The pages that must come, as far as a reply holds them.
     keys: Vec<PageKey>,
 }
 
@@ -269,7 +269,7 @@ impl Follower {
             count!("views_wasted.refused_or_late", asked.is_for_view().into());
             return self.refused(session, problem);
         }
-        if let Err(invalid) = self.take_pages(session, &asked, reply) {
+        if let Err(invalid) = self.take_pages(session, asked, reply) {
             self.fault(session, invalid);
         }
     }
@@ -277,7 +277,7 @@ impl Follower {
     fn take_pages(
         &mut self,
         session: &mut Session,
-        asked: &Asked,
+        mut asked: Asked,
         reply: Reply,
     ) -> Result<(), Invalid> {
         let (group, host) = (self.view.group, self.host(session));
@@ -293,11 +293,14 @@ impl Follower {
         };
         serial.map_or(Ok(()), |serial| session.signed_by(host, serial))?;
         let came = |key: &PageKey| proven.pages.iter().any(|(came, _)| came == key);
-        if !asked.keys.iter().all(came) {
+        let answered = asked.keys.iter().take_while(|key| came(key)).count();
+        if answered < asked.keys.len() && (answered == 0 || pages_bytes(&reply) <= PAGES_BYTES) {
             return Err(Invalid::Shape("a page that was asked for is missing"));
         }
+        // A full reply leaves out the last pages, which stay wanted.
+        asked.keys.truncate(answered);
         if let (&Purpose::Place(why), Reply::GetView(reply)) = (&asked.purpose, reply) {
-            return self.place(session, why, asked, proven, *reply);
+            return self.place(session, why, &asked, proven, *reply);
         }
         if let Some(epoch) = proven.epoch
             && !self.in_epoch(session, epoch)?
@@ -391,5 +394,16 @@ impl Follower {
         }
         session.events.push_back(Event::Reset { group, seq, why });
         Ok(())
+    }
+}
+
+fn pages_bytes(reply: &Reply) -> usize {
+    match reply {
+        Reply::GetView(it) => it.pages.iter().map(|page| page.bytes.len()).sum(),
+        Reply::GetPages(it) => {
+            let pages = it.pages.iter().filter_map(|page| page.bytes.as_ref());
+            pages.map(|bytes| bytes.len()).sum()
+        }
+        _ => 0,
     }
 }

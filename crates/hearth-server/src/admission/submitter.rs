@@ -181,7 +181,8 @@ impl Submitter {
         match mailbox.answers.len() {
             0 if is_note_due => Poll::Ready(Vec::new()),
             0 => {
-                mailbox.waker.get_or_insert_with(|| cx.waker().clone());
+                // The connection may have moved to another task.
+                mailbox.waker = Some(cx.waker().clone());
                 Poll::Pending
             }
             1..=MESSAGE_ANSWERS => Poll::Ready(std::mem::take(&mut mailbox.answers)),

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::follower::FEW_READERS;
 use super::{Clearance, Feed};
-use crate::door::Cleared;
+use crate::door::{Cleared, REQUEST_BYTES};
 use crate::read::{Asker, Line, Reads};
 
 /// How long a call waits for others to join it.
@@ -27,7 +27,8 @@ const GATHER: Duration = Duration::from_millis(10);
 /// How long the feed is given to reach a head that was confirmed.
 const REACH_WAIT: Duration = Duration::from_secs(2);
 
-/// The reply, unless no majority could confirm afterwards who may read the group.
+/// The reply, unless no majority could confirm afterwards who may read the group, or one reader's
+/// bodies may have left no room for another's.
 type Joined = Option<Result<Cleared<Reply>, Problem>>;
 type Flight = Shared<BoxFuture<'static, Arc<Joined>>>;
 
@@ -83,16 +84,30 @@ impl Feed {
     ) -> Joined {
         sleep(GATHER).await;
         (self.lacks.0.lock()).take_if(|(next, _)| Arc::ptr_eq(next, &wanted));
-        let (group, refs) = (self.group, wanted.lock().drain().collect());
+        let (group, refs) = (self.group, Vec::from_iter(wanted.lock().drain()));
+        let asked = refs.len();
         let call = GetBodies { group, refs }.into_call();
         let reply = reads
             .source
             .call(call, &Asker::Operator, Line::Bodies)
             .await;
-        if reply.is_ok() {
+        if let Ok(reply) = &reply {
+            if may_be_cut(reply, asked) {
+                return None;
+            }
             let head = self.probe().await?;
             timeout(REACH_WAIT, self.reach(head.seq)).await.ok()?;
         }
         Some(reply)
     }
+}
+
+/// Whether the bodies that a reply lacks could have taken it past its size.
+fn may_be_cut(reply: &Reply, asked: usize) -> bool {
+    let Reply::GetBodies(reply) = reply else {
+        return false;
+    };
+    let lacking = asked.saturating_sub(reply.bodies.len() + reply.absent.len());
+    let size_bytes: usize = reply.bodies.iter().map(|body| body.bytes.len()).sum();
+    size_bytes + lacking * limits::BODY_BYTES > REQUEST_BYTES
 }

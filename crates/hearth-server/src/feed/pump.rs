@@ -68,6 +68,7 @@ pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
         head: 0,
         epoch: None,
         seen: None,
+        checkpoint_serial: 0,
         counted_bytes: 0,
         counted_audience: 0,
         advanced: None,
@@ -112,6 +113,8 @@ struct Pump<'a> {
     epoch: Option<u32>,
     /// The header of the newest frame from upstream.
     seen: Option<Signed<FrameHeader>>,
+    /// The serial of the key that signed the feed's checkpoint.
+    checkpoint_serial: u32,
     /// This feed's part of the size of all feeds.
     counted_bytes: usize,
     /// The same for the audience of the busy ones.
@@ -349,11 +352,17 @@ impl Pump<'_> {
             self.enter(header.epoch)?;
             opened.push((frame, frame.entries(&header, None)?, header));
         }
-        let checkpoint = match checkpoint {
+        // Clients soon refuse a replaced key, and a quiet group's checkpoint would be sent for ever.
+        let serial = self.reads.serial().unwrap_or(0);
+        let checkpoint = match checkpoint.filter(|signed| signed.serial() >= serial) {
             Some(signed) => {
                 let Checkpoint { epoch, seq, .. } = signed.unverified()?;
                 self.enter(epoch)?;
-                Some((seq, ServerMessage::Checkpoint(signed).encode().into()))
+                let serial = signed.serial();
+                Some((
+                    serial,
+                    (seq, ServerMessage::Checkpoint(signed).encode().into()),
+                ))
             }
             None => None,
         };
@@ -377,10 +386,14 @@ impl Pump<'_> {
         let all_bytes = &self.reads.feeds.buffered_bytes;
         all_bytes.fetch_add(self.counted_bytes.wrapping_sub(counted), Relaxed);
         let advanced = std::mem::replace(&mut self.head, buffer.head()) < buffer.head();
-        let number = |checkpoint: &Option<(Seq, _)>| checkpoint.as_ref().map(|(seq, _)| *seq);
-        let newer = number(&checkpoint) > number(&contents.checkpoint);
-        if newer {
-            contents.checkpoint = checkpoint;
+        if self.checkpoint_serial < serial && contents.checkpoint.take().is_some() {
+            self.feed.look_again();
+        }
+        let held = contents.checkpoint.as_ref().map(|(seq, _)| *seq);
+        let checkpoint = checkpoint.filter(|(_, (seq, _))| Some(*seq) > held);
+        let newer = checkpoint.is_some();
+        if let Some((serial, checkpoint)) = checkpoint {
+            (self.checkpoint_serial, contents.checkpoint) = (serial, Some(checkpoint));
         }
         drop(state);
         if advanced || newer {

@@ -4,8 +4,9 @@ use std::fs;
 
 use hearth_client::replay::{self, Depth, Download, Failure, Request};
 use hearth_client::{Address, Config, Connection, Event, Following, Network, Start, Writing};
+use hearth_core::wire::call::GetGroup;
 use hearth_core::wire::{PostStatus, PostView, ProblemCode};
-use hearth_core::{Action, Answer, Device, EditId, GroupId, Profile, SecretKey, Seq};
+use hearth_core::{Action, Answer, Device, EditId, GroupId, PageKey, Profile, SecretKey, Seq};
 use hearth_server::Tls;
 use tokio::time::timeout;
 
@@ -112,6 +113,35 @@ impl Peer {
                 _ => drop(self.next().await),
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn pages_that_do_not_fit_one_reply_are_asked_for_again() {
+    const PAGES: u32 = 48;
+    let (cluster, mut writer, owner, group) = crate::feeds::founded(1).await;
+    let core = writer.call(GetGroup { group: group.id }, None).await;
+    let core = core.unwrap().core;
+    let mut replaces = core.profile_version.unwrap().id;
+    let change = |number: u32| {
+        let profile = Profile {
+            about: format!("{number:x<3000}"),
+            ..core.profile.clone()
+        };
+        let (id, run) = owner.edit(group.id, Action::SetProfile { replaces, profile });
+        replaces = id;
+        run
+    };
+    let changes = Vec::from_iter((0..PAGES * 64).map(change));
+    for some in changes.chunks(64) {
+        writer.save(some).await;
+    }
+
+    let mut peer = Peer::new(network(&cluster));
+    peer.follow(group, Start::default());
+    let keys = Vec::from_iter((0..PAGES).map(PageKey::Audit));
+    while !peer.connection.client().load(group.id, &keys) {
+        peer.next().await;
     }
 }
 

@@ -38,6 +38,23 @@ impl Cluster {
 }
 
 #[tokio::test]
+async fn a_reader_in_a_crowd_is_answered_without_having_to_speak_again() {
+    let (cluster, mut writer, _, group) = founded(1).await;
+    let member = writer.join(group).await;
+    cluster.until_checkpoint(1, group, 3).await;
+    let mut readers = Vec::new();
+    for _ in 0..12 {
+        readers.push(cluster.reader(1, group).await);
+    }
+    let name = "not theirs to make".into();
+    let (_, run) = member.edit(group.id, Action::CreateChannel { name });
+    // Only the minute of silence would wake a connection whose answer was missed.
+    let (runs, client) = ([run], &mut readers[11].client);
+    let answer = tokio::time::timeout(std::time::Duration::from_secs(40), client.submit(&runs));
+    answer.await.expect("the answer is sent once it is decided");
+}
+
+#[tokio::test]
 async fn a_post_reaches_a_reader_on_every_node_with_its_body() {
     let (cluster, mut writer, owner, group) = founded(3).await;
     let mut readers = Vec::new();

@@ -153,6 +153,24 @@ async fn until_halted(cluster: &Cluster, node: usize, groups: &[Group]) {
 }
 
 #[tokio::test]
+async fn a_quiet_feed_that_stays_open_has_its_checkpoint_signed_by_a_new_key() {
+    let (cluster, _, _, group) = crate::feeds::founded(1).await;
+    cluster.until_checkpoint(1, group, 2).await;
+    let greeted_with = async || {
+        let mut client = cluster.connect(1).await;
+        client.send(ClientMessage::Follow(after(group, 2))).await;
+        match client.receive().await? {
+            ServerMessage::Checkpoint(signed) => Some((signed.serial(), client)),
+            _ => None,
+        }
+    };
+    let (old, _keeps_it_open) = eventually("a checkpoint is sent", greeted_with).await;
+    replace_key(&cluster).await;
+    let is_renewed = async || greeted_with().await.filter(|(serial, _)| *serial > old);
+    eventually("it is signed again", is_renewed).await;
+}
+
+#[tokio::test]
 async fn a_chain_of_relays_passes_on_what_readers_have_seen_and_the_new_epoch() {
     let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
     let followed = cluster.connect(1).await.found(&owner).await;

@@ -279,6 +279,35 @@ async fn a_crowd_shares_its_calls_for_bodies_and_each_gets_only_its_own_with_the
 }
 
 #[tokio::test]
+async fn calls_of_a_crowd_that_each_fit_a_reply_are_each_answered_whole() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let (body, mut refs, mut seq) = ([7; 60_000], Vec::new(), 0);
+    for _ in 0..200 {
+        let post;
+        (post, seq) = writer.post(&owner, group, &body).await;
+        let (owner, cid) = (owner.device.author, Cid::of(&body));
+        let uri = PostUri { owner, post };
+        refs.push(BodyRef { uri, cid });
+    }
+    let mut readers = Vec::new();
+    for _ in 0..10 {
+        readers.push(Reader::start(relay.address(), after(group, seq)).await);
+        readers.last_mut().unwrap().head().await;
+    }
+    let calls = readers
+        .iter_mut()
+        .zip(refs.chunks(20))
+        .map(|(reader, refs)| {
+            let (group, refs) = (group.id, refs.to_vec());
+            reader.client.call(GetBodies { group, refs }, None)
+        });
+    for reply in join_all(calls).await {
+        assert_eq!(reply.unwrap().bodies.len(), 20);
+    }
+}
+
+#[tokio::test]
 async fn a_relay_drops_a_buffered_body_on_retraction() {
     let (cluster, mut writer, owner, group) = founded(1).await;
     let relay = cluster.relay(&[cluster.address(1)]);
