@@ -2,7 +2,8 @@
 //!
 //! Any number of nodes may crash, freeze, be cut off or be moved at once. But only a minority may
 //! lose data between two calms, and an image is restored only if it is from before a calm, so that
-//! peers have heard from the node since.
+//! peers have heard from the node since. Any number may also be without their state's volume, or
+//! have bad blocks, as long as no block is bad twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +39,8 @@ enum Fault {
     Wipe,
     RollBack,
     Damage,
+    LoseVolume,
+    SpoilBlock,
     PlaceShard,
     AddGroup,
 }
@@ -51,6 +54,10 @@ pub(crate) struct Chaos {
     /// The nodes that have lost data since the last calm.
     harmed: BTreeSet<NodeId>,
     images: BTreeMap<NodeId, MemoryDisk>,
+    /// The folder that each node is running without, and whether its return hides what is there.
+    volumes: BTreeMap<NodeId, (&'static str, bool)>,
+    /// The shard and place of each block that has gone bad since the last calm.
+    spoilt: BTreeSet<(String, u64)>,
     /// The nodes that are handing over, and stop when they have.
     leaving: BTreeSet<NodeId>,
 }
@@ -67,6 +74,8 @@ impl Chaos {
             rng,
             harmed: BTreeSet::new(),
             images: BTreeMap::new(),
+            volumes: BTreeMap::new(),
+            spoilt: BTreeSet::new(),
             leaving: BTreeSet::new(),
         }
     }
@@ -77,6 +86,12 @@ impl Chaos {
             cluster.kill(id);
         }
         cluster.heal();
+        for (id, (folder, hides)) in std::mem::take(&mut self.volumes) {
+            cluster.mount(id, folder, hides);
+        }
+        if !std::mem::take(&mut self.spoilt).is_empty() {
+            self.harmed.extend(cluster.ids());
+        }
         // Damage that lay hidden through a calm could meet the next, and make a majority.
         for id in &self.harmed {
             let scrubbed = cluster.machine(*id).map(M::scrub);
@@ -164,6 +179,11 @@ impl Chaos {
                 }
             }
             Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm(cluster, fault, id),
+            Fault::LoseVolume => self.lose_volume(cluster, id),
+            Fault::SpoilBlock if self.harmed.is_empty() && cluster.settings().replicas > 1 => {
+                cluster.spoil_block(id, |shard, at| self.spoilt.insert((shard.into(), at)))
+            }
+            Fault::SpoilBlock => {}
             Fault::PlaceShard => self.place_shard(cluster, id),
             Fault::AddGroup => {
                 if let Some(consensus) = cluster.consensus(id) {
@@ -173,9 +193,30 @@ impl Chaos {
         }
     }
 
-    fn harm<M: Machine>(&mut self, cluster: &mut Cluster<M>, fault: Fault, id: NodeId) {
+    fn may_harm<M: Machine>(&self, cluster: &Cluster<M>, id: NodeId) -> bool {
         let others = self.harmed.iter().filter(|other| **other != id).count();
-        if others >= cluster.settings().replicas / 2 {
+        others < cluster.settings().replicas / 2 && self.spoilt.is_empty()
+    }
+
+    /// Takes one of a node's two volumes away, or brings it back.
+    fn lose_volume<M: Machine>(&mut self, cluster: &mut Cluster<M>, id: NodeId) {
+        if let Some((folder, hides)) = self.volumes.remove(&id) {
+            return cluster.mount(id, folder, hides);
+        }
+        // To hide what the node has written meanwhile is a loss.
+        let hides = self.may_harm(cluster, id) && self.rng.random();
+        if hides {
+            self.harmed.insert(id);
+        } else if !M::MIXES_VOLUMES || cluster.settings().replicas == 1 {
+            return;
+        }
+        let folder = ["state", "wal"][usize::from(hides && self.rng.random())];
+        self.volumes.insert(id, (folder, hides));
+        cluster.unmount(id, folder);
+    }
+
+    fn harm<M: Machine>(&mut self, cluster: &mut Cluster<M>, fault: Fault, id: NodeId) {
+        if !self.may_harm(cluster, id) {
             return;
         }
         self.harmed.insert(id);

@@ -20,6 +20,8 @@ const CHUNKS: u64 = 4;
 
 /// A machine that keeps each shard's flushed index in a file.
 pub struct Tally {
+    /// Set it to stop all background work, as a full or hung disk of the state's own would.
+    pub is_hung: bool,
     disk: Arc<dyn Disk>,
     flushed: BTreeMap<ShardId, u64>,
     /// The index to store for a shard, and what to report then.
@@ -48,6 +50,8 @@ fn chunk_of(index: u64, number: u64) -> Bytes {
 }
 
 impl Machine for Tally {
+    const MIXES_VOLUMES: bool = true;
+
     fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
         disk.sync()?;
         let mut flushed = BTreeMap::new();
@@ -66,6 +70,7 @@ impl Machine for Tally {
             }
         }
         let tally = Self {
+            is_hung: false,
             disk,
             flushed: flushed.clone(),
             stores: VecDeque::new(),
@@ -87,7 +92,7 @@ impl Machine for Tally {
             Task::Discard | Task::SetAside { .. } => {
                 self.stores.push_back((shard, 0, Report::Discarded))
             }
-            Task::Read(_) => {}
+            Task::Read(_) | Task::Reopen => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
             Task::Export { export, .. } => {
                 let flushed = self.flushed.get(&shard).copied().unwrap_or(0);
@@ -135,6 +140,9 @@ impl Machine for Tally {
     }
 
     fn work(&mut self) -> anyhow::Result<()> {
+        if self.is_hung {
+            return Ok(());
+        }
         self.reports.append(&mut self.reads);
         let Some(&(shard, index, _)) = self.stores.front() else {
             return Ok(());

@@ -80,7 +80,9 @@ pub enum Task {
     /// Erase the shard's state, durably and with any flush under way, and report
     /// [`Report::Discarded`]. Its flushed index is then 0.
     Discard,
-    /// The same, but keep the state's files for the operator, and `log` beside them.
+    /// Go back to the state that is on disk, as a restart would, and report [`Report::Reopened`].
+    Reopen,
+    /// As [`Task::Discard`], but keep the state's files for the operator, and `log` beside them.
     SetAside {
         /// The items that follow the state, if there are any.
         log: Bytes,
@@ -118,6 +120,10 @@ pub enum Report {
     Damaged,
     /// Whether part of the state cannot be read. The rest serves on, but gives no snapshot.
     Flawed(bool),
+    /// The files of a damaged state have been mended, so it is worth reopening. This is repeated.
+    Mended,
+    /// The answer to [`Task::Reopen`]: the flushed index, unless the state is still damaged.
+    Reopened(Option<u64>),
 }
 
 /// News for the rest of the node.

@@ -92,6 +92,7 @@ impl Keeper {
                 let next = accepted.then_some(number + 1);
                 Some(Report::Imported { next })
             }
+            Task::Reopen => Some(Report::Reopened(None)),
             Task::Discard | Task::SetAside { .. } => {
                 self.restore(host, encode(&(0_u64, Catalog::default())));
                 self.write(host);

@@ -54,6 +54,8 @@ pub(super) enum Fitness {
 pub(super) enum Ailment {
     /// Part of its state cannot be read, so it can give no snapshot.
     Flawed,
+    /// Its last checkpoint has long been waiting for the disk.
+    Stalled,
     /// It has no state to apply commands to.
     Stateless,
     /// What it has committed is contradicted, which halts the shard in the epoch of this term.
@@ -172,6 +174,8 @@ pub(super) enum Need {
     Snapshot {
         index: u64,
         term: u64,
+        /// Whether a sound majority holds all of those.
+        are_held: bool,
     },
 }
 

@@ -41,6 +41,7 @@ impl Machine {
             let unreadable = replica.shard.unreadable().join(", ");
             tracing::error!(shard = %id, unreadable, "no node has these blocks; the rest of the shard goes on, and only a backup has what they held");
         }
+        replica.is_mended = replica.shard.damage().is_some() && replica.shard.flaw().is_none();
         replica.report_damage(&*self.listener);
     }
 

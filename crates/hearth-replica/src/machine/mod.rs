@@ -155,11 +155,15 @@ impl Machine {
             Task::Import {
                 index, chunk, last, ..
             } => Job::Import { index, chunk, last },
+            Task::Reopen => Job::Reopen,
             Task::Discard => Job::Discard(Fate::Erased),
             Task::SetAside { log } => Job::Discard(Fate::SetAside(log)),
         };
         // The shard's next task may be for the new state, so that must be in place by then.
-        let replaces = matches!(job, Job::Discard(_) | Job::Import { last: true, .. });
+        let replaces = matches!(
+            job,
+            Job::Discard(_) | Job::Reopen | Job::Import { last: true, .. }
+        );
         let mut jobs = self.jobs.lock();
         jobs.push_back((id, job));
         let queued = jobs.len();

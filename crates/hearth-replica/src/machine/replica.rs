@@ -22,6 +22,8 @@ pub(super) struct Replica {
     pub(super) digests: VecDeque<Digest>,
     reported_damage: bool,
     reported_flaw: bool,
+    /// Whether its bad blocks were mended only after one had stopped it.
+    pub(super) is_mended: bool,
 }
 
 impl Replica {
@@ -33,6 +35,7 @@ impl Replica {
             digests: VecDeque::new(),
             reported_damage: false,
             reported_flaw: false,
+            is_mended: false,
         };
         replica.note_digest();
         replica
@@ -58,7 +61,7 @@ impl Replica {
 
     /// Stops every use of a copy that is given up, which is no news to consensus.
     pub(super) fn retire(&mut self) {
-        self.reported_damage = true;
+        (self.reported_damage, self.is_mended) = (true, false);
         self.shard.condemn("it is being replaced");
     }
 
@@ -82,6 +85,12 @@ impl Replica {
         {
             tracing::error!(shard = %self.id, why, "a shard is damaged, and will be rebuilt from peers");
             listener.report(self.id, Report::Damaged);
+        }
+    }
+
+    pub(super) fn report_mended(&self, listener: &dyn Listener) {
+        if self.is_mended {
+            listener.report(self.id, Report::Mended);
         }
     }
 

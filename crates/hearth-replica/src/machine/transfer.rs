@@ -100,6 +100,18 @@ impl Machine {
         Ok(())
     }
 
+    pub(super) fn reopen(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
+        let is_mended = std::mem::take(&mut self.replica(id).lock().is_mended);
+        let reopened = is_mended.then(|| self.replace(worker, id, |old| self.store.reopen(old)));
+        let index = match reopened {
+            Some(Ok(())) => Some(self.shard(id).head().index),
+            Some(Err(error @ Error::Io(_))) if !error.is_disk_full() => return Err(error),
+            _ => None,
+        };
+        self.report(id, Report::Reopened(index));
+        Ok(())
+    }
+
     /// Puts what `new` makes in the place of a shard's state.
     fn replace(
         &self,

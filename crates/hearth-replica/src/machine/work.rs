@@ -28,6 +28,7 @@ pub(super) enum Job {
         last: bool,
     },
     Discard(Fate),
+    Reopen,
 }
 
 /// What becomes of a copy that is given up.
@@ -81,7 +82,9 @@ impl Machine {
         };
         (0..steps).try_for_each(|_| self.scrub(&mut worker))?;
         for replica in self.all_replicas().values() {
-            replica.lock().report_damage(&*self.listener);
+            let mut replica = replica.lock();
+            replica.report_damage(&*self.listener);
+            replica.report_mended(&*self.listener);
         }
         self.trim();
         Ok(())
@@ -140,6 +143,7 @@ impl Machine {
                 Ok(())
             }
             Job::Import { index, chunk, last } => self.import(worker, id, (index, &chunk, last)),
+            Job::Reopen => self.reopen(worker, id),
             Job::Discard(fate) => self.discard(worker, id, fate),
         };
         unless_damaged(done)?;

@@ -1,6 +1,6 @@
 //! Bad blocks are mended from any copy that has them, or carried over if none has.
 
-use hearth_replica::consensus::Report;
+use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::Mending;
 
 use crate::damage::{file, flip};
@@ -97,4 +97,25 @@ fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_block() {
         assert_eq!(ahead.reports(), [true, false].map(Report::Flawed));
         model.check(&ahead.machine);
     }
+}
+
+#[test]
+fn a_copy_that_a_bad_block_has_stopped_goes_on_once_that_is_mended() {
+    let (mut model, mut ahead, behind) = ahead_and_behind(1);
+    let flushed = ahead.machine.flushed()[&SHARD];
+    flip(&*file(&ahead, ".blocks"), 100);
+    scrub(&ahead);
+    let sound = &ahead_and_behind(1).1.machine.digests()[&SHARD][..];
+    ahead.machine.compare(SHARD, &[sound, sound], 3);
+    assert_eq!(ahead.ask(Task::Reopen).unwrap(), Report::Reopened(None));
+
+    assert_eq!(mend(&ahead, &behind, false), 0);
+    ahead.machine.upkeep().unwrap();
+    assert_eq!(ahead.reports().last(), Some(&Report::Mended));
+    let reopened = ahead.ask(Task::Reopen).unwrap();
+    assert_eq!(reopened, Report::Reopened(Some(flushed)));
+    model.grow(1);
+    ahead.catch_up(&model);
+    ahead.flush().unwrap();
+    model.check(&ahead.crash(0).machine);
 }

@@ -15,6 +15,11 @@ impl<M: Machine> Cluster<M> {
         Some(&self.nodes[&id].process.as_ref()?.consensus)
     }
 
+    /// A running node's machine, to look at.
+    pub fn machine_of(&self, id: NodeId) -> Option<&M> {
+        Some(&self.nodes[&id].process.as_ref()?.machine)
+    }
+
     /// The last index that a node's machine has had of a shard.
     pub fn applied(&self, id: NodeId, shard: ShardId) -> u64 {
         self.oracle.cursor(id, shard)

@@ -1,11 +1,13 @@
 //! Nodes, their disks and the network between them, advanced a millisecond at a time.
 
+mod copies;
 mod faults;
 mod inspect;
 mod network;
 mod oracle;
 mod process;
 mod recovery;
+mod volumes;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash};
@@ -184,7 +186,7 @@ impl<M: Machine> Cluster<M> {
         }
         let has_disk = now_ms >= node.stalled_until_ms;
         if has_disk {
-            process.step_log(now_ms)?;
+            process.step_log(id, now_ms, &mut self.oracle)?;
         }
         process.step_machine(
             id,

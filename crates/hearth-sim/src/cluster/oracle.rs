@@ -10,6 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hearth_replica::consensus::{Refusal, Report, Task, Token};
 use hearth_replica::{NodeId, ShardId};
+use hearth_store::disk::MemoryDisk;
+use hearth_store::wal::Change;
+
+use super::copies::Copies;
+
+/// Every task that any node has had.
+pub(super) type Tasks = BTreeMap<(ShardId, u64), Step>;
 
 /// What became of a proposal or a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +38,8 @@ type Step = (u64, Option<Bytes>);
 
 #[derive(Default)]
 pub(super) struct Oracle {
-    log: BTreeMap<(ShardId, u64), Step>,
+    log: Tasks,
+    pub(super) copies: Copies,
     /// The tasks that recoveries have given up. A disk from before still replays them at its start.
     given_up: BTreeSet<((ShardId, u64), Step)>,
     /// The machines that have done so. They get nothing else until their state is dropped.
@@ -106,12 +114,24 @@ impl Oracle {
         self.outdated.retain(|(of, _)| *of != node);
     }
 
-    pub(super) fn start(&mut self, node: NodeId, flushed: &BTreeMap<ShardId, u64>) {
+    pub(super) fn start(
+        &mut self,
+        node: NodeId,
+        flushed: &BTreeMap<ShardId, u64>,
+        disk: &MemoryDisk,
+    ) {
+        self.copies.find(node, flushed, disk);
         self.cursors.extend(
             flushed
                 .iter()
                 .map(|(shard, index)| ((node, *shard), *index)),
         );
+    }
+
+    pub(super) fn logged(&mut self, node: NodeId, changes: &[Change]) {
+        for change in changes {
+            self.copies.logged(node, change, &self.log);
+        }
     }
 
     pub(super) fn task(&mut self, node: NodeId, shard: ShardId, task: &Task) {
@@ -152,7 +172,9 @@ impl Oracle {
                 self.outdated.remove(&(node, shard));
                 return;
             }
-            Task::Import { .. } | Task::Export { .. } | Task::EndExport { .. } => return,
+            Task::Import { .. } | Task::Export { .. } | Task::EndExport { .. } | Task::Reopen => {
+                return;
+            }
         };
         let step = (cursor, command);
         let is_one_log = match self.log.get(&(shard, index)) {
@@ -180,6 +202,13 @@ impl Oracle {
         {
             self.cursors.insert((node, shard), index);
             self.snapshots += 1;
+            self.copies.stored(node, shard, index, &self.log);
+        }
+        match *report {
+            Report::Flushed(index) => self.copies.stored(node, shard, index, &self.log),
+            Report::Discarded => self.copies.stored(node, shard, 0, &self.log),
+            Report::Reopened(Some(index)) => drop(self.cursors.insert((node, shard), index)),
+            _ => {}
         }
     }
 }

@@ -13,6 +13,8 @@ use super::oracle::Oracle;
 
 /// What a node applies its commands to. An error stops the node.
 pub trait Machine: Sized {
+    /// Whether its folder may have some shards' files from one volume, and the rest from another.
+    const MIXES_VOLUMES: bool = false;
     /// Recovers from `disk`, and gives each intact shard's flushed index.
     fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)>;
     /// Does a task, or queues it for [`Machine::work`].
@@ -53,7 +55,7 @@ impl<M: Machine> Process<M> {
     ) -> anyhow::Result<Self> {
         let (machine, flushed) = M::open(disk.folder("state")?)?;
         let (consensus, wal) = Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
-        oracle.start(node, &flushed);
+        oracle.start(node, &flushed, disk);
         Ok(Self {
             consensus,
             machine,
@@ -69,10 +71,19 @@ impl<M: Machine> Process<M> {
         self.job = Some((due_ms, Stage::Waiting(job)));
     }
 
-    pub(super) fn step_log(&mut self, now_ms: u64) -> anyhow::Result<()> {
+    pub(super) fn step_log(
+        &mut self,
+        node: NodeId,
+        now_ms: u64,
+        oracle: &mut Oracle,
+    ) -> anyhow::Result<()> {
         match self.job.take_if(|(due_ms, _)| *due_ms <= now_ms) {
             Some((_, Stage::Waiting(job))) => {
-                self.job = Some((now_ms, Stage::Finished(self.wal.run(job)?)))
+                let (changes, done) = (job.changes.clone(), self.wal.run(job)?);
+                if done.refused.is_none() {
+                    oracle.logged(node, &changes);
+                }
+                self.job = Some((now_ms, Stage::Finished(done)))
             }
             Some((_, Stage::Finished(done))) => {
                 self.consensus.job_done(done);

@@ -1,5 +1,6 @@
 //! The whole path of an edit: real clients write and follow, and real machines decide and store.
 
+mod audit;
 mod front;
 mod home;
 mod server;
@@ -290,6 +291,7 @@ impl Workload for Edits {
 
     fn step(&mut self, cluster: &mut Cluster<Server>, is_busy: bool) {
         self.collect(cluster);
+        audit::step(cluster);
         if is_busy && self.rng.random_bool(self.rate) {
             self.act(cluster.now_ms());
         }

@@ -31,22 +31,6 @@ impl Listener for Reports {
     }
 }
 
-impl Server {
-    /// Scrubs a little. A run damages no more copies than can be spared, so any flaw is rebuilt at
-    /// once, as if two sound peers had answered.
-    fn upkeep(&self) -> anyhow::Result<()> {
-        self.machine.upkeep()?;
-        let peer = &[machine::Digest {
-            index: u64::MAX,
-            hash: hearth_core::Hash([0; 32]),
-        }][..];
-        for shard in self.machine.flushed().into_keys() {
-            self.machine.compare(shard, &[peer, peer], 3);
-        }
-        Ok(())
-    }
-}
-
 impl crate::Machine for Server {
     fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
         let budget = Budget {
@@ -82,13 +66,13 @@ impl crate::Machine for Server {
         self.steps += 1;
         self.machine.work()?;
         if self.steps.is_multiple_of(UPKEEP_STEPS) {
-            self.upkeep()?;
+            self.machine.upkeep()?;
         }
         Ok(())
     }
 
     fn scrub(&mut self) -> anyhow::Result<()> {
-        (0..SCRUB_STEPS).try_for_each(|_| self.upkeep())
+        Ok((0..SCRUB_STEPS).try_for_each(|_| self.machine.upkeep())?)
     }
 
     fn take_reports(&mut self) -> Vec<(ShardId, Report)> {

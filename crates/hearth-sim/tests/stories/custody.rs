@@ -1,21 +1,10 @@
 //! No node removes what may be the last or the best copy.
 
+use hearth_replica::catalog::{Change, Placement};
 use hearth_replica::consensus::Report;
-use hearth_store::disk::Disk;
+use hearth_store::disk::{Disk, MemoryDisk};
 
 use super::*;
-
-/// Kills a node, and renames the files under `from` to lie under `to`, in the place of any there.
-pub(super) fn move_files(cluster: &mut Cluster, id: NodeId, from: &str, to: &str) {
-    cluster.kill(id);
-    let disk = cluster.disk(id);
-    for path in disk.paths().iter().filter(|path| path.starts_with(to)) {
-        disk.remove(path).unwrap();
-    }
-    for path in disk.paths().iter().filter(|path| path.starts_with(from)) {
-        disk.rename(path, &path.replacen(from, to, 1)).unwrap();
-    }
-}
 
 /// Writes until `id`'s log no longer begins where it ended.
 pub(super) fn write_past_compaction(cluster: &mut Cluster, id: NodeId) -> u64 {
@@ -32,15 +21,14 @@ fn logs_outlast_a_start_without_the_state() {
         let index = write_past_compaction(cluster, A);
         let ids = cluster.ids();
         for id in &ids {
-            move_files(cluster, *id, "state/", "away/");
+            cluster.unmount(*id, "state");
         }
         cluster.heal();
         cluster.wait(5_000);
         for id in &ids {
             assert!(!answers(cluster, *id));
-            move_files(cluster, *id, "away/", "state/");
         }
-        cluster.heal();
+        ids.iter().for_each(|id| cluster.mount(*id, "state", true));
         assert!(write(cluster, A) > index);
     });
 }
@@ -51,7 +39,7 @@ fn state_outlasts_a_start_without_the_log_beside_a_laggard() {
     cluster.kill(C);
     let index = write_past_compaction(&mut cluster, A);
     for id in [A, B] {
-        move_files(&mut cluster, id, "wal/", "away/");
+        cluster.unmount(id, "wal");
     }
     let state = |cluster: &Cluster, id| {
         let mut bytes = [0; 16];
@@ -144,6 +132,95 @@ fn a_snapshot_from_a_disk_that_hangs_is_fetched_from_the_next_leader() {
     let index = write_past_compaction(&mut cluster, A);
     cluster.stall_disk(A, 1 << 30);
     cluster.start(C);
+    assert!(write(&mut cluster, B) > index);
+    converge(&mut cluster);
+}
+
+#[test]
+fn a_replica_that_cannot_store_its_checkpoint_does_not_lead() {
+    with_3_and_5(|cluster| {
+        cluster.machine(A).unwrap().is_hung = true;
+        write(cluster, A);
+        cluster.wait(1_000);
+        let index = write_many(cluster, A, 20);
+        cluster.wait_until("the others store theirs", |cluster| {
+            status(cluster, B).flushed_index > index
+        });
+        cluster.wait(10_000);
+        assert_ne!(leader(cluster, B, SHARD), Some(A));
+        write_many(cluster, B, 200);
+        cluster.machine(A).unwrap().is_hung = false;
+    });
+}
+
+#[test]
+fn a_shard_is_not_left_to_a_node_that_is_still_rebuilding() {
+    let mut cluster = cluster(3);
+    let index = write_past_compaction(&mut cluster, A);
+    cluster.swap_disk(C, MemoryDisk::default());
+    cluster.start(C);
+    cluster.machine(C).unwrap().is_hung = true;
+    let placement = Placement {
+        version: 100,
+        nodes: vec![C],
+    };
+    (cluster.consensus(A).unwrap()).change_catalog(Change::Place(SHARD, placement));
+    cluster.wait(5_000);
+    assert!(write(&mut cluster, A) > index);
+    cluster.machine(C).unwrap().is_hung = false;
+    converge(&mut cluster);
+}
+
+#[test]
+fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
+    let mut cluster = cluster(3);
+    write_past_compaction(&mut cluster, A);
+    cluster.kill(C);
+    write_past_compaction(&mut cluster, A);
+    (cluster.consensus(B).unwrap()).report(SHARD, Report::Flawed(true));
+    cluster.wait(500);
+    cluster.set_free_bytes(C, Some(10_000));
+    cluster.start(C);
+    cluster.wait(5_000);
+    assert!(cluster.applied(C, SHARD) > 0);
+    (cluster.consensus(B).unwrap()).report(SHARD, Report::Flawed(false));
+    cluster.wait_until("it is erased", |cluster| cluster.applied(C, SHARD) == 0);
+    converge(&mut cluster);
+}
+
+#[test]
+fn reads_are_confirmed_while_the_followers_disks_are_busy() {
+    let mut cluster = cluster(3);
+    write(&mut cluster, A);
+    cluster.wait(1_000);
+    for id in [B, C] {
+        cluster.stall_disk(id, 5_000);
+    }
+    cluster.propose(A, SHARD, "waits for the disks".into());
+    cluster.wait(50);
+    assert!(matches!(read(&mut cluster, A), Outcome::At(_)));
+    converge(&mut cluster);
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_leaves_reads_to_others() {
+    let mut cluster = cluster(3);
+    cluster.stall_disk(A, 1 << 30);
+    write(&mut cluster, B);
+    cluster.wait_until("it serves no more", |cluster| {
+        !cluster.view(A).unwrap().route(SHARD).serves()
+    });
+    converge(&mut cluster);
+}
+
+#[test]
+fn a_leader_with_no_state_and_a_laggard_let_in_the_copy_that_has_it() {
+    let mut cluster = cluster(3);
+    cluster.kill(C);
+    let index = write_past_compaction(&mut cluster, A);
+    cluster.swap_disk(B, cluster.disk(B).copy());
+    cluster.unmount(A, "state");
+    cluster.heal();
     assert!(write(&mut cluster, B) > index);
     converge(&mut cluster);
 }

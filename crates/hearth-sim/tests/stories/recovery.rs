@@ -8,7 +8,7 @@ use hearth_replica::consensus::Obstacle;
 use hearth_store::disk::MemoryDisk;
 
 use super::catalog::{change, five_nodes_with_three_replicas, place, start_move};
-use super::custody::{move_files, write_past_compaction};
+use super::custody::write_past_compaction;
 use super::*;
 
 const D: NodeId = NodeId(4);
@@ -165,7 +165,7 @@ fn state_with_no_log_counts_at_its_index_even_if_no_catalog_is_left() {
         let index = write_past_compaction(&mut cluster, A);
         cluster.wait(1_000);
         for id in without_logs {
-            move_files(&mut cluster, *id, "wal/", "away/");
+            cluster.unmount(*id, "wal");
         }
         cluster.heal();
         cluster.wait(4_000);
@@ -182,7 +182,7 @@ fn a_log_with_no_state_passes_its_items_to_a_copy_that_lags() {
     cluster.wait(1_000);
     cluster.kill(C);
     let index = write_many(&mut cluster, A, 5);
-    move_files(&mut cluster, A, "state/", "away/");
+    cluster.unmount(A, "state");
     lose_disks(&mut cluster, [B]);
     cluster.swap_disk(C, cluster.disk(C).copy());
     cluster.start(A);

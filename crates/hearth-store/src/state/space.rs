@@ -58,6 +58,8 @@ impl Commons {
 pub(super) struct Space {
     pub(super) shard: ShardId,
     pub(super) number: SpaceNo,
+    /// Names it in the caches. It differs from `number` once the same files are opened again.
+    pub(super) cached_as: SpaceNo,
     pub(super) commons: Arc<Commons>,
     /// The first flush makes it.
     log: OnceLock<BlockFile>,
@@ -79,6 +81,7 @@ impl Space {
         Self {
             shard,
             number,
+            cached_as: number,
             commons: commons.clone(),
             log: OnceLock::new(),
             rows: Mutex::default(),
@@ -201,7 +204,7 @@ impl Space {
     }
 
     pub(super) fn keys(&self, group: GroupNo) -> GroupKeys {
-        let space = self.number;
+        let space = self.cached_as;
         GroupKeys { space, group }
     }
 

@@ -43,6 +43,15 @@ impl Store {
         Shard::new(self.new_space(id), Head::default())
     }
 
+    /// A damaged copy as its files have it, with nothing of what was in memory.
+    pub fn reopen(&self, old: &Shard) -> Result<Shard, Error> {
+        let (id, number) = (old.space.shard, old.space.number);
+        let mut space = self.new_space(id);
+        space.number = number;
+        let head = space.recover(&folder::log(id, number), &Name::list(&*self.commons.disk)?)?;
+        Ok(Shard::new(space, head))
+    }
+
     /// Erases a shard's copy, durably. Files of the shard that could not be opened are set aside.
     pub fn discard(&self, shard: &Shard) -> io::Result<()> {
         shard.condemn("it is being replaced");

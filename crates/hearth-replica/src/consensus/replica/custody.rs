@@ -3,8 +3,8 @@
 //! No node can tell by itself that its copy is not the last or the best. So a fault never removes
 //! anything. It changes the replica's [`Custody`], and only a leader's notice can then end the copy:
 //!
-//! - It is *erased* only when it is no longer wanted here, and a leader of its epoch says that a
-//!   sound majority has all that it had committed.
+//! - It is *erased* only when a leader of its epoch says that a sound majority has all that it had
+//!   committed, and it is no longer wanted here or leaves no room for the snapshot that it needs.
 //! - One that cannot be continued is *set aside* whole, under a sound leader that has as much, or
 //!   under any leader of a later epoch.
 //! - State that is missing or damaged is replaced only by a whole snapshot. The log beside it has
@@ -83,6 +83,7 @@ impl Replica {
     /// What peers must know of this copy.
     pub(in crate::consensus) fn ailment(&self) -> Option<Ailment> {
         match self.custody {
+            Custody::Whole if self.feed.is_stalled => Some(Ailment::Stalled),
             Custody::Whole => self.is_flawed.then_some(Ailment::Flawed),
             Custody::Contradicted => Some(Ailment::Contradicted {
                 term: self.raft.term,
@@ -91,15 +92,20 @@ impl Replica {
         }
     }
 
+    /// Whether this leader hears from a member, and knows of nothing wrong with its copy.
+    pub(super) fn is_sound(&self, host: &Host, id: ReplicaId) -> bool {
+        let ailment = match id == self.id() {
+            true => self.ailment(),
+            false => host.ailment(id.node(), self.shard),
+        };
+        ailment.is_none() && host.is_present(id.node()) && !self.is_given_up(id)
+    }
+
     /// The highest committed index that a majority holds, in copies with no known damage.
     pub(super) fn soundly_held_index(&self, host: &Host) -> u64 {
-        let held = |id: ReplicaId| {
-            let ailment = match id == self.id() {
-                true => self.ailment(),
-                false => host.ailment(id.node(), self.shard),
-            };
-            let is_sound = ailment.is_none() && host.is_present(id.node()) && !self.is_given_up(id);
-            if is_sound { self.matched(id) } else { 0 }
+        let held = |id| match self.is_sound(host, id) {
+            true => self.matched(id),
+            false => 0,
         };
         let is_held = |index: &u64| self.members.has_majority(|id| held(id) >= *index);
         let highest = self.members.all_voters().map(held).filter(is_held).max();
@@ -170,6 +176,15 @@ impl Replica {
             host.output.events.push(Event::Failed(failure));
         } else if self.custody == Custody::Whole {
             self.stop_serving(host, Custody::Stateless);
+        }
+    }
+
+    /// Erases a state that a sound majority has left behind, if its snapshot does not fit beside it.
+    pub(super) fn make_room(&mut self, host: &mut Host) {
+        if self.ailment().is_none() && host.is_disk_full() && self.feed.flushed_index > 0 {
+            tracing::warn!(shard = %self.shard, "erasing an old state to make room for its snapshot");
+            self.stop_serving(host, Custody::Stateless);
+            host.output.tasks.push((self.shard, Task::Discard));
         }
     }
 

@@ -25,9 +25,13 @@ const TERM_MS: u64 = 150;
 const UNFIT_DELAY_MS: u64 = 500;
 /// So does a replica that has much left to apply, and could give no verdict until it had.
 const LAGGING_DELAY_MS: u64 = 150;
+/// A leader that gives way stays out of elections for this long, which is enough for a survey.
+const ABSTAIN_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub(super) struct Election {
+    /// It does not campaign before this, unless there has been a leader since.
+    abstains_until_ms: u64,
     /// When the leader was last heard from.
     pub(super) heard_ms: u64,
     /// Since when there has been no leader.
@@ -68,6 +72,10 @@ impl Replica {
             let wait_ms = wait_ms + host.rng.random_range(0..wait_ms);
             self.campaign_in(host, wait_ms);
         }
+    }
+
+    pub(super) fn abstain(&mut self, host: &Host) {
+        self.election.abstains_until_ms = host.now_ms + ABSTAIN_MS;
     }
 
     /// Drops a leader that has gone silent.
@@ -144,6 +152,7 @@ impl Replica {
     pub(super) fn may_campaign(&self, host: &Host) -> bool {
         host.vouched
             && self.takes_part(host)
+            && (self.election.abstains_until_ms <= host.now_ms || !self.lacks_state())
             && self.members.votes(self.id())
             && self.fetch.is_none()
             && !self.survey.is_voting()

@@ -14,6 +14,8 @@ const OVERHEAD_BYTES: usize = 128;
 const LAG_MS: u64 = 1_000;
 /// It has caught up when it takes less than this.
 const CAUGHT_UP_MS: u64 = 250;
+/// A machine is stalled once it takes this long to store a checkpoint.
+const FLUSH_STALL_MS: u64 = 10_000;
 
 pub(super) struct Feed {
     /// The machine has been given every task up to here.
@@ -21,6 +23,9 @@ pub(super) struct Feed {
     pub(super) flushed_index: u64,
     /// The last checkpoint given. The next waits until it is flushed, which bounds frozen state.
     checkpoint_index: u64,
+    /// When it was given.
+    checkpoint_ms: u64,
+    pub(super) is_stalled: bool,
     /// The index and size of each command that is given and not yet applied.
     unapplied: VecDeque<(u64, usize)>,
     /// When the first of them became the first.
@@ -36,6 +41,8 @@ impl Feed {
             given_index: flushed_index.max(base_index),
             flushed_index,
             checkpoint_index: 0,
+            checkpoint_ms: 0,
+            is_stalled: false,
             unapplied: VecDeque::new(),
             waiting_since_ms: 0,
             timed: None,
@@ -58,6 +65,8 @@ impl Feed {
 
     /// Times one committed item after another until it is applied. Call it at each heartbeat.
     pub(super) fn watch_lag(&mut self, commit_index: u64, now_ms: u64) {
+        self.is_stalled = self.checkpoint_index > self.flushed_index
+            && now_ms - self.checkpoint_ms >= FLUSH_STALL_MS;
         if let Some((index, since_ms)) = self.timed {
             if !self.has_applied(index) {
                 self.lags |= now_ms - since_ms >= LAG_MS;
@@ -94,7 +103,7 @@ impl Replica {
                 if self.feed.checkpoint_index > self.feed.flushed_index || !host.can_flush() {
                     return;
                 }
-                self.feed.checkpoint_index = index;
+                (self.feed.checkpoint_index, self.feed.checkpoint_ms) = (index, host.now_ms);
                 let epoch = epoch_of(stub.term);
                 (host.output.tasks).push((self.shard, Task::Checkpoint { index, epoch }));
             } else if stub.kind == kind::COMMAND {

@@ -44,13 +44,15 @@ enum Stage {
     Finishing(Position),
     /// The same, of a snapshot that the log goes on from.
     Restoring(Position),
+    /// The machine is going back to its own files, in place of a snapshot.
+    Reopening,
 }
 
 impl Fetch {
     pub(super) fn incoming(&self) -> Option<&Position> {
         match &self.stage {
             Stage::Saving(Chunk { position, .. }) | Stage::Finishing(position) => Some(position),
-            Stage::Asking(_) | Stage::Importing | Stage::Restoring(_) => None,
+            _ => None,
         }
     }
 }
@@ -200,6 +202,32 @@ impl Replica {
                 tracing::warn!(shard = %self.shard, "a snapshot was not accepted");
                 self.save(host);
             }
+        }
+    }
+
+    /// Takes up this node's own state again, since no sound peer may be there to give another.
+    pub(super) fn on_mended(&mut self, host: &mut Host) {
+        if self.lacks_state() && self.fetch.is_none() {
+            host.output.tasks.push((self.shard, Task::Reopen));
+            self.fetch = Some(Fetch {
+                source: host.node,
+                transfer: 0,
+                number: 0,
+                silences: 0,
+                stage: Stage::Reopening,
+            });
+        }
+    }
+
+    pub(super) fn on_reopened(&mut self, host: &mut Host, flushed_index: Option<u64>) {
+        let fits = self.log().base().task_index..=self.effective_index();
+        if (self
+            .fetch
+            .take_if(|it| matches!(it.stage, Stage::Reopening)))
+        .is_some()
+            && let Some(index) = flushed_index.filter(|index| fits.contains(index))
+        {
+            self.take_state(host, index, self.log().base().index);
         }
     }
 

@@ -105,7 +105,11 @@ impl Replica {
                     Need::Items if !host.is_choked() && !self.awaits_new_log() => {
                         self.step(heartbeat)
                     }
-                    Need::Snapshot { index, term } => self.on_compacted(host, index, term),
+                    Need::Snapshot {
+                        index,
+                        term,
+                        are_held,
+                    } => self.on_compacted(host, index, term, are_held),
                     _ => {}
                 }
             }
@@ -121,7 +125,7 @@ impl Replica {
     }
 
     /// The leader has compacted its log up to this item, and believes that this replica lacks it.
-    fn on_compacted(&mut self, host: &mut Host, index: u64, term: u64) {
+    fn on_compacted(&mut self, host: &mut Host, index: u64, term: u64, are_held: bool) {
         if self.fetch.is_some() || !self.check_history(host, index, term) {
             return;
         }
@@ -129,6 +133,9 @@ impl Replica {
             self.raft.raft_log.commit_to(index);
             self.acknowledge_commit();
         } else {
+            if are_held {
+                self.make_room(host);
+            }
             self.start_fetch(host);
         }
     }

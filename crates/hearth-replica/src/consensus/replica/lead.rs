@@ -20,6 +20,8 @@ const HAND_OVER_MS: u64 = 400;
 const HAND_OVER_PAUSE_MS: u64 = 1_000;
 /// A follower that acknowledges nothing for this many heartbeats is sent its items again.
 const RESEND_BEATS: u64 = 4;
+/// A leader with no state gives way after this many heartbeats in which it could commit nothing.
+const GIVE_WAY_BEATS: u64 = 50;
 
 /// What only a leader keeps. It lasts for one term.
 pub(super) struct Lead {
@@ -31,6 +33,8 @@ pub(super) struct Lead {
     last_at_beat: u64,
     /// The commit index then. A follower that has reached it is keeping up.
     pub(super) commit_at_beat: u64,
+    /// For how many heartbeats it has had items to commit, and committed none.
+    stuck_beats: u64,
     /// The size of the items logged between the last two heartbeats.
     bytes_per_beat: usize,
     /// When the present hand-over ends, or else when the next may start.
@@ -66,6 +70,7 @@ impl Replica {
                 identities: BTreeMap::new(),
                 followers: BTreeMap::new(),
                 last_at_beat: 0,
+                stuck_beats: 0,
                 bytes_per_beat: 0,
                 commit_at_beat: self.raft.raft_log.committed,
                 hand_over_ms: 0,
@@ -130,17 +135,23 @@ impl Replica {
         if !self.is_leading() {
             return;
         }
-        if !self
-            .members
-            .has_majority(|id| host.is_present(id.node()) && !self.is_given_up(id))
-        {
+        // It can give no snapshot to a voter that lags, and so cannot swap in one that was renewed
+        // and may have state. Only a survey can, and that needs a shard with no leader.
+        let gives_way = self.lacks_state()
+            && self.members.all_voters().any(|id| self.is_given_up(id))
+            && (self.lead.as_ref()).is_some_and(|lead| lead.stuck_beats >= GIVE_WAY_BEATS);
+        let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
+        if gives_way || !self.members.has_majority(is_there) {
             for peer in host.peers.linked() {
                 host.send(peer, self.shard, Body::Resigned(self.raft.term));
+            }
+            if gives_way {
+                self.abstain(host);
             }
             return self.step_down();
         }
         for peer in host.peers.linked() {
-            let need = self.assess(peer);
+            let need = self.assess(host, peer);
             self.notify(host, peer, need);
         }
         self.hand_over_if_due(host);
@@ -151,12 +162,14 @@ impl Replica {
             lead.bytes_per_beat = logged
                 .map(|stub| size_of::<Item>() + stub.size_bytes as usize)
                 .sum();
+            let is_stuck = commit == lead.commit_at_beat && commit < last;
+            lead.stuck_beats = if is_stuck { lead.stuck_beats + 1 } else { 0 };
             (lead.last_at_beat, lead.commit_at_beat) = (last, commit);
         }
     }
 
     /// What `peer` needs, going by its progress since the last heartbeat.
-    fn assess(&mut self, peer: NodeId) -> Need {
+    fn assess(&mut self, host: &Host, peer: NodeId) -> Need {
         let progress = self
             .members
             .on(peer)
@@ -176,7 +189,12 @@ impl Replica {
         let (stuck_beats, log) = (follower.stuck_beats, self.raft.store());
         if progress.next_idx <= log.base().index {
             let (index, term) = (log.base().index, log.base().term);
-            return Need::Snapshot { index, term };
+            let are_held = self.soundly_held_index(host) >= index;
+            return Need::Snapshot {
+                index,
+                term,
+                are_held,
+            };
         }
         if stuck_beats != 1 && !(is_stuck && stuck_beats.is_multiple_of(RESEND_BEATS)) {
             return Need::Nothing;

@@ -121,6 +121,14 @@ impl Replica {
         if voters.len() * 2 <= placement.nodes.len() {
             return None;
         }
+        // Those who stay must be able to go on without those who leave.
+        let is_able = |id: &&ReplicaId| is_ready(id) && self.is_sound(host, **id);
+        let leaves = |old: &ReplicaId| voters.iter().all(|id| id.node() != old.node());
+        if now.voters.iter().any(leaves)
+            && voters.iter().filter(is_able).count() * 2 <= voters.len()
+        {
+            return None;
+        }
         voters.sort();
         learners.retain(|id| !voters.contains(id));
         (voters != now.voters && !voters.is_empty()).then(|| next(&voters, &now.voters, learners))

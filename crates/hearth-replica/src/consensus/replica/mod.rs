@@ -47,6 +47,9 @@ const MAX_APPENDS_IN_FLIGHT: usize = 32;
 /// The most former identities that a replica remembers, beside those that its log still names.
 const MAX_FORMER: usize = 16;
 
+/// A follower whose write-ahead log takes this long over one job leaves reads to others.
+const HUNG_MS: u64 = 3_000;
+
 pub(super) struct Replica {
     shard: ShardId,
     raft: Raft<Log>,
@@ -235,6 +238,8 @@ impl Replica {
                 self.is_flawed = is_flawed;
                 self.fail_exports(host);
             }
+            Report::Mended => self.on_mended(host),
+            Report::Reopened(index) => self.on_reopened(host, index),
             Report::Discarded => self.on_cleared(host),
         }
     }
@@ -344,11 +349,13 @@ impl Replica {
     }
 
     fn send_raft_messages(&mut self, host: &mut Host) {
-        use MessageType::{MsgAppend, MsgHeartbeat, MsgTimeoutNow};
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgTimeoutNow};
         for message in std::mem::take(&mut self.raft.msgs) {
             let job = match message.msg_type {
                 MsgAppend | MsgHeartbeat | MsgTimeoutNow => self.vote_job,
-                // An answer to a heartbeat that passed the answer to an append would have the
+                // It confirms a read, for which only the term matters.
+                MsgHeartbeatResponse if !message.context.is_empty() => self.vote_job,
+                // Any other answer to a heartbeat that passed the answer to an append would have the
                 // leader send that append again.
                 _ => self.write_job,
             };
@@ -369,6 +376,8 @@ impl Replica {
     }
 
     pub(super) fn route(&self, host: &Host) -> Route {
+        // It then acknowledges nothing, and so does not hear of what is committed.
+        let is_hung = host.writer.busy_ms(host.now_ms) >= HUNG_MS;
         Route {
             leader: self.leader(),
             answers: host.vouched
@@ -376,7 +385,7 @@ impl Replica {
                 && self.custody == Custody::Whole
                 && self.is_in_epoch(host)
                 && self.fetch.is_none(),
-            lags: self.feed.lags && self.leader().is_some() && !self.is_leading(),
+            lags: (self.feed.lags || is_hung) && self.leader().is_some() && !self.is_leading(),
         }
     }
 
