@@ -313,3 +313,20 @@ fn another_devices_edits_that_arrive_out_of_order_are_all_decided_and_no_post_pa
     world.drain();
     assert_saved_in_order(&world, &[1, 2, 3].map(|it| stored[it].draft.id));
 }
+
+/// Only the key that signed an edit can unchain it.
+#[test]
+#[should_panic = "known issue"]
+fn another_devices_ban_is_freed_from_its_edit_that_waits_for_a_missing_one() {
+    let (mut laptop, mut world) = (World::offline(), World::online());
+    let (group, other) = (world.host.group, Device::root(key("owner")));
+    for action in [Action::RevokeInvite { invite: MISSING }, ban("bob", true)] {
+        let queued = store(&mut laptop, &other, Writing::new(action, 1));
+        let (id, edit) = (queued.draft.id, cbor::decode(&queued.draft.bytes).unwrap());
+        (world.client).expect(group, other.author, other.key.public(), id, &edit);
+        world.client.carry(alone(&other, &queued)).unwrap();
+    }
+    world.post("owner", "needs the ban");
+    world.run(60_000);
+    assert_eq!(world.client.pending(), 1, "known issue");
+}
