@@ -36,8 +36,9 @@ impl Ledger {
             self.head(group) + 1,
             "a replica skipped a number"
         );
+        // The host's entries are no edits. Their ids are a time and a number, which two groups may share.
         assert!(
-            self.numbers.insert(entry.id, entry.seq).is_none(),
+            entry.is_hosts() || self.numbers.insert(entry.id, entry.seq).is_none(),
             "an edit was saved twice"
         );
         assert!(

@@ -161,11 +161,12 @@ fn a_shard_is_not_left_to_a_node_that_is_still_rebuilding() {
     cluster.start(C);
     cluster.machine(C).unwrap().is_hung = true;
     let placement = Placement {
-        version: 100,
+        version: status(&cluster, A).placement_version + 1,
         nodes: vec![C],
     };
-    (cluster.consensus(A).unwrap()).change_catalog(Change::Place(SHARD, placement));
+    (cluster.consensus(A).unwrap()).change_catalog(Change::Place(SHARD, placement.clone()));
     cluster.wait(5_000);
+    assert_eq!(status(&cluster, A).placement_version, placement.version);
     assert!(write(&mut cluster, A) > index);
     cluster.machine(C).unwrap().is_hung = false;
     converge(&mut cluster);
@@ -204,11 +205,13 @@ fn reads_are_confirmed_while_the_followers_disks_are_busy() {
 
 #[test]
 fn a_follower_whose_disk_hangs_leaves_reads_to_others() {
-    let mut cluster = cluster(3);
-    cluster.stall_disk(A, 1 << 30);
+    let mut cluster = cluster(5);
+    cluster.wait(1_000);
+    cluster.stall_disk(C, 1 << 30);
+    cluster.kill(A);
     write(&mut cluster, B);
     cluster.wait_until("it serves no more", |cluster| {
-        !cluster.view(A).unwrap().route(SHARD).serves()
+        !cluster.view(C).unwrap().route(SHARD).serves()
     });
     converge(&mut cluster);
 }
