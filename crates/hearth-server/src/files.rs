@@ -1,14 +1,18 @@
 //! Small files that are read and written whole, and keeping other users out of them.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use hearth_core::Hash;
 
 /// How the name of a draft begins. One is left behind if the process is killed.
 pub(crate) const DRAFT: &str = "unfinished-";
+const LOCK_WAIT: Duration = Duration::from_secs(10);
 
 /// A file's text, without the byte order mark that some editors put first.
 pub(crate) fn read_text(path: &Path) -> Result<String> {
@@ -60,11 +64,44 @@ pub(crate) fn draft_of(path: &Path) -> io::Result<tempfile::NamedTempFile> {
     tempfile::NamedTempFile::with_prefix_in(DRAFT, folder_of(path)?)
 }
 
+/// The same for a file that is long in the making. The drafts that were left of it by processes
+/// which have ended are removed first. Each process holds a lock on its own.
+pub(crate) fn sole_draft_of(path: &Path) -> Result<tempfile::NamedTempFile> {
+    let name = Hash::of(&[path.file_name().unwrap_or_default().as_encoded_bytes()]);
+    let (folder, prefix) = (
+        folder_of(path)?,
+        format!("{DRAFT}{}-", &name.to_string()[..12]),
+    );
+    for item in fs::read_dir(&folder).into_iter().flatten().flatten() {
+        let is_draft = item.file_name().to_string_lossy().starts_with(&prefix);
+        if is_draft && fs::File::open(item.path()).is_ok_and(|it| it.try_lock().is_ok()) {
+            fs::remove_file(item.path()).ok();
+        }
+    }
+    let draft = tempfile::NamedTempFile::with_prefix_in(prefix, folder)?;
+    // Where files cannot be locked, no draft is ever removed.
+    draft.as_file().try_lock().ok();
+    Ok(draft)
+}
+
 /// Puts a draft at `path`, durably.
 pub(crate) fn keep(draft: tempfile::NamedTempFile, path: &Path) -> io::Result<()> {
     draft.as_file().sync_all()?;
     draft.persist(path)?;
     sync_name(path)
+}
+
+/// Locks the folder of `file` against other commands. It does not wait for ever, since a backup
+/// that follows the cluster never lets go of its folder.
+pub(crate) fn lock_folder_of(file: &Path) -> Result<fs::File> {
+    let (folder, since) = (fs::File::open(folder_of(file)?)?, Instant::now());
+    loop {
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) if since.elapsed() < LOCK_WAIT => sleep(LOCK_WAIT / 500),
+            Err(TryLockError::WouldBlock) => bail!("another process keeps its folder locked"),
+            locked => return Ok(locked.map(|()| folder)?),
+        }
+    }
 }
 
 /// Makes the name of a new file durable.
@@ -81,4 +118,20 @@ pub(crate) fn folder_of(file: &Path) -> io::Result<std::path::PathBuf> {
     let mut folder = std::path::absolute(file)?;
     folder.pop();
     Ok(folder)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draft_is_removed_by_the_next_once_its_process_has_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, other] = ["backup", "other"].map(|name| folder.path().join(name));
+        let abandon = |path| sole_draft_of(path).unwrap().keep().unwrap().1;
+        let in_use = sole_draft_of(&path).unwrap();
+        let (abandoned, anothers) = (abandon(&path), abandon(&other));
+        let _next = sole_draft_of(&path).unwrap();
+        assert!(in_use.path().exists() && anothers.exists() && !abandoned.exists());
+    }
 }

@@ -26,6 +26,9 @@ const SCRUB_REST: (u32, Duration, Duration) =
 /// Brings the mirror of one shard up to a replica's last checkpoint.
 pub(super) struct Job {
     pub(super) client: Arc<AdminClient>,
+    /// The follower's name. All its snapshots of a shard get one name, so that a node keeps no
+    /// files for those that were given up.
+    pub(super) follower: u32,
     pub(super) epoch: u64,
     pub(super) shard: ShardId,
     pub(super) source: NodeId,
@@ -70,7 +73,8 @@ pub(super) fn work(folder: &Folder, jobs: &Mutex<Receiver<Job>>, news: &Sender<N
 
 impl Job {
     fn run(&self, folder: &Folder) -> Result<Copied> {
-        let (name, mut portion) = (rand::random(), Portion::new(CHUNK_SIZES));
+        let name = self.follower ^ u32::from(self.shard.0);
+        let mut portion = Portion::new(CHUNK_SIZES);
         let mut fetch = |position| {
             let asked = Instant::now();
             let next = Next {

@@ -114,7 +114,7 @@ pub(crate) struct Summary {
 /// Checks a backup as it arrives, and puts it at `path` only once it is whole and synced.
 pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
     let (mut reader, mut writer) = (Reader::new(input)?, Writer::default());
-    let (mut draft, mut size_bytes) = (BufWriter::new(files::draft_of(path)?), 0);
+    let (mut draft, mut size_bytes) = (BufWriter::new(files::sole_draft_of(path)?), 0);
     loop {
         let record = reader.next()?;
         if let Record::Start { host, .. } = record {

@@ -39,6 +39,9 @@ const IDLE_PERIOD: Duration = Duration::from_secs(10);
 /// How long a token that cannot change is tried. A quicker exit would reach systemd's limit on starts.
 const REFUSED_WAIT: Duration = Duration::from_secs(5);
 
+/// How long a node may leave out a shard before the next is asked. It is longer than a failover.
+const PARTIAL_WAIT: Duration = Duration::from_secs(3);
+
 /// Why a look came to nothing.
 enum Setback {
     /// Another node may do better.
@@ -94,6 +97,7 @@ impl Follower {
         let (mut complaints, mut followed) = (vec![String::new(); nodes.len()], Instant::now());
         for (turn, node) in nodes.iter().enumerate().cycle() {
             let client = node.client().map(Arc::new);
+            let (mut complete_at, mut is_partial) = (Instant::now(), false);
             let error = loop {
                 news.try_iter().for_each(|news| self.hear(news));
                 let client = match &client {
@@ -101,7 +105,17 @@ impl Follower {
                     Err(error) => break anyhow!("{error:#}"),
                 };
                 match self.look(client, &jobs) {
-                    Ok(()) => (complaints[turn], followed) = (String::new(), Instant::now()),
+                    Ok(unseen) => {
+                        followed = Instant::now();
+                        if unseen.is_empty() {
+                            (complaints[turn], complete_at) = (String::new(), followed);
+                        }
+                        is_partial = complete_at.elapsed() > PARTIAL_WAIT;
+                        if is_partial {
+                            let (url, unseen) = (client.url(), unseen.join(", "));
+                            break anyhow!("{url} reaches no majority of these shards: {unseen}");
+                        }
+                    }
                     Err(Setback::Node(error)) => break error,
                     Err(Setback::Folder(error)) => {
                         self.withdraw_if_lost(client);
@@ -113,8 +127,10 @@ impl Follower {
             if is_a_copy && refuses_the_token(&error) && followed.elapsed() > REFUSED_WAIT {
                 return Err(error.context("stopping, so that the next start loads the token again"));
             }
-            // The cluster may come back from other disks.
-            self.tracks.values_mut().for_each(Track::lose_sight);
+            if !is_partial {
+                // The cluster may come back from other disks.
+                self.tracks.values_mut().for_each(Track::lose_sight);
+            }
             let error = format!("{error:#}");
             if complaints[turn] != error {
                 tracing::warn!(error, "cannot follow through a node");
@@ -157,6 +173,7 @@ impl Follower {
         let lag = as_of.and_then(|at| asked_at.duration_since(at).ok());
         let catalog = self.records.catalog(self.epoch);
         Look {
+            format: crate::format::FORMAT,
             host: self.records.host(),
             report: Report {
                 name: self.name,
@@ -176,7 +193,12 @@ impl Follower {
         }
     }
 
-    fn look(&mut self, client: &Arc<AdminClient>, jobs: &Sender<Job>) -> Result<(), Setback> {
+    /// Gives the names of the shards that the node could say nothing of.
+    fn look(
+        &mut self,
+        client: &Arc<AdminClient>,
+        jobs: &Sender<Job>,
+    ) -> Result<Vec<String>, Setback> {
         let is_sound = self.inspect().map_err(Setback::Folder)?;
         let asked_at = SystemTime::now();
         let look = self.question(asked_at, is_sound);
@@ -198,14 +220,22 @@ impl Follower {
         if catalogs.is_some_and(|(new, old)| !new.has_the_groups_of(old)) {
             return Err(refusal(OTHER_HISTORY));
         }
+        let is_seen = |shard: &u16| cluster.heads.iter().any(|it| it.1.shard.0 == *shard);
+        let unseen = (0..cluster.shards).filter(|it| !is_seen(it));
+        let unseen = unseen.map(|it| it.to_string()).collect();
         let due = self.take(cluster, asked_at, sight.serial);
         for (source, head) in due.map_err(Setback::Folder)? {
             let indexed = (self.records.whole()).and_then(|it| it.copies.get(&head.shard));
             let track = self.tracks.entry(head.shard).or_default();
-            let job = track.begin(client.clone(), self.epoch, (source, head), indexed);
+            let job = track.begin(
+                (client.clone(), self.name),
+                self.epoch,
+                (source, head),
+                indexed,
+            );
             jobs.send(job).ok();
         }
-        Ok(())
+        Ok(unseen)
     }
 
     /// Stores what a look has brought, and returns the shards that are due to be copied.

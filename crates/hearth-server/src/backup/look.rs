@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use axum::body::Body;
 use axum::extract::State;
 use futures_util::future::join_all;
+use hearth_core::wire::ProblemCode;
 use hearth_core::{Hash, PublicKey};
 use hearth_replica::catalog::Heritage;
 use hearth_replica::{NodeId, ShardId};
@@ -17,12 +18,16 @@ use super::source::{CONFIRM_WAIT, Head, Heads, Next};
 use super::take::data_shards;
 use crate::admin::Admin;
 use crate::api::xrpc::{self, Failure};
+use crate::format::FORMAT;
 use crate::node::{Node, Request};
 use crate::orders::book;
 
 /// Asks how far the cluster has come.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Look {
+    /// The format that the backup's folder is marked with. An earlier one is not named.
+    #[serde(default)]
+    pub(super) format: u32,
     /// The backup's cluster, once it has one. Another ignores the report.
     pub(super) host: Option<PublicKey>,
     pub(super) report: Report,
@@ -59,6 +64,10 @@ pub(crate) async fn look(
     body: Body,
 ) -> Result<Vec<u8>, Failure> {
     let look: Look = xrpc::input(body).await?;
+    if look.format < FORMAT {
+        let why = "this node's data is of a newer format than the backup's; upgrade `hearth cluster follow`";
+        return Err(ProblemCode::InvalidRequest.because(why).into());
+    }
     if look.host == Some(node.host()) {
         let peers = node.peers();
         peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &look.report);
@@ -93,11 +102,12 @@ async fn heads(node: &Node, sources: &BTreeMap<ShardId, NodeId>) -> Vec<(NodeId,
         let mut replicas = node.replicas(shard);
         replicas.retain(|it| *it == node.id() || linked.contains(it));
         replicas.shuffle(&mut rand::rng());
-        replicas.sort_by_key(|it| sources.get(&shard) == Some(it));
+        // Another node may reach a leader that this one does not.
+        let is_in_touch = |it: &NodeId| *it != node.id() || node.route(shard).leader.is_some();
+        replicas.sort_by_key(|it| (is_in_touch(it), sources.get(&shard) == Some(it)));
         (shard, replicas)
     };
     let shards = data_shards(&node.catalog()).into_iter();
-    let shards = shards.filter(|shard| node.route(*shard).leader.is_some());
     let (mut waiting, mut found) = (BTreeMap::from_iter(shards.map(candidates)), Vec::new());
     // If a second replica cannot answer either, the shard waits for the next look.
     for _ in 0..2 {

@@ -1,5 +1,6 @@
 //! A replica's side of a backup.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use foldhash::HashMap;
 use futures_util::future::join_all;
 use hearth_core::Blob;
 use hearth_replica::ShardId;
+use hearth_replica::consensus::ReplicaStatus;
 use hearth_store::state::Export;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -58,7 +60,7 @@ impl Request for Heads {
 /// Asks for the next chunk of a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Next {
-    /// The asker's random name for the snapshot.
+    /// The asker's random name for the snapshot. A new one takes the place of any of that name.
     pub(super) name: u32,
     /// The shard to begin it of, in the first request.
     pub(super) begin: Option<ShardId>,
@@ -115,8 +117,11 @@ async fn heads(node: Arc<Node>, shards: Vec<ShardId>) -> Vec<Head> {
         let confirmed = timeout(CONFIRM_WAIT, node.confirm(shard)).await;
         confirmed.ok()?.ok().map(|()| shard)
     };
-    let confirmed = join_all(shards.into_iter().map(confirm)).await;
-    let replicas = node.status().await.replicas;
+    let led = shards
+        .into_iter()
+        .filter(|it| node.route(*it).leader.is_some());
+    let confirmed = join_all(led.map(confirm)).await;
+    let replicas = answering(&node).await;
     let head = |shard| {
         let replica = replicas.get(&shard)?;
         Some(Head {
@@ -128,10 +133,18 @@ async fn heads(node: Arc<Node>, shards: Vec<ShardId>) -> Vec<Head> {
     confirmed.into_iter().flatten().filter_map(head).collect()
 }
 
+/// How the replicas stand that answer. One that was dropped just after it confirmed would pass for
+/// a shard that is empty.
+async fn answering(node: &Node) -> BTreeMap<ShardId, ReplicaStatus> {
+    let mut replicas = node.status().await.replicas;
+    replicas.retain(|shard, _| node.route(*shard).answers);
+    replicas
+}
+
 async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
     let settled = async {
         node.confirm(shard).await.ok()?;
-        let index = node.status().await.replicas.get(&shard)?.task_index;
+        let index = answering(&node).await.get(&shard)?.task_index;
         while node.machine().flushed().get(&shard).unwrap_or(&0) < &index {
             sleep(Duration::from_millis(200)).await;
         }
@@ -143,7 +156,10 @@ async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
 fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
     let name = next.name;
     let (position, mut export) = match next.begin {
-        Some(shard) => (0, node.machine().snapshot(shard)),
+        Some(shard) => {
+            exports.lock().remove(&name);
+            (0, node.machine().snapshot(shard))
+        }
         None => {
             let (export, _) = exports.lock().remove(&name)?;
             (export.position(), export)

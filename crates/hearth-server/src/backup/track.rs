@@ -108,7 +108,7 @@ impl Track {
     /// The job that brings the copy up to `head`. The files of `indexed` must stay.
     pub(super) fn begin(
         &mut self,
-        client: Arc<AdminClient>,
+        (client, follower): (Arc<AdminClient>, u32),
         epoch: u64,
         (source, head): (NodeId, Head),
         indexed: Option<&Mirrored>,
@@ -116,6 +116,7 @@ impl Track {
         self.is_busy = true;
         Job {
             client,
+            follower,
             epoch,
             shard: head.shard,
             source,

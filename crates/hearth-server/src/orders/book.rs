@@ -1,35 +1,44 @@
 //! A book of orders as a file, and as messages.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::{Hash, PublicKey};
-use hearth_replica::catalog::{Given, OrderBook};
+use hearth_replica::catalog::{Given, Order, OrderBook};
 use serde::{Deserialize, Serialize};
 
 use crate::{files, format};
 
 /// The file's name among a node's credentials, in the authority's folder and in a backup's.
 pub(crate) const FILE: &str = "orders.json";
+/// The earliest format that reads it, so that an upgrade can be undone by a restore.
+const FORMAT: u32 = 2;
 /// The most orders in one message, which keeps it under every limit.
 pub(super) const PART_ORDERS: usize = 2048;
 
 /// Orders, with the cluster that they are for.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Addressed {
-    pub(crate) format: u32,
-    pub(crate) host: PublicKey,
-    pub(crate) orders: OrderBook,
+    format: u32,
+    host: PublicKey,
+    orders: Vec<Given>,
+    /// They stand apart, where the release that cannot read them does not look.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    removals: Vec<Given>,
 }
 
 impl Addressed {
     pub(crate) fn new(host: PublicKey, orders: OrderBook) -> Self {
+        let (removals, orders) = orders
+            .iter()
+            .partition(|it| matches!(it.order, Order::RemoveNode(..)));
         Self {
-            format: format::FORMAT,
+            format: FORMAT,
             host,
             orders,
+            removals,
         }
     }
 
@@ -37,7 +46,7 @@ impl Addressed {
     pub(crate) fn open(self, host: PublicKey) -> Result<OrderBook> {
         format::check(self.format)?;
         ensure!(self.host == host, "these are another cluster's orders");
-        Ok(self.orders)
+        Ok([self.orders, self.removals].concat().into())
     }
 }
 
@@ -55,8 +64,7 @@ pub(crate) fn load(path: &Path, host: PublicKey) -> Result<OrderBook> {
 /// Adds `book` to the orders at `path`, durably. Several processes may do so at once.
 pub(crate) fn add(path: &Path, host: PublicKey, book: &OrderBook) -> Result<()> {
     let unwritten = || format!("cannot write {}", path.display());
-    let folder = File::open(files::folder_of(path)?).with_context(unwritten)?;
-    folder.lock().with_context(unwritten)?;
+    let _lock = files::lock_folder_of(path).with_context(unwritten)?;
     let mut kept = load(path, host)?;
     if kept.merge(book.iter()) {
         save(path, host, kept)?;
@@ -79,4 +87,27 @@ pub(crate) fn digest(book: &OrderBook) -> Hash {
 pub(super) fn parts(orders: impl Iterator<Item = Given>) -> Vec<Vec<Given>> {
     let orders = Vec::from_iter(orders);
     orders.chunks(PART_ORDERS).map(Vec::from).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::SecretKey;
+    use hearth_replica::NodeId;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn the_last_release_can_read_all_but_the_removals() {
+        let host = SecretKey::from_seed(&[1; 32]).public();
+        let known = Given::replacing_keys(7);
+        let book = OrderBook::from(vec![known, Given::removing(Hash([2; 32]), NodeId(3))]);
+        let file = json!(Addressed::new(host, book.clone()));
+        assert_eq!(
+            [&file["format"], &file["orders"]],
+            [&json!(2), &json!([known])]
+        );
+        let read: Addressed = serde_json::from_value(file).unwrap();
+        assert_eq!(read.open(host).unwrap(), book);
+    }
 }

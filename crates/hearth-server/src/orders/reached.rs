@@ -3,7 +3,7 @@
 //! Readers refuse one that is lower than they have seen, and a disaster can take the cluster's own
 //! record of them. This note keeps the next restore or recovery above both, whatever the clocks say.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -37,8 +37,7 @@ impl Reached {
 
     /// Raises the note at `path` to this, durably. Several processes may do so at once.
     pub(super) fn raise(self, path: &Path) -> Result<()> {
-        let folder = File::open(files::folder_of(path)?)?;
-        folder.lock()?;
+        let _lock = files::lock_folder_of(path)?;
         let old = Self::load(path)?;
         if self.max(old) != old {
             files::write_private(path, &serde_json::to_vec(&self.max(old))?)?;

@@ -104,6 +104,16 @@ async fn the_shards_tell_a_lost_catalog_of_their_groups() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_an_earlier_format_is_given_nothing() {
+    let cluster = Cluster::start(1).await;
+    let report =
+        serde_json::json!({"name": 1, "lag_ms": null, "orders": hearth_core::Hash([0; 32])});
+    let look = serde_json::json!({"host": null, "report": report, "catalog": null, "sources": {}});
+    let refusal = cluster.admin_client(1).post::<Value>("/backup/look", &look);
+    assert!(refusal.unwrap_err().to_string().contains("upgrade"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_removal_outlasts_a_recovery_from_a_node_that_had_missed_it() {
     let mut cluster = Cluster::start_with(5, |layout| layout.shards = 1).await;
     [1, 5].into_iter().for_each(|node| cluster.kill(node));

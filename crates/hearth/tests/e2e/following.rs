@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::disasters::{restore, start_restored};
-use crate::harness::{Cli, Dev, NODES, eventually, thin_link};
+use crate::harness::{Cli, Dev, HEARTH, NODES, eventually, thin_link};
 
 /// A running `hearth cluster follow`. Dropping it is a `kill -9`.
 pub(crate) struct Backup(Child);
@@ -376,6 +376,85 @@ fn damage_is_refused_by_a_restore_and_mended_by_the_follower() {
     }
     restore_from_the_backup_alone(&mut dev);
     assert_eq!(posts_in(&mut dev, &[group]), [1]);
+}
+
+#[test]
+fn it_keeps_up_though_the_node_that_it_asks_cannot_reach_some_leaders() {
+    let mut dev = Dev::start();
+    dev.kill("node-2");
+    let mut config: toml::Table = fs::read_to_string(dev.config("node-2"))
+        .unwrap()
+        .parse()
+        .unwrap();
+    config["peers"]["1"] = dev.reserve_port().to_string().into();
+    fs::write(dev.config("node-2"), config.to_string()).unwrap();
+    dev.restart("node-2");
+    eventually("node 2 leads again", || {
+        dev.look("node-3", "/status")
+            .unwrap()
+            .contains(r#""leader":2"#)
+    });
+    let _backup = Backup::start(&dev, "");
+    until_caught_up(&dev, "node-3");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn with_no_room_it_has_no_node_keep_deleted_files() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    (0..20).for_each(|_| drop(a.post(group, "more than it has room for")));
+    // A limit on each file's size stands in for a full disk.
+    let mut command = Command::new("sh");
+    command.args([
+        "-c",
+        r#"trap "" XFSZ; ulimit -f 1; exec "$@""#,
+        "sh",
+        HEARTH,
+    ]);
+    command.args(["cluster", "follow"]).arg(folder(&dev));
+    command.arg("--config").arg(dev.config("node-1"));
+    let mut backup = Backup(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(backup.0.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("will be tried again")));
+
+    let inside = |path: PathBuf| fs::read_dir(path).unwrap().flatten().map(|it| it.path());
+    let layers = NODES.map(|node| {
+        let files = inside(dev.process(node).dir.join("data/state"));
+        Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "layer")))
+    });
+    eventually("the layers that it asked for are merged", || {
+        a.post(group, "one more checkpoint");
+        (layers.iter()).all(|its| its.is_empty() || its.iter().any(|it| !it.exists()))
+    });
+    eventually("the nodes let go of them", || {
+        let open = NODES
+            .iter()
+            .flat_map(|node| inside(format!("/proc/{}/fd", dev.pid(node).as_raw_nonzero()).into()));
+        let mut open = open.filter_map(|it| fs::read_link(it).ok());
+        !open.any(|it| it.to_string_lossy().ends_with(".layer (deleted)"))
+    });
+    assert!(backup.0.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn an_order_does_not_wait_for_ever_for_its_folder() {
+    let dev = Dev::start();
+    let group = &dev.members().0.found_with(&[]);
+    let _backup = Backup::start(&dev, "");
+    until_caught_up(&dev, "node-1");
+    let orders = format!("--orders={}", folder(&dev).display());
+    let mut command = Cli::new(dev.dir()).command(&["cluster", "suspend", group, &orders]);
+    let mut order = Backup(
+        command
+            .arg("--config")
+            .arg(dev.config("node-1"))
+            .spawn()
+            .unwrap(),
+    );
+    eventually("it ends", || order.0.try_wait().unwrap().is_some());
+    assert!(order.0.wait().unwrap().success());
 }
 
 #[test]
