@@ -105,6 +105,7 @@ impl Running {
 
         let opened = Opened::open(config, pressure)?;
         let node = opened.node.clone();
+        crate::backup::refuse_older_data(&node)?;
         let mut listener = Listener::bind(
             config.listen,
             config.tls.as_ref(),

@@ -156,6 +156,9 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
     let saved = backup::save(client.download("/backup")?, file);
     let Summary { groups, size_bytes } =
         saved.with_context(|| format!("no backup was written to {}", file.display()))?;
+    if let Err(error) = record.end_trials(&client) {
+        tracing::debug!("cannot look for trials: {error:#}");
+    }
     println!(
         "Wrote {}: {groups} groups in {size_bytes} bytes.",
         file.display()
@@ -179,6 +182,12 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
         "Wrote the credentials of node {node} into {}.",
         out.display()
     );
+    if !out.join(credentials::ADMIN_TOKEN).exists() {
+        println!(
+            "Copy admin.token there from another node. Without it the node makes a token of its \
+             own, and refuses the one that your backup and Prometheus have."
+        );
+    }
     Ok(())
 }
 

@@ -37,6 +37,7 @@ pub(super) async fn status(
         "purged": catalog.orders().purged.len(),
         "host": node.host(),
         "cluster": node.credentials.cluster(),
+        "firstEpoch": node.credentials.first_epoch,
         "serial": node.signing_key().warrant().serial,
         "leastSerial": catalog.least_serial(),
         "revokedRelays": catalog.orders().revoked,

@@ -21,6 +21,6 @@ mod track;
 pub(crate) use self::cli::FollowArgs;
 pub(crate) use self::file::{Summary, save};
 pub(crate) use self::lag::Lag;
-pub(crate) use self::restore::{Restored, restore};
+pub(crate) use self::restore::{Restored, refuse_older_data, restore};
 pub(crate) use self::source::serve;
 pub(crate) use self::take::take;

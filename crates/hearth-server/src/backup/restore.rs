@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hearth_replica::ShardId;
-use hearth_replica::catalog::{Given, Heritage, OrderBook};
+use hearth_replica::catalog::{Catalog, Given, Heritage, OrderBook};
 use hearth_replica::consensus::Consensus;
 use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::state::{Import, Store};
@@ -20,9 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use super::file::{DAMAGED, Reader, Record};
 use crate::cluster::{Layout, ensure_empty};
-use crate::credentials::{HostKey, write_all};
-use crate::node::Folder;
+use crate::credentials::{FIRST_EPOCH, HostKey, write_all};
 use crate::node::clock::own_ms;
+use crate::node::{Folder, Node};
 use crate::orders::book;
 use crate::orders::operator::OwnRecord;
 use crate::orders::reached::Reached;
@@ -76,6 +77,26 @@ impl Restored {
     }
 }
 
+/// Stops a node of a restored cluster whose data folder is still that of the cluster before it.
+/// It must be called inside the server's runtime.
+pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
+    let (node, first_epoch) = (node.clone(), node.credentials.first_epoch);
+    let is_older = move |catalog: &Arc<Catalog>| (1..first_epoch).contains(&catalog.epoch());
+    let why = format!(
+        "{} holds data from before this cluster was restored; move it away, and put the data \
+         folder that the restore wrote in its place",
+        node.data_path().display()
+    );
+    ensure!(!is_older(&node.catalog()), why);
+    // A catalog that was never flushed shows its epoch only once its log is replayed.
+    tokio::spawn(async move {
+        if node.watch_catalog().wait_for(is_older).await.is_ok() {
+            node.fail(why);
+        }
+    });
+    Ok(())
+}
+
 /// Writes the cluster into `folder`, which stays empty if that fails. Returns each
 /// node's configuration file.
 pub(crate) fn restore(
@@ -112,7 +133,7 @@ pub(crate) fn restore(
     let turn = File::open(host_key)?;
     turn.lock()?;
     let old_authority = files::folder_of(host_key)?;
-    let mut orders = record.read(host, Some(&old_authority))?;
+    let mut orders = record.read(host, u64::MAX, Some(&old_authority))?;
     ensure_empty(folder)?;
     RealDisk::new(folder)?;
     let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
@@ -126,7 +147,7 @@ pub(crate) fn restore(
     let serial = last.map_or(backed_up, |last| last.warrant.serial.max(backed_up));
     let reached = record.reached(host, Some(&old_authority))?;
     let serial = serial.max(orders.last_serial()).max(reached.serial);
-    let (authority, shared) = (draft.path().join("authority"), key.for_nodes(serial));
+    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(serial));
     write_all(&authority, [key.file()].into())?;
 
     let data = Folder::lock(&configs[0].data)?;
@@ -140,6 +161,7 @@ pub(crate) fn restore(
     let last = restored.heritage.epoch.max(orders.last_epoch());
     let epoch = epoch_after(last.max(reached.epoch) as u32, own_ms()).into();
     (restored.heritage.epoch, restored.has_new_epoch) = (epoch, true);
+    shared.insert(FIRST_EPOCH.into(), format!("{epoch}\n"));
     for holder in holders.chain([authority.clone()]) {
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
@@ -165,6 +187,13 @@ pub(crate) fn restore(
     paths
         .iter_mut()
         .for_each(|path| *path = folder.join(&*path));
+    for path in record.of_restored(host).values() {
+        println!(
+            "The orders in {} were given after an earlier restore, and are kept in force. If that \
+             was only a trial, delete the file and restore again.",
+            path.display()
+        );
+    }
     if let Some(as_of) = as_of.map(humantime::format_rfc3339_seconds) {
         println!("The backup holds every edit that was saved before {as_of}.");
     }

@@ -6,6 +6,7 @@
 //! | `node.id` | The node's number. |
 //! | `ca.pem` | The certificate of the cluster's own authority, the only one that nodes trust. |
 //! | `node.pem`, `node.key` | The node's certificate, which names its number, and its key. |
+//! | `first-epoch` | In a restored cluster, the epoch that it began in. |
 //! | `signing.key` | The key that signs frames and checkpoints, with the host's warrant. |
 //! | `cluster.secret` | What challenges are made from. |
 //! | `admin.token` | What the operator shows. It follows from no other secret, so one that was replaced never returns. |
@@ -38,7 +39,9 @@ use crate::signing::{self, Keyring};
 /// The file with the authority's certificate.
 pub(crate) const AUTHORITY: &str = "ca.pem";
 /// What a node passes on to one that joins.
-const SHARED: [&str; 4] = [AUTHORITY, signing::FILE, SECRET, ADMIN_TOKEN];
+const SHARED: [&str; 5] = [AUTHORITY, signing::FILE, SECRET, ADMIN_TOKEN, FIRST_EPOCH];
+/// The file with the epoch that a restored cluster began in.
+pub(crate) const FIRST_EPOCH: &str = "first-epoch";
 /// The authority's file with the seed of the host's key.
 pub(crate) const HOST_KEY: &str = "host.key";
 const SECRET: &str = "cluster.secret";
@@ -59,6 +62,8 @@ pub(crate) struct Credentials {
     pub(crate) newcomers_acceptor: TlsAcceptor,
     /// The authority's certificate, in PEM.
     pub(crate) authority: String,
+    /// The epoch that a restore began the cluster in, or 0.
+    pub(crate) first_epoch: u64,
 }
 
 impl Credentials {
@@ -105,6 +110,10 @@ impl Credentials {
             connector: Arc::new(client).into(),
             newcomers_acceptor: Arc::new(door).into(),
             authority,
+            first_epoch: match folder.join(FIRST_EPOCH).exists() {
+                true => read(FIRST_EPOCH)?.trim().parse().context(FIRST_EPOCH)?,
+                false => 0,
+            },
         })
     }
 }

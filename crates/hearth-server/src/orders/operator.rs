@@ -3,8 +3,13 @@
 //! A command that gives an order writes it down before it reports success, and `restore` and
 //! `recover` read the same places: the authority's folder, and a folder of the user's own, since
 //! the authority is often kept offline.
+//!
+//! A restore may be only a trial, whose orders must not bind the real cluster. So the user's folder
+//! has a file for each of a host's clusters, named by the epoch that it began in. A cluster never
+//! takes the orders of a later one, and a command that finds it still in use sets those aside.
 
-use std::fs::DirBuilder;
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -12,6 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use hearth_core::PublicKey;
 use hearth_replica::catalog::{Order, OrderBook};
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::book::{self, Addressed};
@@ -19,6 +25,9 @@ use super::reached::Reached;
 use crate::admin::{AdminArgs, AdminClient};
 use crate::files;
 use crate::signing::KeyFile;
+
+/// The extension of a file of orders that is set aside.
+const TRIAL: &str = "trial";
 
 /// The user's own record, which has a file for each cluster.
 #[derive(Debug, Args)]
@@ -28,32 +37,110 @@ pub(crate) struct OwnRecord {
     folder: Option<PathBuf>,
 }
 
+/// Which cluster a node is of.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Cluster {
+    host: PublicKey,
+    /// The epoch that a restore began it in, or 0.
+    #[serde(default)]
+    first_epoch: u64,
+}
+
 impl OwnRecord {
-    fn path(&self, host: PublicKey) -> Option<PathBuf> {
+    fn folder(&self) -> Option<PathBuf> {
         let usual = || Some(std::env::home_dir()?.join(".hearth-orders"));
-        let folder = self.folder.clone().or_else(usual)?;
-        Some(folder.join(format!("{host}.json")))
+        self.folder.clone().or_else(usual)
     }
 
-    /// The files with the orders for `host`, here and in the folder `authority`.
-    fn paths(&self, host: PublicKey, authority: Option<&Path>) -> Vec<PathBuf> {
+    /// The files for the cluster of `host` that began in `first_epoch`, here and in `authority`.
+    fn paths(&self, host: PublicKey, first_epoch: u64, authority: Option<&Path>) -> Vec<PathBuf> {
+        let own = self.folder().map(|folder| match first_epoch {
+            0 => folder.join(format!("{host}.json")),
+            _ => folder.join(format!("{host}.{first_epoch}.json")),
+        });
         let beside_key = authority.map(|folder| folder.join(book::FILE));
-        beside_key.into_iter().chain(self.path(host)).collect()
+        beside_key.into_iter().chain(own).collect()
     }
 
-    /// All that is written down in those files.
-    pub(crate) fn read(&self, host: PublicKey, authority: Option<&Path>) -> Result<OrderBook> {
-        let mut all = OrderBook::default();
+    /// The files of the host's restored clusters, by the epochs that those began in.
+    pub(crate) fn of_restored(&self, host: PublicKey) -> BTreeMap<u64, PathBuf> {
+        let prefix = format!("{host}.");
+        let named = |item: fs::DirEntry| {
+            let name = item.file_name().into_string().ok()?;
+            let epoch = name
+                .strip_prefix(&prefix)?
+                .strip_suffix(".json")?
+                .parse()
+                .ok()?;
+            Some((epoch, item.path()))
+        };
+        let items = self.folder().and_then(|folder| fs::read_dir(folder).ok());
+        items
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(named)
+            .collect()
+    }
+
+    /// All that is written down for the host's clusters that began no later than `first_epoch`.
+    pub(crate) fn read(
+        &self,
+        host: PublicKey,
+        first_epoch: u64,
+        authority: Option<&Path>,
+    ) -> Result<OrderBook> {
+        let (mut all, mut paths) = (OrderBook::default(), self.paths(host, 0, authority));
+        paths.extend(
+            self.of_restored(host)
+                .range(..=first_epoch)
+                .map(|it| it.1.clone()),
+        );
+        let own = self.paths(host, first_epoch, None);
+        paths.extend(own.iter().map(|it| it.with_extension(TRIAL)));
         // A folder that this user cannot enter has none of their orders.
-        for path in self.paths(host, authority).iter().filter(|it| it.exists()) {
+        for path in paths.iter().filter(|it| it.exists()) {
             all.merge(book::load(path, host)?.iter());
         }
         Ok(all)
     }
 
-    /// The notes beside those files of how high the host's serials and epochs have been.
+    /// Sets aside the orders of the clusters that were restored after `cluster`, which is in use.
+    /// Its own count again, if it was taken for a trial itself.
+    fn end_trials(&self, cluster: &Cluster) {
+        for own in self.paths(cluster.host, cluster.first_epoch, None) {
+            let aside = own.with_extension(TRIAL);
+            let take_back = || {
+                book::add(&own, cluster.host, &book::load(&aside, cluster.host)?)?;
+                anyhow::Ok(fs::remove_file(&aside)?)
+            };
+            if aside.exists()
+                && let Err(error) = take_back()
+            {
+                eprintln!("warning: {error:#}");
+            }
+        }
+        for path in self
+            .of_restored(cluster.host)
+            .split_off(&(cluster.first_epoch + 1))
+            .values()
+        {
+            let aside = path.with_extension(TRIAL);
+            match fs::rename(path, &aside).and_then(|()| files::sync_name(&aside)) {
+                Ok(()) => eprintln!(
+                    "This cluster is still in use, so a later restore of it was a trial. The orders \
+                     given there are set aside in {}.",
+                    aside.display()
+                ),
+                Err(error) => eprintln!("warning: cannot set aside {}: {error}", path.display()),
+            }
+        }
+    }
+
+    /// The notes of how high the host's serials and epochs have been, in any of its clusters.
     fn notes(&self, host: PublicKey, authority: Option<&Path>) -> impl Iterator<Item = PathBuf> {
-        let paths = self.paths(host, authority).into_iter();
+        let paths = self.paths(host, 0, authority).into_iter();
         paths.map(|path| path.with_extension("reached"))
     }
 
@@ -104,12 +191,13 @@ pub(crate) struct OrderArgs {
 impl OrderArgs {
     /// Has the cluster carry out `order`, writes it down, and then prints `done`.
     pub(crate) fn give(&self, client: &AdminClient, order: Order, done: &str) -> Result<()> {
-        let host = host_of(client)?;
+        let Cluster { host, first_epoch } = client.get("/status")?;
         let authority = self.authority(host)?.map(|(folder, _)| folder);
         client.post::<Value>("/orders", &order)?;
+        self.end_trials(client)?;
         let book = exchange(client, host, &OrderBook::default())?;
         let mut written = Vec::new();
-        for path in self.own.paths(host, authority.as_deref()) {
+        for path in self.own.paths(host, first_epoch, authority.as_deref()) {
             match make_room(&path).and_then(|()| book::add(&path, host, &book)) {
                 Ok(()) => written.push(path.display().to_string()),
                 Err(error) => eprintln!("warning: {error:#}"),
@@ -123,6 +211,12 @@ impl OrderArgs {
         println!("{done}");
         let written = written.join(" and ");
         println!("For a restore or a recovery, that is written down in {written}.");
+        Ok(())
+    }
+
+    /// Takes it that the node's cluster is the one in use, since a command on it has just succeeded.
+    pub(crate) fn end_trials(&self, client: &AdminClient) -> Result<()> {
+        self.own.end_trials(&client.get("/status")?);
         Ok(())
     }
 
@@ -143,9 +237,13 @@ impl OrderArgs {
 
     /// Hands the node all that is written down. Returns the authority's newest signing key.
     pub(crate) fn remind(&self, client: &AdminClient) -> Result<Option<KeyFile>> {
-        let host = host_of(client)?;
+        let Cluster { host, first_epoch } = client.get("/status")?;
         let (authority, key) = self.authority(host)?.unzip();
-        exchange(client, host, &self.own.read(host, authority.as_deref())?)?;
+        exchange(
+            client,
+            host,
+            &self.own.read(host, first_epoch, authority.as_deref())?,
+        )?;
         Ok(key)
     }
 
@@ -170,8 +268,7 @@ impl OrderArgs {
 }
 
 fn host_of(client: &AdminClient) -> Result<PublicKey> {
-    let mut status: Value = client.get("/status")?;
-    Ok(serde_json::from_value(status["host"].take())?)
+    Ok(client.get::<Cluster>("/status")?.host)
 }
 
 /// Gives the node whatever of `ours` it lacks, and returns the orders of both.

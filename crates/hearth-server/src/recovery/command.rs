@@ -48,6 +48,7 @@ impl RecoverArgs {
             unreadable,
         } = client.post(&path, &key)?;
         println!("Epoch {epoch} has begun.");
+        record.end_trials(&client)?;
         for part in unreadable {
             println!("This cannot be read in {part}.");
         }

@@ -38,6 +38,7 @@ mod reads;
 mod refilling;
 mod rejections;
 mod resending;
+mod restoring;
 mod retracted;
 mod returning;
 mod running;

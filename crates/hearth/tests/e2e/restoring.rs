@@ -1,0 +1,94 @@
+//! An operator's slips and rehearsals around a restore.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::disasters::{restore, start_restored};
+use crate::harness::{Cli, Dev, NODES, eventually};
+
+fn back_up(dev: &Dev) {
+    let backup = dev.dir().join("backup");
+    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
+}
+
+/// Stops the nodes, and restores the backup with the first authority's key.
+fn restore_anew(dev: &mut Dev) {
+    NODES.iter().for_each(|node| dev.kill(node));
+    fs::remove_dir_all(dev.dir().join("restored")).ok();
+    let [backup, key] = ["backup", "authority/host.key"].map(|it| dev.dir().join(it));
+    assert_eq!(restore(dev, &backup, &key), "");
+}
+
+fn start_all_restored(dev: &mut Dev) {
+    NODES.iter().for_each(|node| start_restored(dev, node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+}
+
+fn status(dev: &Dev) -> Value {
+    serde_json::from_str(&dev.look("node-1", "/status").unwrap()).unwrap()
+}
+
+#[test]
+fn a_node_refuses_a_restore_that_was_copied_over_its_old_folder() {
+    let mut dev = Dev::start();
+    back_up(&dev);
+    restore_anew(&mut dev);
+    for node in NODES {
+        let mut copy = Command::new("cp");
+        copy.arg("-a").arg(dev.dir().join("restored").join(node));
+        assert!(copy.arg(dev.dir()).status().unwrap().success());
+        dev.restart(node);
+    }
+    for node in NODES {
+        eventually("it refuses", || {
+            assert_eq!(dev.look(node, "/ready"), None);
+            let log = fs::read_to_string(dev.dir().join(format!("logs/{node}.log")));
+            log.unwrap()
+                .contains("from before this cluster was restored")
+        });
+    }
+}
+
+#[test]
+fn the_orders_of_a_trial_bind_no_cluster_that_has_been_in_use_since() {
+    let mut dev = Dev::start();
+    let group = &dev.members().0.found_with(&[]);
+    dev.kill("home-a");
+    dev.order("node-1", &["suspend", group]);
+    back_up(&dev);
+    let real = status(&dev);
+    let assert_is_real = |dev: &Dev| {
+        for key in ["suspended", "leastSerial"] {
+            let (now, then) = (&status(dev)[key], &real[key]);
+            assert!(
+                now == then || key == "leastSerial" && *now == real["serial"],
+                "{key}: {now}"
+            );
+        }
+    };
+
+    restore_anew(&mut dev);
+    start_all_restored(&mut dev);
+    let trial = dev.dir().join("restored");
+    let flags = [
+        format!("--config={}/node-1/config.toml", trial.display()),
+        format!("--authority={}/authority", trial.display()),
+    ];
+    for order in [&["resume", group][..], &["replace-key"]] {
+        let ran = Cli::new(dev.dir()).run(&[&["cluster"], order, &[&flags[0], &flags[1]]].concat());
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+
+    for node in NODES {
+        dev.kill(node);
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    dev.order("node-1", &["recover", "--accept-loss"]);
+    assert_is_real(&dev);
+    restore_anew(&mut dev);
+    start_all_restored(&mut dev);
+    assert_is_real(&dev);
+}
