@@ -36,6 +36,19 @@ struct Wish {
     next_ask_ms: u64,
 }
 
+impl super::Consensus {
+    /// The index of the catalog's last checkpoint, and bytes that are the same on every sound copy.
+    pub fn flushed_catalog(&self) -> (u64, Bytes) {
+        // Older formats lack only fields that are zeros in this one.
+        let flushed = &self.keeper.flushed;
+        let end = flushed.iter().rposition(|byte| *byte != 0);
+        (
+            self.keeper.flushed_index,
+            flushed.slice(..end.map_or(0, |at| at + 1)),
+        )
+    }
+}
+
 impl Keeper {
     /// Takes the catalog from an encoded flush, and gives that flush's index.
     pub(super) fn restore(&mut self, host: &mut Host, flushed: Bytes) -> Option<u64> {

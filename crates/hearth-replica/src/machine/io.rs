@@ -86,3 +86,12 @@ pub struct Digest {
     /// The same on every sound replica.
     pub hash: Hash,
 }
+
+impl Digest {
+    /// Whether a majority of a shard's `voters` agree on another digest of the same checkpoint.
+    pub fn is_outvoted(&self, peers: &[&[Self]], voters: usize) -> bool {
+        let at = |peer: &&[Self]| peer.iter().find(|it| it.index == self.index).copied();
+        let others = || peers.iter().filter_map(at).filter(|theirs| theirs != self);
+        others().any(|theirs| others().filter(|other| *other == theirs).count() > voters / 2)
+    }
+}

@@ -107,14 +107,6 @@ impl Replica {
 
     /// Whether a majority of the shard's `voters` agree on a digest that this replica does not have.
     fn is_odd_one_out(&self, peers: &[&[Digest]], voters: usize) -> bool {
-        self.digests.iter().any(|ours| {
-            let at = |peer: &&[Digest]| {
-                peer.iter()
-                    .find(|theirs| theirs.index == ours.index)
-                    .copied()
-            };
-            let others = || peers.iter().filter_map(at).filter(|theirs| theirs != ours);
-            others().any(|theirs| others().filter(|other| *other == theirs).count() > voters / 2)
-        })
+        (self.digests.iter()).any(|ours| ours.is_outvoted(peers, voters))
     }
 }

@@ -212,7 +212,8 @@ impl Follower {
             self.records.put_orders(both).map_err(Setback::Folder)?;
         }
         let refusal = |why| Setback::Node(anyhow!("{} {why}", client.url()));
-        let cluster = (sight.cluster).ok_or_else(|| refusal("has no majority of the catalog"))?;
+        let cluster = (sight.cluster)
+            .ok_or_else(|| refusal("has no majority of the catalog, or is being recovered"))?;
         if cluster.epoch < self.epoch {
             return Err(refusal("is in an earlier epoch than the backup"));
         }

@@ -85,7 +85,8 @@ async fn cluster(node: &Node, look: &Look) -> Option<Cluster> {
     let heads = heads(node, &look.sources).await;
     let confirmed = timeout(CONFIRM_WAIT, node.confirm(ShardId::CATALOG)).await;
     confirmed.ok()?.ok()?;
-    let catalog = Some(node.catalog()).filter(|it| it.is_founded())?;
+    // Until a recovery has ended, the catalog may lack groups that the shards have.
+    let catalog = Some(node.catalog()).filter(|it| it.is_founded() && !it.is_regrouping())?;
     let is_news = look.catalog < Some((catalog.epoch(), catalog.groups().len()));
     Some(Cluster {
         epoch: catalog.epoch(),

@@ -120,7 +120,10 @@ async fn current_catalog(node: &Node) -> Result<Arc<Catalog>> {
     let since = Instant::now();
     while since.elapsed() < CATALOG_WAIT {
         if node.confirm(ShardId::CATALOG).await.is_ok() && node.catalog().is_founded() {
-            return Ok(node.catalog());
+            let catalog = node.catalog();
+            let why = "a recovery has not ended, so the catalog may lack groups; run it again";
+            ensure!(!catalog.is_regrouping(), why);
+            return Ok(catalog);
         }
         sleep(PAUSE).await;
     }

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use hearth_core::Hash;
+use hearth_replica::consensus::Report;
 use hearth_replica::machine::Digest;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use super::{Node, Request, mend};
 
@@ -28,7 +31,17 @@ pub(super) fn start(node: &Arc<Node>) {
     let this = node.clone();
     node.peers.on_request(move |_, GetDigests {}| {
         let node = this.clone();
-        async move { node.machine.digests().into_iter().collect() }
+        async move {
+            let catalog = (
+                ShardId::CATALOG,
+                Vec::from_iter(catalog_digest(&node).await),
+            );
+            node.machine
+                .digests()
+                .into_iter()
+                .chain([catalog])
+                .collect()
+        }
     });
     mend::listen(node);
     let node = node.clone();
@@ -76,10 +89,25 @@ async fn mend_flaws(node: &Arc<Node>) {
 async fn compare(node: &Node) {
     let digests = gather(node).await;
     for (shard, replica) in node.status().await.replicas {
-        if shard != ShardId::CATALOG && replica.settled && node.route(shard).answers {
-            let of_voter = |voter: &NodeId| Some(&digests.get(&(*voter, shard))?[..]);
-            let theirs: Vec<_> = replica.voters.iter().filter_map(of_voter).collect();
+        let of_voter = |voter: &NodeId| Some(&digests.get(&(*voter, shard))?[..]);
+        let theirs: Vec<_> = replica.voters.iter().filter_map(of_voter).collect();
+        if shard == ShardId::CATALOG {
+            // Every node routes by its copy, whether it votes or not.
+            let is_odd = |ours: Digest| ours.is_outvoted(&theirs, replica.voters.len());
+            if replica.settled && catalog_digest(node).await.is_some_and(is_odd) {
+                tracing::error!(
+                    "this node's catalog differs from the majority's, and is fetched again"
+                );
+                (node.with_consensus(move |it| it.report(shard, Report::Damaged))).await;
+            }
+        } else if replica.settled && node.route(shard).answers {
             node.machine.compare(shard, &theirs, replica.voters.len());
         }
     }
+}
+
+async fn catalog_digest(node: &Node) -> Option<Digest> {
+    let (index, bytes) = node.with_consensus(|it| it.flushed_catalog()).await?;
+    let hash = spawn_blocking(move || Hash::of(&[&bytes])).await.ok()?;
+    (index > 0).then_some(Digest { index, hash })
 }

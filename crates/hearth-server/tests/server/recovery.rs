@@ -1,8 +1,11 @@
 //! What a recovery goes on from, and whom it shuts out.
 
 use std::fs;
+use std::sync::Arc;
 
 use hearth_core::wire::call::Pages;
+use hearth_store::disk::RealDisk;
+use hearth_store::wal::{Change, Job, Wal};
 use serde_json::Value;
 
 use crate::support::{Cluster, Group, Member, eventually, http};
@@ -134,4 +137,45 @@ async fn a_removal_outlasts_a_recovery_from_a_node_that_had_missed_it() {
     let overview = cluster.admin(1, "/cluster").await;
     assert_eq!(overview["nodes"].as_array().unwrap().len(), 4);
     assert_eq!(overview["nextNode"], 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_catalog_that_differs_from_the_majoritys_is_fetched_again() {
+    const CATALOG_KEY: u32 = (1 << 16) + 1;
+    /// The policy as it is stored: three replicas, and 600 seconds.
+    const POLICY: [u8; 3] = [3, 0xd8, 4];
+    let mut cluster = Cluster::start(3).await;
+    let is_flushed = async || {
+        let status = cluster.admin(3, "/status").await;
+        let catalog = status["shards"].as_array()?.last()?;
+        catalog["replica"]["flushedIndex"]
+            .as_u64()
+            .filter(|it| *it > 0)
+    };
+    eventually("the catalog is flushed", is_flushed).await;
+    // A write that follows it on this node's disk has the flush synced too.
+    let group = cluster.connect(3).await.found(&Member::new()).await;
+    until_flushed(&cluster, 3, group, 2).await;
+    cluster.stop(3);
+
+    let disk = RealDisk::new(cluster.configs[&3].data.join("wal")).unwrap();
+    let (mut wal, found) = Wal::open(Arc::new(disk), 1 << 26, 1).unwrap();
+    let mut catalog = found.values[&CATALOG_KEY].to_vec();
+    let at = catalog.windows(3).position(|it| it == POLICY).unwrap();
+    catalog[at + 1] += 1;
+    let job = Job {
+        changes: vec![Change::Put(CATALOG_KEY, catalog.into())],
+        loads: Vec::new(),
+        reclaim: false,
+    };
+    wal.run(job).unwrap();
+    drop(wal);
+
+    cluster.start_node(3);
+    let is_mended = async || {
+        let overview = cluster.admin(3, "/cluster").await;
+        (overview["policy"]["replaceAfterS"] == 600).then_some(())
+    };
+    eventually("it has the majority's policy", is_mended).await;
+    cluster.ready().await;
 }
