@@ -32,8 +32,7 @@ merely in doubt keeps its log and state, so that takes a few round trips and no 
 3. **The leader holds an acknowledgment that the log lacks.** The second check comes first in practice. This
    one stays, because `raft` would panic there.
 
-A rollback in place with no reachable witness cannot be told from a restart. Nor can one followed by 64
-restarts before any witness is heard, as a node remembers only that many runs.
+A rollback in place with no reachable witness cannot be told from a restart. `bugs/witnesses.md` narrows that.
 
 ## When a majority is in doubt
 

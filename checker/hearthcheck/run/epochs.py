@@ -15,7 +15,7 @@ from ..model.formats import Map, base32, post_uri
 from .cluster import Node, Stuck, until
 from .community import Community
 from .connection import LOST, Caller, Connection
-from .faults import Faults, restore_copy, wipe
+from .faults import Faults, restore_copy, roll_back_unseen, wipe
 from .following import Follower
 from .readers import CALL_IDS
 from .sealing import end_seal
@@ -76,8 +76,9 @@ class Disaster:
         if self.backed_up:
             await cluster.restore(self.backup)
         else:
+            put_back = roll_back_unseen if self.kind == "images" else restore_copy
             for node in cluster.nodes:
-                (restore_copy if node in self.survivors else wipe)(node)
+                (put_back if node in self.survivors else wipe)(node)
                 node.process.start()
             for community in communities if self.kind == "images" else []:
                 await until(partial(self._halts, community), "a reader's proof to stop the writes")

@@ -44,6 +44,12 @@ def roll_back(node: Node) -> None:
     shutil.copytree(image(node), node.data, dirs_exist_ok=True)
 
 
+def roll_back_unseen(node: Node) -> None:
+    """The same, where the credentials went back too, so that the node cannot tell by itself."""
+    roll_back(node)
+    (node.folder / "credentials" / "last-run").unlink()
+
+
 class Faults:
     def __init__(self, cluster: Cluster, random: Random, lengths: Sequence[float]) -> None:
         self.cluster, self.random, self.lengths = cluster, random, lengths
@@ -62,7 +68,7 @@ class Faults:
             "cut-all": self.cut_all,
             "wipe": partial(self.forget, wipe),
             "old-copy": partial(self.forget, restore_copy),
-            "roll-back": partial(self.forget, roll_back),
+            "roll-back": partial(self.forget, roll_back_unseen),
             "damage": partial(self.forget, self.damage),
             "wipe-flap": self.wipe_and_flap,
             "move-flap": self.move_and_flap,
@@ -213,7 +219,7 @@ class Faults:
 
     async def forget(self, harm: Harm) -> None:
         nodes = self.minority()
-        if harm in (restore_copy, roll_back):
+        if harm in (restore_copy, roll_back_unseen):
             await self.take_images(nodes)
             await self.hold()
         async with self.down(nodes):

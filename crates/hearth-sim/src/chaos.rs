@@ -37,6 +37,8 @@ enum Fault {
     Move,
     MoveAll,
     Wipe,
+    Unmount,
+    LoseTrace,
     RollBack,
     Damage,
     LoseVolume,
@@ -58,6 +60,8 @@ pub(crate) struct Chaos {
     volumes: BTreeMap<NodeId, (&'static str, bool)>,
     /// The shard and place of each block that has gone bad since the last calm.
     spoilt: BTreeSet<(String, u64)>,
+    /// The disks that nodes are running without.
+    unmounted: BTreeMap<NodeId, MemoryDisk>,
     /// The nodes that are handing over, and stop when they have.
     leaving: BTreeSet<NodeId>,
 }
@@ -76,6 +80,7 @@ impl Chaos {
             images: BTreeMap::new(),
             volumes: BTreeMap::new(),
             spoilt: BTreeSet::new(),
+            unmounted: BTreeMap::new(),
             leaving: BTreeSet::new(),
         }
     }
@@ -84,6 +89,9 @@ impl Chaos {
     pub(crate) fn begin_calm<M: Machine>(&mut self, cluster: &mut Cluster<M>) {
         for id in std::mem::take(&mut self.leaving) {
             cluster.kill(id);
+        }
+        for (id, disk) in std::mem::take(&mut self.unmounted) {
+            cluster.swap_disk(id, disk);
         }
         cluster.heal();
         for (id, (folder, hides)) in std::mem::take(&mut self.volumes) {
@@ -178,7 +186,10 @@ impl Chaos {
                     cluster.swap_disk(id, cluster.disk(id).copy());
                 }
             }
-            Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm(cluster, fault, id),
+            Fault::Wipe | Fault::Unmount | Fault::RollBack | Fault::Damage => {
+                self.harm(cluster, fault, id)
+            }
+            Fault::LoseTrace => cluster.lose_trace(id),
             Fault::LoseVolume => self.lose_volume(cluster, id),
             Fault::SpoilBlock if self.harmed.is_empty() && cluster.settings().replicas > 1 => {
                 cluster.spoil_block(id, |shard, at| self.spoilt.insert((shard.into(), at)))
@@ -225,6 +236,13 @@ impl Chaos {
                 cluster.swap_disk(id, image.image())
             }
             (Fault::RollBack, Some(image)) => cluster.swap_disk(id, image.copy()),
+            (Fault::Unmount, _) => match self.unmounted.remove(&id) {
+                Some(disk) => cluster.swap_disk(id, disk),
+                None => {
+                    self.unmounted.insert(id, cluster.disk(id).clone());
+                    cluster.swap_disk(id, MemoryDisk::default());
+                }
+            },
             (Fault::Damage, _) => {
                 if self.rng.random() {
                     cluster.cut_power(id);

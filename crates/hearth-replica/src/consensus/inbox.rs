@@ -67,7 +67,7 @@ impl Consensus {
             && mine != theirs
         {
             if !std::mem::replace(&mut peer.foreign, true) {
-                tracing::error!("node {from} has another cluster's data folder, and is ignored");
+                self.on_foreign_peer(from, packet);
             }
             return false;
         }
@@ -96,16 +96,31 @@ impl Consensus {
                         "node {from} remembers more of this node than its disk holds; catching up before voting"
                     );
                 }
-                for (shard, replica) in &mut self.replicas {
-                    replica.renew(host, true);
-                    self.touched.insert(*shard);
-                }
-                self.begin_run();
+                self.renew_all(true);
                 return false;
             }
         }
         self.vouch_if_due();
         true
+    }
+
+    /// A node that this cluster never had, but that holds a certificate of its authority and
+    /// remembers this node, shows that the cluster was founded twice, and that this is the second.
+    fn on_foreign_peer(&mut self, from: NodeId, packet: &Packet) {
+        let is_listed = self.host.catalog.nodes().contains_key(&from);
+        if is_listed
+            || !packet.testimony.remembers()
+            || self.record.witness.peers().any(|it| it == from)
+        {
+            return tracing::error!(
+                "node {from} has another cluster's data folder, and is ignored"
+            );
+        }
+        tracing::error!(
+            "node {from} knew this node in another cluster, so this one was founded by mistake, \
+             and has stopped; start this node on an empty data folder"
+        );
+        self.renew_all(true);
     }
 
     fn on_peer_gone(&mut self, peer: NodeId) {

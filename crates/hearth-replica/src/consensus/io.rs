@@ -151,6 +151,13 @@ pub enum Failure {
     /// A shard's state is damaged, and there is no peer to rebuild it from. It is left as it is.
     #[error("shard {0} is damaged and has no other replica; restore the data folder from a backup")]
     OnlyCopy(ShardId),
+    /// The data folder and the trace beside the credentials name different clusters.
+    #[error(
+        "the data folder is not of the cluster that this node last ran in; bring back the right \
+         one or empty it, or if it is the right one, remove {} from the credentials",
+        wal::TRACE_NAME
+    )]
+    OtherCluster,
 }
 
 /// Where a shard's requests can go. Every node knows this of every shard.

@@ -27,6 +27,7 @@ mod recovery;
 mod replica;
 mod start;
 mod term;
+mod trace;
 mod upkeep;
 mod witness;
 mod writer;
@@ -55,6 +56,7 @@ const WISH_MS: u64 = 5_000;
 pub struct Consensus {
     host: Host,
     record: start::Record,
+    past: trace::Past,
     /// The job that puts the present run on disk. No packet leaves before it is synced.
     run_job: u64,
     replicas: BTreeMap<ShardId, Replica>,

@@ -47,7 +47,8 @@ impl Consensus {
         } = recovered;
 
         let record = values.remove(&key::NODE);
-        let record = record.and_then(|bytes| decode::<Record>(&bytes));
+        // A record of an earlier format lacks the last fields, and takes these zeros for empty ones.
+        let record = record.and_then(|bytes| decode::<Record>(&[&bytes[..], &[0; 3]].concat()));
         let is_anothers = record.as_ref().is_some_and(|record| record.node != node);
         let mut record = record.unwrap_or(Record {
             node,
@@ -109,6 +110,7 @@ impl Consensus {
             inbox: Vec::new(),
             clocks: Default::default(),
             upkeep: Upkeep::default(),
+            past: Default::default(),
             plan: None,
             heritage: None,
             entered_epoch: 0,
@@ -122,11 +124,26 @@ impl Consensus {
         self.run_job = self.host.writer.put(key::NODE, &self.record);
     }
 
+    /// Has every replica give up its identity, and begins a run. `lost` says that they are known to
+    /// have forgotten something.
+    pub(super) fn renew_all(&mut self, lost: bool) {
+        for (shard, replica) in &mut self.replicas {
+            replica.renew(&mut self.host, lost);
+            self.touched.insert(*shard);
+        }
+        self.begin_run();
+    }
+
     /// Founds a cluster, once all of the plan's nodes are linked and none belongs to one. Only the
-    /// plan's lowest node acts on this, so all may be told.
+    /// plan's lowest node acts on this, so all may be told. A node founds only once in its life.
     pub fn found(&mut self, plan: Plan) -> Result<(), PlanError> {
         plan.check()?;
-        if plan.nodes.keys().next() == Some(&self.host.node) {
+        if self.past.had_cluster {
+            tracing::error!(
+                "not founding a cluster: this node has already been in one, so the data folder is \
+                 old; it will be filled by other nodes, and if there are none, restore a backup"
+            );
+        } else if plan.nodes.keys().next() == Some(&self.host.node) {
             self.plan = Some(plan);
         }
         Ok(())
@@ -148,7 +165,8 @@ impl Consensus {
             self.plan = None;
         }
         let host = &self.host;
-        let is_due = |plan: &mut Plan| plan.nodes.keys().all(|node| host.is_present(*node));
+        let is_due =
+            |plan: &mut Plan| host.vouched && plan.nodes.keys().all(|node| host.is_present(*node));
         let Some(plan) = self.plan.take_if(is_due) else {
             return;
         };

@@ -1,11 +1,14 @@
 //! The node's clock, and what it does on each heartbeat: judging its own fitness, keeping memory
 //! and the write-ahead log within their budgets, and letting each replica see to its timers.
 
+use hearth_store::wal::Job;
+
 use super::Consensus;
 use super::config::{BEAT_MS, SILENCE_MS};
 use super::packet::Fitness;
 use super::writer::key;
 use crate::NodeId;
+use crate::catalog::Duty;
 
 /// A longer gap between polls counts as this long. The node was frozen or starved, and heard
 /// nothing because it was not listening, so it should not take its peers for dead.
@@ -14,8 +17,10 @@ const MAX_STEP_MS: u64 = 250;
 const FREEZE_MS: u64 = 150;
 /// A node crawls while this many such freezes lie within this time.
 const CRAWL: (usize, u64) = (3, 2_000);
-/// After a start, peers get this long to show that the disk is old.
-const VOUCH_MS: u64 = 500;
+/// After a start, the peers that the node remembers get this long to show that its disk is old.
+const VOUCH_MS: u64 = 3_000;
+/// So long does a node wait that has heard from none. Its disk may be from before it had any.
+const ALONE_MS: u64 = 500;
 /// A disk that takes this long over one job is stalled.
 const DISK_STALL_MS: u64 = 1_200;
 /// A machine that applies nothing for this long is stalled.
@@ -96,9 +101,15 @@ impl Consensus {
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.
     pub(super) fn vouch_if_due(&mut self) {
         let host = &mut self.host;
-        if !host.vouched
-            && (host.now_ms >= VOUCH_MS || self.record.witness.peers().all(|p| host.is_present(p)))
-        {
+        if host.vouched {
+            return;
+        }
+        let has_spoken = |peer: NodeId| host.is_present(peer);
+        let is_excused = |peer| host.catalog.duty(peer) == Some(Duty::Removed);
+        let have_all_spoken = (self.record.witness.peers())
+            .all(|it| has_spoken(it) || is_excused(it))
+            && (host.now_ms >= ALONE_MS || host.peers.all.keys().copied().any(has_spoken));
+        if have_all_spoken || host.now_ms >= VOUCH_MS {
             host.vouched = true;
             for (shard, replica) in &mut self.replicas {
                 replica.take_turn(host, None);
@@ -221,11 +232,17 @@ impl Consensus {
         let is_progress = writer.has_changes();
         if is_progress {
             witness.record_job(writer.next_job());
+            witness.has_acted =
+                witness.has_acted || self.replicas.values().any(|it| it.has_acted());
         }
         if is_progress || is_beat && witness.has_news {
             witness.has_news = false;
             writer.put(key::NODE, &self.record);
         }
-        self.host.output.job = writer.start(self.host.now_ms);
+        let job = writer.start(self.host.now_ms);
+        self.host.output.job = job.map(|job| Job {
+            trace: is_progress.then(|| self.trace()).flatten(),
+            ..job
+        });
     }
 }

@@ -140,6 +140,7 @@ impl Writer {
             changes: std::mem::take(&mut self.changes),
             loads,
             reclaim: std::mem::take(&mut self.reclaim),
+            trace: None,
         })
     }
 

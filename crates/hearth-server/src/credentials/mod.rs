@@ -11,7 +11,9 @@
 //! | `cluster.secret` | What challenges are made from. |
 //! | `admin.token` | What the operator shows. It follows from no other secret, so one that was replaced never returns. |
 //!
-//! All nodes start with the same last three. `host.key`, which warrants signing keys and grants
+//! The node also keeps `last-run` here, by which it tells that its data folder has gone back in time.
+//!
+//! All nodes start with the same last three of the table. `host.key`, which warrants signing keys and grants
 //! relays, is only in the authority's folder.
 
 mod authority;

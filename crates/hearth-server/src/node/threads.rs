@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result};
 use hearth_replica::consensus::Consensus;
 use hearth_replica::machine::{Ahead, Budget, Machine};
-use hearth_store::disk::Disk;
+use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
@@ -60,12 +60,12 @@ impl Opened {
             let machine = Machine::open(state, Budget::default(), herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
             let (id, flushed) = (credentials.id, machine.flushed());
-            anyhow::Ok((
-                Consensus::open(id, budgets, disk, &flushed, rand::random())?,
-                machine,
-            ))
+            let (mut consensus, mut wal) =
+                Consensus::open(id, budgets, disk, &flushed, rand::random())?;
+            consensus.consult_trace(&mut wal, Arc::new(RealDisk::new(&config.credentials)?))?;
+            anyhow::Ok((consensus, wal, machine))
         };
-        let ((mut consensus, wal), machine) =
+        let (mut consensus, wal, machine) =
             recover().with_context(|| format!("cannot recover {}", folder.path.display()))?;
         consensus.date_state(machine.epochs());
         let plan = folder.plan()?;

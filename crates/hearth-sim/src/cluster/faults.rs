@@ -35,7 +35,8 @@ impl<M: Machine> Cluster<M> {
         let _span = self.span(id);
         self.node(id).life += 1;
         let (config, disk) = (self.settings.config.clone(), self.disk(id).clone());
-        match Process::start(id, config, &disk, &mut self.oracle, self.rng.random()) {
+        let disks = (&disk, self.node(id).credentials.clone());
+        match Process::start(id, config, disks, &mut self.oracle, self.rng.random()) {
             Ok(process) => self.node(id).process = Some(process),
             Err(error) => return self.on_failure(id, &error),
         }
@@ -70,6 +71,7 @@ impl<M: Machine> Cluster<M> {
     pub fn cut_power(&mut self, id: NodeId) {
         self.halt(id);
         self.disk(id).clone().lose_power(&mut self.rng);
+        self.node(id).credentials.clone().lose_power(&mut self.rng);
     }
 
     fn halt(&mut self, id: NodeId) {
@@ -185,6 +187,13 @@ impl<M: Machine> Cluster<M> {
         disk.fail_after(None);
         let node = self.node(id);
         (node.disk, node.is_failing) = (disk, false);
+    }
+
+    /// Kills a node and removes the trace from its credentials. It then shows as little as one
+    /// that went back in time with the disk.
+    pub fn lose_trace(&mut self, id: NodeId) {
+        self.kill(id);
+        self.node(id).credentials = MemoryDisk::default();
     }
 
     /// Kills a node and harms one of its files whose path starts with `prefix`.

@@ -91,6 +91,8 @@ pub struct Cluster<M> {
 
 struct Node<M> {
     disk: MemoryDisk,
+    /// Holds its trace.
+    credentials: MemoryDisk,
     process: Option<Process<M>>,
     paused_until_ms: u64,
     stalled_until_ms: u64,
@@ -140,6 +142,7 @@ impl<M: Machine> Cluster<M> {
         let id = NodeId(self.nodes.len() as u16 + 1);
         let node = Node {
             disk: MemoryDisk::default(),
+            credentials: MemoryDisk::default(),
             process: None,
             paused_until_ms: 0,
             stalled_until_ms: 0,

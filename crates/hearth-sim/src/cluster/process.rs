@@ -49,12 +49,14 @@ impl<M: Machine> Process<M> {
     pub(super) fn start(
         node: NodeId,
         config: Config,
-        disk: &MemoryDisk,
+        (disk, credentials): (&MemoryDisk, MemoryDisk),
         oracle: &mut Oracle,
         seed: u64,
     ) -> anyhow::Result<Self> {
         let (machine, flushed) = M::open(disk.folder("state")?)?;
-        let (consensus, wal) = Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
+        let (mut consensus, mut wal) =
+            Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
+        consensus.consult_trace(&mut wal, Arc::new(credentials))?;
         oracle.start(node, &flushed, disk);
         Ok(Self {
             consensus,

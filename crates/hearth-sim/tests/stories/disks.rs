@@ -30,6 +30,7 @@ fn b_forgets(lie: impl Fn(&mut Cluster, MemoryDisk)) {
             cluster.kill(*id);
         }
         lie(cluster, image);
+        cluster.lose_trace(B);
         cluster.start(B);
         assert_stopped(cluster, &[B, C]);
         assert!(!answers(cluster, B) && cluster.applied(C, SHARD) < index);
@@ -63,6 +64,7 @@ fn a_rollback_in_place_is_caught_by_a_peer_even_one_that_has_restarted() {
 fn a_rollback_is_caught_however_often_the_node_restarts_unseen() {
     b_forgets(|cluster, image| {
         cluster.swap_disk(B, image);
+        cluster.lose_trace(B);
         cluster.isolate(B);
         for _ in 0..5 {
             cluster.start(B);

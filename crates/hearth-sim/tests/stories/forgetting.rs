@@ -1,17 +1,25 @@
 //! Nodes that may have forgotten what they acknowledged, and nodes that only seem to have.
 
 use hearth_sim::Damage;
+use hearth_store::disk::MemoryDisk;
 
+use super::catalog::{join, start_move};
 use super::*;
 
-/// A bare majority, with A and B in it, saves a write and loses power in the same instant. Gives
-/// the write's index, and the nodes that lack it.
-fn power_fails_on_a_write(cluster: &mut Cluster) -> (u64, Vec<NodeId>) {
+/// Kills all but a bare majority, which has A and B in it, and gives those that it killed.
+fn leave_bare_majority(cluster: &mut Cluster) -> Vec<NodeId> {
     let is_laggard = |id: &NodeId| *id == C || id.0 == 5;
     let laggards: Vec<_> = cluster.ids().into_iter().filter(is_laggard).collect();
     laggards.iter().for_each(|id| cluster.kill(*id));
     write(cluster, A);
     cluster.wait(1_000);
+    laggards
+}
+
+/// A bare majority saves a write and loses power in the same instant. Gives
+/// the write's index, and the nodes that lack it.
+fn power_fails_on_a_write(cluster: &mut Cluster) -> (u64, Vec<NodeId>) {
+    let laggards = leave_bare_majority(cluster);
     let index = write(cluster, A);
     for id in cluster.running() {
         cluster.cut_power(id);
@@ -25,6 +33,7 @@ fn a_flip_in_the_last_synced_frame_does_not_pass_for_a_torn_write() {
         let cluster = &mut Cluster::new(Settings::small(nodes), seed);
         let (index, laggards) = power_fails_on_a_write(cluster);
         cluster.damage(B, "", Damage::FlipLastFrame);
+        cluster.lose_trace(B);
         cluster.start(B);
         laggards.iter().for_each(|id| cluster.start(*id));
         assert_stopped(cluster, &[B, C]);
@@ -63,4 +72,219 @@ fn a_bare_majority_goes_on_after_a_power_cut_at_any_step_of_a_write() {
         assert!(write(cluster, A) > index);
         converge(cluster);
     }
+}
+
+/// A bare majority saves a write, and B's disk is then rolled back in place to before it. Only
+/// the rest of that majority know, and are left running but cut off. Gives the write's index, and
+/// the nodes that lack it.
+fn b_is_rolled_back(cluster: &mut Cluster) -> (u64, Vec<NodeId>) {
+    let laggards = leave_bare_majority(cluster);
+    let image = cluster.disk(B).image();
+    let index = write(cluster, A);
+    cluster.wait(300);
+    cluster.swap_disk(B, image);
+    for id in cluster.running() {
+        cluster.isolate(id);
+    }
+    (index, laggards)
+}
+
+#[test]
+fn the_trace_catches_a_rollback_whose_witnesses_are_all_away() {
+    with_3_and_5(|cluster| {
+        let (index, laggards) = b_is_rolled_back(cluster);
+        cluster.start(B);
+        laggards.iter().for_each(|id| cluster.start(*id));
+        assert_stopped(cluster, &[B, C]);
+        cluster.heal();
+        assert!(write(cluster, C) > index);
+    });
+}
+
+#[test]
+fn a_witness_that_is_slow_to_be_heard_is_waited_for() {
+    with_3_and_5(|cluster| {
+        let (index, laggards) = b_is_rolled_back(cluster);
+        cluster.lose_trace(B);
+        cluster.start(B);
+        laggards.iter().for_each(|id| cluster.start(*id));
+        cluster.wait(2_500);
+        assert_eq!(leader(cluster, C, SHARD), None);
+        cluster.heal();
+        assert!(write(cluster, C) > index);
+    });
+}
+
+fn restart_often(cluster: &mut Cluster, id: NodeId) {
+    for _ in 0..100 {
+        cluster.start(id);
+        cluster.wait(250);
+        cluster.kill(id);
+    }
+}
+
+#[test]
+fn a_rollback_is_caught_after_any_number_of_restarts() {
+    with_3_and_5(|cluster| {
+        let (index, laggards) = b_is_rolled_back(cluster);
+        cluster.lose_trace(B);
+        restart_often(cluster, B);
+        // The witnesses are heard, but hear nothing and so cannot lead.
+        for id in cluster.running() {
+            cluster.kill(id);
+            cluster.start(id);
+        }
+        cluster.mend_cuts();
+        for id in cluster.running() {
+            cluster.cut(B, id);
+            laggards
+                .iter()
+                .for_each(|laggard| cluster.cut(*laggard, id));
+        }
+        cluster.start(B);
+        laggards.iter().for_each(|id| cluster.start(*id));
+        assert_stopped(cluster, &[B, C]);
+        cluster.heal();
+        assert!(write(cluster, C) > index);
+    });
+}
+
+#[test]
+fn a_peer_that_was_away_or_went_back_condemns_no_sound_disk_however_often_that_restarted() {
+    for goes_back in [false, true] {
+        let cluster = &mut cluster(3);
+        write(cluster, A);
+        cluster.wait(300);
+        cluster.kill(A);
+        let image = cluster.disk(A).image();
+        if goes_back {
+            cluster.start(A);
+        }
+        for id in [B, C] {
+            restart_often(cluster, id);
+            cluster.start(id);
+            write(cluster, id);
+        }
+        cluster.swap_disk(A, image);
+        cluster.start(A);
+        write(cluster, A);
+        converge(cluster);
+    }
+}
+
+/// Grows a cluster of one node, and saves writes that the first disks lack. Gives the last index.
+fn grow(cluster: &mut Cluster, nodes: u16) -> u64 {
+    (1..nodes).for_each(|_| join(cluster));
+    for shard in Vec::from_iter(cluster.shards().chain([ShardId::CATALOG])) {
+        start_move(cluster, shard, &Vec::from_iter(1..=nodes));
+    }
+    converge(cluster);
+    write_many(cluster, B, 5)
+}
+
+/// Puts A back on `disk`, as its usual command would start it. Its peers are out of reach for a
+/// while if it has its trace, and are heard as soon as they dial again if not.
+fn a_returns_from_before_the_growth(cluster: &mut Cluster, disk: MemoryDisk, has_trace: bool) {
+    cluster.swap_disk(A, disk);
+    if !has_trace {
+        cluster.lose_trace(A);
+    }
+    cluster.isolate(A);
+    cluster.start(A);
+    let plan = cluster.settings().plan();
+    cluster.consensus(A).unwrap().found(plan).unwrap();
+    for _ in 0..if has_trace { 15_000 } else { 300 } {
+        cluster.step();
+        assert!(!answers(cluster, A) && leader(cluster, A, SHARD).is_none());
+    }
+    cluster.heal();
+}
+
+#[test]
+fn an_image_from_before_the_cluster_grew_neither_leads_nor_founds() {
+    let images: [fn(&MemoryDisk) -> MemoryDisk; 3] = [MemoryDisk::image, MemoryDisk::copy, |_| {
+        MemoryDisk::default()
+    }];
+    for (nodes, has_trace) in [(3, true), (3, false), (5, true), (5, false)] {
+        for image_of in images {
+            let cluster = &mut cluster(1);
+            write(cluster, A);
+            let image = image_of(cluster.disk(A));
+            let index = grow(cluster, nodes);
+            a_returns_from_before_the_growth(cluster, image, has_trace);
+            assert!(write(cluster, A) > index);
+            converge(cluster);
+        }
+    }
+}
+
+#[test]
+fn a_cluster_that_was_founded_a_second_time_stops_once_the_first_is_heard() {
+    let cluster = &mut cluster(1);
+    let index = grow(cluster, 3);
+    cluster.swap_disk(A, MemoryDisk::default());
+    cluster.lose_trace(A);
+    cluster.isolate(A);
+    cluster.start(A);
+    let plan = cluster.settings().plan();
+    cluster.consensus(A).unwrap().found(plan).unwrap();
+    cluster.wait_until("it founds", |cluster| answers(cluster, A));
+    cluster.heal();
+    cluster.wait(200);
+    assert_stopped(cluster, &[A]);
+    assert!(!answers(cluster, A));
+
+    cluster.swap_disk(A, MemoryDisk::default());
+    cluster.start(A);
+    assert!(write(cluster, A) > index);
+    converge(cluster);
+}
+
+/// Has each of `ids` run for a while on an empty folder, and then gives it its disk back.
+fn start_once_without_disks(cluster: &mut Cluster, ids: &[NodeId]) {
+    let disks: Vec<_> = ids.iter().map(|id| cluster.disk(*id).clone()).collect();
+    for id in ids {
+        cluster.swap_disk(*id, MemoryDisk::default());
+    }
+    ids.iter().for_each(|id| cluster.start(*id));
+    cluster.wait(15_000);
+    for (id, disk) in ids.iter().zip(disks) {
+        cluster.swap_disk(*id, disk);
+    }
+    ids.iter().for_each(|id| cluster.start(*id));
+}
+
+#[test]
+fn disks_that_were_away_for_one_start_vote_again_at_once() {
+    with_3_and_5(|cluster| {
+        let index = write(cluster, A);
+        let ids = cluster.ids();
+        let majority = &ids[ids.len() / 2..];
+        start_once_without_disks(cluster, majority);
+        // The nodes that saw the empty folders are heard, and are then not needed.
+        cluster.wait(20);
+        ids[..ids.len() / 2].iter().for_each(|id| cluster.kill(*id));
+        assert!(write(cluster, C) > index);
+    });
+}
+
+#[test]
+fn disks_that_were_away_are_good_though_their_stand_ins_took_part_in_other_shards() {
+    let settings = Settings {
+        replicas: 3,
+        shards: 5,
+        ..Settings::small(5)
+    };
+    let cluster = &mut Cluster::new(settings, 1);
+    let index = write(cluster, A);
+    let voters = status(cluster, A).voters;
+    let is_in_catalog = |id: &NodeId| {
+        let catalog = cluster.view(A).unwrap().catalog();
+        catalog.placements()[&ShardId::CATALOG].nodes.contains(id)
+    };
+    let mut away = voters;
+    away.sort_by_key(is_in_catalog);
+    start_once_without_disks(cluster, &away[..2]);
+    assert!(write(cluster, A) > index);
+    converge(cluster);
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Trace;
 use crate::ShardId;
 
 /// One item of a shard's replicated log. Its index follows from its place.
@@ -82,6 +83,8 @@ pub struct Job {
     pub loads: Vec<Load>,
     /// Whether to remove the oldest segment, if little in it is still needed.
     pub reclaim: bool,
+    /// Left once the changes are durable.
+    pub trace: Option<Trace>,
 }
 
 /// The result of a [`Job`].

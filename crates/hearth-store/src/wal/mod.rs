@@ -19,6 +19,7 @@ mod mark;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod trace;
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -27,6 +28,8 @@ use contents::Place;
 use frame::Frame;
 pub use job::{Change, Condition, Done, Error, Item, Items, Job, Load, Recovered, Stub};
 use recovery::Files;
+use trace::Tracer;
+pub use trace::{TRACE_NAME, Trace};
 
 use crate::disk::{Disk, File};
 
@@ -46,6 +49,7 @@ pub struct Wal {
     spares: Vec<u64>,
     /// Holds the frame being written.
     buffer: Vec<u8>,
+    tracer: Option<Tracer>,
 }
 
 struct Segment {
@@ -105,8 +109,14 @@ impl Wal {
             fingerprint,
             spares: Vec::new(),
             buffer: Vec::new(),
+            tracer: None,
         };
         Ok((wal, recovered))
+    }
+
+    /// Keeps each job's [`Job::trace`] in `folder` from now on, and gives the one that is there.
+    pub fn keep_trace(&mut self, folder: Arc<dyn Disk>) -> Option<Trace> {
+        self.tracer.insert(Tracer::new(folder)).read()
     }
 
     /// Does a job. When this returns, its changes are durable, unless it is handed back as
@@ -118,6 +128,9 @@ impl Wal {
             self.reclaim()?;
         }
         if written {
+            if let (Some(tracer), Some(trace)) = (&mut self.tracer, job.trace) {
+                tracer.write(trace);
+            }
             for load in job.loads {
                 done.loaded.push(self.load(load)?);
             }

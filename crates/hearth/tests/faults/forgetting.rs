@@ -73,7 +73,11 @@ fn an_old_copy_makes_no_majority_with_those_that_lag(replicas: usize) {
 }
 
 fn a_node_rolled_back_in_place_makes_no_majority_with_those_that_lag(replicas: usize) {
-    forget(replicas, |_, _, image| image.roll_back());
+    forget(replicas, |scene, node, image| {
+        image.roll_back();
+        // Its peers must catch it, as when the credentials went back too.
+        files::remove(&scene.data(node).with_file_name("credentials/last-run"));
+    });
 }
 
 /// By its bytes alone, such a cut looks like a tail that was never synced.

@@ -367,6 +367,11 @@ impl Replica {
         }
     }
 
+    /// Whether it holds a vote or an item, and so has something to forget.
+    pub(super) fn has_acted(&self) -> bool {
+        self.raft.vote != 0 || self.log().last() > 0
+    }
+
     pub(super) fn is_leading(&self) -> bool {
         self.raft.state == StateRole::Leader
     }
