@@ -42,7 +42,7 @@ lost data are a minority; otherwise it stops until the operator starts an epoch.
 every one of their nodes has the new epoch, so that no number is signed twice under the old one. The epoch is
 the time in seconds, because a restored catalog could count to a number that readers have already seen.
 
-A restored backup of all nodes is the same as moved folders, to the nodes. Only a reader knows better, so
+A restored backup of all nodes is the same as moved folders, to the nodes, which now wait for the operator's word (`bugs/copies.md`). At first they went on. Only a reader knows better, so
 readers show their newest signed header on reconnecting, and a group that lacks it is halted. That is a net
 with holes: writes that arrive first can pass the reader's number, and relays do not pass headers on.
 

@@ -9,7 +9,9 @@
 - **Tests.** `harm_to_the_last_frame_is_reported_*` in `hearth-store`, and `a_flip_in_the_last_synced_frame_does_not_pass_for_a_torn_write` in the simulator,
   all of which failed before. `a_bare_majority_goes_on_after_a_power_cut_at_any_step_of_a_write` holds the other side. The seeds now harm files right after
   a power cut, which they used to avoid, and aim at the last frame.
-- **Cost.** A second sync, of one block that is overwritten in place, in every job of the write-ahead log.
+- **Cost.** A second sync, of one block that is overwritten in place, in every job of the write-ahead log. We ran `hot-group` (seed 7, release without LTO, 32-core EPYC)
+  three times on each side, in turn. The p99 until saved was 25.2, 24.6 and 24.2 ms before, and 24.4, 25.9 and 25.1 after. The slowest edit took 62, 75 and 78 ms before, and 82, 93 and 87 after.
+  A disk with slow syncs pays more.
 - **Not chosen.** Abstaining after any cut tail needs no second sync, but a bare majority could then not go on after a clean power cut. One sync of both the
   frame and the mark cannot do either: the disk may store the mark first, and a torn frame would then pass for damage on all nodes at once.
 - **Left.** A power cut just before an upgrade leaves an earlier release's mark, which may lag.

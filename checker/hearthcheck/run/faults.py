@@ -5,7 +5,7 @@ import logging
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 from itertools import permutations
 from pathlib import Path
@@ -15,7 +15,7 @@ from time import monotonic
 from ..check import Promise
 from ..history import Outage
 from . import disks
-from .cluster import Cluster, Node
+from .cluster import Cluster, Node, Stuck, until
 
 log = logging.getLogger(__name__)
 
@@ -275,6 +275,13 @@ class Faults:
                 shutil.rmtree(image(node), ignore_errors=True)
                 await asyncio.to_thread(shutil.copytree, node.data, image(node))
                 restore_copy(node)
+
+        async def is_heard() -> bool:
+            with suppress(Stuck):
+                return bool(await self.cluster.operate("moved"))
+            return False
+
+        await until(is_heard, "`hearth cluster moved` to work")
 
     async def replace_node(self) -> None:
         """A node joins, one is killed while shards move to it, and an old one is drained."""

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf, absolute};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use hearth_core::Did;
@@ -135,7 +135,7 @@ pub(crate) struct InitArgs {
     /// fail together, and url=URL to have clients told where this one is.
     #[arg(long = "node", value_name = "CLIENT,PEER,ADMIN", required = true)]
     nodes: Vec<Addresses>,
-    /// How many nodes hold each group: 1, 3 or 5 [default: 3, or 1 with fewer nodes]
+    /// How many nodes hold each group: 1, 3 or 5 [default: 3, or 1 with one node; two nodes need `--replicas 1`]
     #[arg(long)]
     replicas: Option<usize>,
     /// How many replicated logs the groups are spread over.
@@ -177,6 +177,11 @@ impl InitArgs {
         write: impl FnOnce(Layout, &Path) -> Result<Vec<PathBuf>>,
     ) -> Result<()> {
         let mut layout = Layout::new(self.nodes.clone());
+        ensure!(
+            self.nodes.len() != 2 || self.replicas.is_some(),
+            "two nodes keep only one copy of each group, so either one's disk takes half of them \
+             with it; add a third node, or accept that with `--replicas 1`"
+        );
         layout.replicas = self.replicas.unwrap_or(layout.replicas);
         layout.shards = self.shards;
         layout.config.founders = self.founders.clone();

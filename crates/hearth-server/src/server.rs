@@ -19,7 +19,7 @@ use crate::bodies::Bodies;
 use crate::cluster::{Guide, Steward};
 use crate::feed::SendThreads;
 use crate::leap::LeapWatch;
-use crate::loss::Lookout;
+use crate::lookout::Lookout;
 use crate::metrics::Tally;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
 use crate::priority::Priority;
@@ -51,7 +51,7 @@ struct Host {
     admission: Arc<Admission>,
     bodies: Arc<Bodies>,
     reads: Arc<Reads>,
-    lookout: Lookout,
+    lookout: Arc<Lookout>,
 }
 
 impl Service for Host {
@@ -66,13 +66,15 @@ impl Service for Host {
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
         let holders = &self.bodies.holders;
+        let submitter = self.admission.submitter();
+        let doubts = submitter.doubts();
         vec![
             self.reads.epoch().part(),
             Box::new(KeyWatch::new(self.reads.clone())),
             Box::new(Guide::new(self.node.clone())),
-            Box::new(self.admission.submitter()),
+            Box::new(submitter),
             Box::new(Session::new(caller.clone())),
-            Box::new(self.lookout.clone()),
+            self.lookout.part(doubts),
             Box::new(LeapWatch::new(self.node.clone())),
             Box::new(holders.supplier(move |pass| caller.verify(pass).is_ok())),
         ]
@@ -118,6 +120,7 @@ impl Running {
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
+        crate::moved::listen(&node);
         crate::signing::start(&node);
         crate::orders::start(&node);
         crate::recovery::serve(&node, config);

@@ -113,6 +113,12 @@ impl Chaos {
             self.images.insert(id, cluster.disk(id).image());
             cluster.start(id);
         }
+        // The operator vouches for the folders that were moved, and for none that went back.
+        for id in cluster.ids() {
+            if !self.harmed.contains(&id) {
+                cluster.accept_move(id);
+            }
+        }
         self.harmed.clear();
     }
 

@@ -144,7 +144,7 @@ impl Follower {
         if let Some(frame) = frame.as_ref().filter(|_| self.options.max_frame_bytes > 0) {
             (self.view.recent).push(frame, self.options.max_frame_bytes);
         }
-        self.view.seen = frame.map(|frame| frame.header);
+        self.view.seen = frame.map(|frame| frame.header.into());
         session.link.framed(session.now_ms);
         self.entries_taken += entries.len() as u64;
         let posts = self.track_bodies(session, &mut entries);

@@ -363,6 +363,7 @@ impl Follower {
         let channels = self.view.channels.as_deref();
         (proven.pages).retain(|(key, _)| !self.options.light && follows(channels, key.channel()));
         self.view.rebase(proven);
+        self.view.seen = Some(reply.header.into());
         // Oldest first, since those give way first.
         for body in reply.bodies.into_iter().rev() {
             self.view.take_body(body);

@@ -49,6 +49,8 @@ pub(crate) struct Follower {
     pass: Option<Box<Pass>>,
     /// Whether the server has been asked for frames.
     subscribed: bool,
+    /// Whether this connection has been shown how far the view had come.
+    has_shown: bool,
     /// Until a probe with this token or a later one is answered, frames may still be those of an
     /// earlier `#follow`, so one that does not fit is no fault.
     fence: Option<u64>,
@@ -99,6 +101,7 @@ impl Follower {
             entries_taken: 0,
             pass: None,
             subscribed: false,
+            has_shown: false,
             fence: None,
             legend: Legend::default(),
             live_after: None,
@@ -135,7 +138,7 @@ impl Follower {
     pub(crate) fn reconnected(&mut self, now_ms: u64) {
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
         // The last server's refusal says nothing of this one, which may only be slow.
-        self.unavailable = false;
+        (self.unavailable, self.has_shown) = (false, false);
         self.loading.restart();
         self.missing.restart(now_ms);
     }
@@ -306,6 +309,11 @@ impl Follower {
         if session.hello.is_none() || now_ms < self.paused_ms {
             return;
         }
+        if !std::mem::replace(&mut self.has_shown, true)
+            && let Some(seen) = &self.view.seen
+        {
+            session.send(ClientMessage::Seen(seen.clone()));
+        }
         let is_outdated = !fresh || self.freshness.is_requested() || self.loading.has_wishes();
         if !self.options.frames && is_outdated {
             self.reload(session, Reload::Behind);
@@ -320,9 +328,6 @@ impl Follower {
                 compact: self.options.compact,
                 pass: self.pass(session),
             };
-            if let Some(header) = &self.view.seen {
-                session.send(ClientMessage::Seen(header.clone()));
-            }
             session.send(ClientMessage::Follow(follow));
             (self.subscribed, self.fence) = (true, Some(session.token()));
             self.legend = Legend::default();

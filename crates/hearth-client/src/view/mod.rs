@@ -9,13 +9,14 @@ mod saved;
 use std::ops::Range;
 
 use hearth_core::log::frame::Incoming;
+use hearth_core::log::seen::Seen;
 use hearth_core::page::{Core, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
 use hearth_core::wire::call::PlacedBody;
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, Effect, FrameHeader, GroupId, Hash, Page, PageKey, Place, PostAt,
-    PostUri, PublicKey, Seq, Signed, limits,
+    Blob, ChannelNo, Did, EditId, Effect, GroupId, Hash, Page, PageKey, Place, PostAt, PostUri,
+    PublicKey, Seq, limits,
 };
 
 pub(crate) use self::bodies::Bodies;
@@ -36,8 +37,8 @@ pub struct View {
     pub(crate) host: Option<PublicKey>,
     /// The epoch of the frames and checkpoints so far.
     pub(crate) epoch: Option<u32>,
-    /// The header of the newest frame, which proves that the host had these entries.
-    pub(crate) seen: Option<Signed<FrameHeader>>,
+    /// The header of the newest frame or view, which proves that the host had these entries.
+    pub(crate) seen: Option<Seen>,
     pub(crate) seq: Seq,
     /// Where it last began anew. It has applied every entry after this one.
     began: Seq,

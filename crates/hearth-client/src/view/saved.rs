@@ -1,9 +1,10 @@
 //! A view as bytes: a hash, then the DAG-CBOR object that it covers.
 
+use hearth_core::log::seen::Seen;
 use hearth_core::proof::LogTree;
 use hearth_core::{
-    Blob, ChannelNo, EditId, FORMAT_VERSION, FrameHeader, GroupId, Hash, Invalid, Page, PageKey,
-    PublicKey, Seq, Signed, cbor,
+    Blob, ChannelNo, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, Page, PageKey, PublicKey, Seq,
+    cbor,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ struct Saved {
     group: GroupId,
     host: Option<PublicKey>,
     epoch: Option<u32>,
-    seen: Option<Signed<FrameHeader>>,
+    seen: Option<Seen>,
     seq: Seq,
     #[serde(default)]
     began: Seq,

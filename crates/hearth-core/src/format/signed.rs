@@ -27,6 +27,19 @@ pub struct Signed<T> {
     kind: PhantomData<fn() -> T>,
 }
 
+impl<T> Signed<T> {
+    /// The same bytes and signature, as another kind. It verifies only as the kind that was signed.
+    pub(crate) fn cast<U>(self) -> Signed<U> {
+        let (Self { bytes, sig, by, .. }, kind) = (self, PhantomData);
+        Signed {
+            bytes,
+            sig,
+            by,
+            kind,
+        }
+    }
+}
+
 impl<T: Signable> Signed<T> {
     /// Encodes and signs `value`.
     pub fn new(value: &T, signer: &impl Signer) -> Self {

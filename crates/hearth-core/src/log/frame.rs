@@ -101,22 +101,10 @@ impl Frame {
         let mut entries = entries.into_iter().peekable();
         let first = entries.peek()?.seq;
         let mut last = first - 1;
-        let mut parts = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-        for entry in entries {
+        let sections = Self::sections_of(entries.inspect(|entry| {
             last += 1;
             assert_eq!(entry.seq, last, "a frame has no gap");
-            let (encoded, bodies) = parts.entry(entry.section).or_default();
-            encoded.push(Raw::new(entry.bytes));
-            bodies.extend(entry.body.map(|body| (entry.seq, body)));
-        }
-        let sections: Vec<_> = parts
-            .into_iter()
-            .map(|(channel, (encoded, bodies))| Section {
-                channel,
-                entries: Blob::of(&encoded),
-                bodies: Section::pack_bodies(bodies),
-            })
-            .collect();
+        }));
         let header = FrameHeader {
             v: FORMAT_VERSION,
             group,
@@ -129,6 +117,31 @@ impl Frame {
             header: Signed::new(&header, host),
             sections,
         })
+    }
+
+    /// What the header of these entries' frame says of its sections.
+    pub fn hashes_of<'a>(entries: impl Iterator<Item = Outgoing<'a>>) -> Vec<SectionHash> {
+        Self::sections_of(entries)
+            .iter()
+            .map(Section::hash)
+            .collect()
+    }
+
+    fn sections_of<'a>(entries: impl Iterator<Item = Outgoing<'a>>) -> Vec<Section> {
+        let mut parts = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for entry in entries {
+            let (encoded, bodies) = parts.entry(entry.section).or_default();
+            encoded.push(Raw::new(entry.bytes));
+            bodies.extend(entry.body.map(|body| (entry.seq, body)));
+        }
+        parts
+            .into_iter()
+            .map(|(channel, (encoded, bodies))| Section {
+                channel,
+                entries: Blob::of(&encoded),
+                bodies: Section::pack_bodies(bodies),
+            })
+            .collect()
     }
 
     /// Checks the sections against `header`, which is this frame's own, and returns their entries

@@ -7,3 +7,4 @@ pub mod compact;
 pub mod entry;
 pub mod frame;
 pub mod receipt;
+pub mod seen;

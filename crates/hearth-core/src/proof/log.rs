@@ -30,6 +30,15 @@ impl LogTree {
         &self.peaks
     }
 
+    /// The tree of as many of the first `seq` entries as this one's full subtrees give.
+    pub fn shared_with(mut self, seq: Seq) -> Self {
+        while self.seq > seq {
+            self.peaks.pop();
+            self.seq &= self.seq - 1;
+        }
+        self
+    }
+
     /// The hash of an encoded entry, for [`LogTree::push_leaf`].
     pub fn leaf(entry: &[u8]) -> Hash {
         Hash::of(&[&[0], entry])

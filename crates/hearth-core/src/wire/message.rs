@@ -88,9 +88,9 @@ messages! {
         CatchUp(CatchUp) = "#catchUp",
         /// From a relay: asks which nodes hold a group.
         Locate(Locate) = "#locate",
-        /// The header of the newest frame that a reader holds of a group, sent on reconnecting. If
-        /// the host has lost those entries, it stops the group's writes.
-        Seen(Signed<crate::FrameHeader>) = "#seen",
+        /// The newest thing that the host has signed of a group's log for this client, sent on
+        /// reconnecting. If the host has lost those entries, it halts.
+        Seen(crate::log::seen::Seen) = "#seen",
     }
 }
 

@@ -56,9 +56,9 @@ pub enum Change {
     /// Moves a shard to 1, 3 or 5 nodes. Those that are new to it must be serving, and the version
     /// must be the next.
     Place(ShardId, Placement),
-    /// Stops the writes of a group that has lost entries, if the epoch is still this one.
+    /// Halts the host for a group that has lost entries, if the epoch is still this one.
     HaltGroup(GroupId, u64),
-    /// Raises the epoch to this number, and lets halted groups go on. Only older logs hold it.
+    /// Raises the epoch to this number, and lets a halted host go on. Only older logs hold it.
     StartEpoch(u64),
     /// Takes over a backup's groups, in the same command as the founding.
     Inherit(Heritage),
@@ -134,7 +134,13 @@ impl Catalog {
         &self.groups
     }
 
-    /// The groups that have lost entries in this epoch, and take no writes.
+    /// Whether a loss has been proved in this epoch. The host then takes no writes, confirms no
+    /// read and gives no body, since any group may lack a retraction.
+    pub fn is_halted(&self) -> bool {
+        !self.halted.is_empty()
+    }
+
+    /// The groups that are proved to have lost entries in this epoch.
     pub fn halted(&self) -> &BTreeSet<GroupId> {
         &self.halted
     }

@@ -29,6 +29,8 @@ pub(super) struct Host {
     pub(super) vouched: bool,
     /// The epoch of each shard's state, as it was at the start.
     pub(super) flushed_epochs: BTreeMap<ShardId, u64>,
+    /// As in the node's record.
+    pub(super) is_copy: bool,
     /// The size of this node's proposals that the machine has yet to be given.
     pub(super) proposed_bytes: usize,
     /// The size of the commands that the machine has been given and has not applied.
@@ -63,6 +65,7 @@ impl Host {
             fitness: Fitness::Fit,
             vouched: false,
             flushed_epochs: BTreeMap::new(),
+            is_copy: false,
             proposed_bytes: 0,
             machine_bytes: 0,
             cache_full: false,

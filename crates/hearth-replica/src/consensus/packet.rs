@@ -198,6 +198,8 @@ pub(super) struct Claim {
     pub(super) last: (u64, u64),
     /// The earlier identities whose data it still holds.
     pub(super) former: Vec<ReplicaId>,
+    /// Whether that is in doubt, as its folder is a copy that may be old.
+    pub(super) is_copy: bool,
 }
 
 /// One of Raft's own messages. The fields mean what they do in the `raft` crate.

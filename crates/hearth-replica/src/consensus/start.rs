@@ -19,6 +19,10 @@ use super::{Config, Consensus, Failure, Leftover};
 use crate::NodeId;
 use crate::catalog::{Change, Heritage, Plan, PlanError};
 
+/// What the operator is to do when a shard has no majority without copies.
+pub(super) const AFTER_COPIES: &str = "run `hearth cluster moved` if the folders were moved with \
+    all that they held, or `hearth cluster recover` if they are from images or backups";
+
 /// What a node keeps about itself.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
@@ -26,6 +30,9 @@ pub(super) struct Record {
     /// The random name of its cluster, which it takes from the first peer that has one.
     pub(super) cluster: Option<u64>,
     pub(super) witness: Witness,
+    /// Whether the folder is a copy that may be old. It then counts as lost, until leaders have
+    /// caught it up or the operator says that it was moved.
+    pub(super) is_copy: bool,
 }
 
 impl Consensus {
@@ -54,7 +61,10 @@ impl Consensus {
             node,
             cluster: None,
             witness: Witness::default(),
+            is_copy: false,
         });
+        record.is_copy |= condition == Condition::Copied;
+        host.is_copy = record.is_copy;
         if is_anothers {
             tracing::warn!("this data folder was node {}'s", record.node);
             (record.node, record.witness) = (node, Witness::default());
@@ -64,7 +74,10 @@ impl Consensus {
             Condition::Empty => tracing::info!("the data folder is empty; waiting for a cluster"),
             Condition::Intact => {}
             Condition::Copied => {
-                tracing::warn!("the data folder is a copy; catching up before voting")
+                tracing::warn!(
+                    "the data folder is a copy; catching up before voting. If no majority is left \
+                     to catch up from, {AFTER_COPIES}"
+                )
             }
             Condition::Damaged(what) => {
                 tracing::error!("the write-ahead log is damaged ({what}); rebuilding from peers");
@@ -122,6 +135,17 @@ impl Consensus {
     /// Keeps the node silent until its new run is on disk.
     pub(super) fn begin_run(&mut self) {
         self.run_job = self.host.writer.put(key::NODE, &self.record);
+    }
+
+    /// Takes the operator's word that this data folder, if it is a copy, holds all that the node
+    /// ever acknowledged. Says whether it was a copy in doubt.
+    pub fn accept_move(&mut self) -> bool {
+        let was_copy = self.record.is_copy;
+        if was_copy {
+            (self.record.is_copy, self.host.is_copy) = (false, false);
+            self.host.writer.put(key::NODE, &self.record);
+        }
+        was_copy
     }
 
     /// Has every replica give up its identity, and begins a run. `lost` says that they are known to

@@ -139,6 +139,10 @@ impl Consensus {
     fn beat(&mut self) {
         self.judge_fitness();
         self.trim_log();
+        if self.record.is_copy && self.is_ready() {
+            // No shard counts on an identity from before the copy any more.
+            self.accept_move();
+        }
         let (host, replicas) = (&mut self.host, &mut self.replicas);
         let cache_bytes: usize = replicas.values().map(|r| r.cache_bytes()).sum();
         host.cache_full = cache_bytes > host.config.cache_bytes;

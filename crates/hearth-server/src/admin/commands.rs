@@ -38,6 +38,8 @@ pub(crate) enum Command {
     Restore(Box<RestoreArgs>),
     /// Goes on in a new epoch from the replicas that are left, after a majority's disks are lost.
     Recover(RecoverArgs),
+    /// Goes on after most nodes' data folders were moved with all that they held. Never use it after old images.
+    Moved(AdminArgs),
     /// Lists the groups that are sealed after a restore or a recovery, and what each waits for.
     Seals(SealsArgs),
     /// Reopens a sealed group, or all of them, to writes. That shows no withheld post.
@@ -109,6 +111,7 @@ impl Command {
                     .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
             Self::Recover(args) => args.run(),
+            Self::Moved(node) => crate::moved::run(&node),
             Self::Seals(args) => args.run(),
             Self::Unseal(args) => args.run(),
             Self::Blank(node) => {

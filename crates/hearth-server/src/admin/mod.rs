@@ -69,6 +69,7 @@ impl AdminListener {
         let actions = Router::new()
             .merge(cluster::admin::actions())
             .route("/epoch", get(actions::last_epoch).post(actions::epoch))
+            .route("/moved", post(crate::moved::spread))
             .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
             .route("/backup/look", post(backup::look::look))

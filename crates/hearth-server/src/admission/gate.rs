@@ -43,6 +43,10 @@ const EXPIRY_PERIOD: Duration = Duration::from_millis(500);
 const HALTED_RETRY_MS: u32 = 2_000;
 /// The same for a suspended group.
 const SUSPENDED_RETRY_MS: u32 = 5_000;
+/// The same while a sender's proof that it is ahead is judged, which takes a majority's round trip.
+const DOUBTED_RETRY_MS: u32 = 50;
+/// If that takes this long, there is no majority.
+const DOUBT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
 
 pub(super) struct Gate<'a> {
     admission: &'a Admission,
@@ -246,8 +250,15 @@ impl<'a> Gate<'a> {
 
     /// Gives the ticket back, unless it had better stay in its outbox for now.
     fn screen(&mut self, ticket: Ticket, catalog: &Catalog) -> Option<Ticket> {
-        let outcome = if catalog.halted().contains(&ticket.group) {
+        let outcome = if catalog.is_halted() {
             retry(Wait::NoMajority, HALTED_RETRY_MS)
+        } else if let Some(age) = ticket.sender.doubts.age(&ticket.group) {
+            let why = if age < DOUBT_PATIENCE {
+                Wait::Busy
+            } else {
+                Wait::NoMajority
+            };
+            retry(why, DOUBTED_RETRY_MS)
         } else if catalog.orders().suspended.contains(&ticket.group) && !ticket.class.is_urgent() {
             retry(Wait::Suspended, SUSPENDED_RETRY_MS)
         } else if ticket.can_wait() && ticket.sender.is_gone() {

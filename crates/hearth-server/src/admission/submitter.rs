@@ -55,6 +55,11 @@ impl Submitter {
         }
     }
 
+    /// The groups whose runs are put off, for what this connection has shown of them.
+    pub(crate) fn doubts(&self) -> Arc<crate::lookout::Doubts> {
+        self.sender.doubts.clone()
+    }
+
     /// Submits runs, and waits for all their answers.
     pub(crate) async fn submit_and_wait(mut self, submit: Submit) -> Answers {
         let (count, mut runs) = (submit.runs.len(), Vec::new());

@@ -95,6 +95,7 @@ pub(super) struct Sender {
     pub(super) attended: AtomicBool,
     /// Whether some of its backlog was told to wait for another edit since it was last in the lobby.
     pub(super) has_waited: AtomicBool,
+    pub(super) doubts: Arc<crate::lookout::Doubts>,
 }
 
 #[derive(Default)]
@@ -123,6 +124,7 @@ impl Sender {
             turn_edits: 0.into(),
             attended: false.into(),
             has_waited: false.into(),
+            doubts: Arc::default(),
         })
     }
 

@@ -16,7 +16,7 @@ pub(crate) enum Refusal {
     Withdrawn,
     /// Its post has another version now.
     Replaced,
-    /// The operator or the group's seal keeps it back, though its post stands.
+    /// The operator, the group's seal or the host's halt keeps it back, though its post stands.
     Withheld,
     /// This node does not have it, or cannot tell whether it may be shown. Only this is worth a
     /// wait or a search.
@@ -76,7 +76,10 @@ impl Door<'_> {
         if version.is_withdrawn || core.hides(owner).is_some() {
             return Err(Refusal::Withdrawn);
         }
-        if core.withholds(version.seq) || self.catalog.orders().withhold(&self.id, post) {
+        if core.withholds(version.seq)
+            || self.catalog.is_halted()
+            || self.catalog.orders().withhold(&self.id, post)
+        {
             return Err(Refusal::Withheld);
         }
         Ok(())

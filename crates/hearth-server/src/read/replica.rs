@@ -169,7 +169,8 @@ impl Replicas {
         let new = || Arc::new(Confirmations::new(self.runtime.clone()));
         let of_shard = Arc::clone(self.confirmations.lock().entry(shard).or_insert_with(new));
         let asked_ms = now_ms();
-        let is_confirmed = of_shard.confirm(&self.node, shard).await;
+        let is_confirmed =
+            of_shard.confirm(&self.node, shard).await && !self.node.catalog().is_halted();
         if is_confirmed {
             self.bodies.note_confirmed(shard, asked_ms);
         }

@@ -8,8 +8,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use hearth_core::log::seen::Seen;
 use hearth_core::wire::ClientMessage;
-use hearth_core::{FrameHeader, GroupId, PublicKey, Seq, Signed};
+use hearth_core::{GroupId, PublicKey, Seq};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -30,7 +31,7 @@ pub(super) struct Lookout {
     host: PublicKey,
     upstreams: Arc<Routes>,
     /// Genuine headers that wait to go upstream.
-    unsent: Mutex<HashMap<GroupId, (Reach, Signed<FrameHeader>)>>,
+    unsent: Mutex<HashMap<GroupId, (Reach, Seen)>>,
     shown: Notify,
 }
 
@@ -77,20 +78,21 @@ impl Lookout {
         }
     }
 
-    fn take(&self, signed: Signed<FrameHeader>) -> Option<()> {
-        let header = signed.unverified().ok()?;
-        let reach = (signed.serial(), header.epoch, header.last);
+    fn take(&self, signed: Seen) -> Option<()> {
+        let statement = signed.unverified().ok()?;
+        let (group, epoch, last) = statement.reach();
+        let reach = (signed.serial(), epoch, last);
         let is_news = |unsent: &HashMap<_, (_, _)>| {
-            (unsent.get(&header.group)).is_none_or(|(known, _)| *known < reach)
+            (unsent.get(&group)).is_none_or(|(known, _)| *known < reach)
         };
         if !is_news(&self.unsent.lock()) {
             return None;
         }
         // A forged header must not take the place of a genuine one.
-        signed.verify(self.host).ok()?;
+        signed.check(&statement, self.host).ok()?;
         let mut unsent = self.unsent.lock();
         if is_news(&unsent) {
-            unsent.insert(header.group, (reach, signed));
+            unsent.insert(group, (reach, signed));
             self.shown.notify_one();
         }
         Some(())

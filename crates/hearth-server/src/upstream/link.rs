@@ -9,11 +9,12 @@ use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::silence::Ear;
 use hearth_client::{WebSocket, count};
+use hearth_core::log::seen::Seen;
 use hearth_core::wire::{
     Audience, Beat, Call, CatchUp, ClientMessage, Follow, Locate, Pass, Probe, Problem,
     ProblemCode, Reply, Request, ServerMessage, Unfollow,
 };
-use hearth_core::{Frame, FrameHeader, GroupId, Seq, Signed};
+use hearth_core::{Frame, GroupId, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
@@ -183,9 +184,9 @@ impl Link {
         self.send(ClientMessage::Audience(audience))
     }
 
-    /// Shows a frame's header, so that the host notices if it has lost those entries.
-    pub(crate) fn show(&self, header: Signed<FrameHeader>) -> Result<(), Problem> {
-        self.send(ClientMessage::Seen(header))
+    /// Shows what the host has signed, so that the host notices if it has lost those entries.
+    pub(crate) fn show(&self, seen: impl Into<Seen>) -> Result<(), Problem> {
+        self.send(ClientMessage::Seen(seen.into()))
     }
 
     fn send(&self, message: ClientMessage) -> Result<(), Problem> {

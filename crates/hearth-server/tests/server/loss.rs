@@ -25,12 +25,17 @@ fn copy_folder(from: &Path, to: &Path) {
 
 /// Stops all nodes, does `change` to each one's data folder, and starts them again.
 fn while_stopped(cluster: &mut Cluster, change: impl Fn(usize, &Path)) {
-    (1..=3).for_each(|node| cluster.kill(node));
-    (1..=3).for_each(|node| change(node, &cluster.configs[&node].data));
-    (1..=3).for_each(|node| cluster.start_node(node));
+    let nodes = cluster.running();
+    nodes.iter().for_each(|node| cluster.kill(*node));
+    (nodes.iter()).for_each(|node| change(*node, &cluster.configs[node].data));
+    nodes.iter().for_each(|node| cluster.start_node(*node));
 }
 
-async fn header_after(cluster: &Cluster, group: Group, after: u64) -> Signed<FrameHeader> {
+pub(crate) async fn header_after(
+    cluster: &Cluster,
+    group: Group,
+    after: u64,
+) -> Signed<FrameHeader> {
     let mut client = cluster.connect(1).await;
     let follow = Follow {
         group: group.id,
@@ -48,7 +53,7 @@ async fn header_after(cluster: &Cluster, group: Group, after: u64) -> Signed<Fra
     }
 }
 
-async fn assert_refused(cluster: &Cluster, node: usize, owner: &Member, group: Group) {
+pub(crate) async fn assert_refused(cluster: &Cluster, node: usize, owner: &Member, group: Group) {
     let outcomes = cluster
         .connect(node)
         .await
@@ -57,7 +62,7 @@ async fn assert_refused(cluster: &Cluster, node: usize, owner: &Member, group: G
     assert!(matches!(outcomes[0], Outcome::Retry(retry) if retry.why == Wait::NoMajority));
 }
 
-async fn start_epoch(cluster: &Cluster, node: usize) {
+pub(crate) async fn start_epoch(cluster: &Cluster, node: usize) {
     let admin = cluster.admin_client(node);
     let answer: Value = admin.post("/epoch", &()).unwrap();
     assert!(answer["epoch"].as_u64() > Some(1), "{answer}");
@@ -72,14 +77,14 @@ pub(crate) async fn report(cluster: &Cluster, owner: &Member, group: Group) -> u
     client.save(&[report]).await[0]
 }
 
-fn back_up(cluster: &mut Cluster) {
+pub(crate) fn back_up(cluster: &mut Cluster) {
     while_stopped(cluster, |_, data| {
         copy_folder(data, &data.with_file_name("backup"))
     });
 }
 
 /// Puts the images back in place, with the credentials' trace gone, so that only a client can tell.
-async fn restore(cluster: &mut Cluster) {
+pub(crate) async fn restore(cluster: &mut Cluster) {
     while_stopped(cluster, |_, data| {
         let (image, mark) = (data.with_file_name("backup"), data.with_file_name("synced"));
         fs::rename(data.join("wal/synced"), &mark).unwrap();
@@ -93,7 +98,7 @@ async fn restore(cluster: &mut Cluster) {
 }
 
 /// A key that the host has warranted.
-fn key_with_serial(cluster: &Cluster, serial: u32) -> SigningKey {
+pub(crate) fn key_with_serial(cluster: &Cluster, serial: u32) -> SigningKey {
     let host = fs::read_to_string(cluster.folder.path().join("authority/host.key")).unwrap();
     let host = data_encoding::HEXLOWER.decode(host.trim().as_bytes());
     let host = SecretKey::from_seed(&host.unwrap().try_into().unwrap());
@@ -148,7 +153,7 @@ async fn admits(cluster: &Cluster, node: usize, submission: Submission) -> bool 
     eventually("the edit is decided or refused", answer).await
 }
 
-async fn until_halted(cluster: &Cluster, node: usize, groups: &[Group]) {
+pub(crate) async fn until_halted(cluster: &Cluster, node: usize, groups: &[Group]) {
     let is_halted = async || {
         let halted = &cluster.admin(node, "/status").await["halted"];
         let halted = halted.as_array().unwrap();
@@ -209,7 +214,7 @@ async fn a_chain_of_relays_passes_on_what_readers_have_seen_and_the_new_epoch() 
         Signed::new(&claim, &SecretKey::from_seed(&[1; 32])),
         genuine,
     ] {
-        other.send(ClientMessage::Seen(header)).await;
+        other.send(ClientMessage::Seen(header.into())).await;
     }
     until_halted(&cluster, 1, &[followed, shown]).await;
 
@@ -221,7 +226,7 @@ async fn a_chain_of_relays_passes_on_what_readers_have_seen_and_the_new_epoch() 
 }
 
 #[tokio::test]
-async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new_epoch() {
+async fn a_reader_that_is_ahead_of_a_restored_backup_halts_the_host_until_a_new_epoch() {
     let mut cluster = Cluster::start(3).await;
     let owner = Member::new();
     let group = cluster.connect(1).await.found(&owner).await;
@@ -249,16 +254,13 @@ async fn a_reader_that_is_ahead_of_a_restored_backup_stops_the_group_until_a_new
         header_after(&cluster, other, 0).await,
         genuine,
     ] {
-        reader.send(ClientMessage::Seen(header)).await;
+        reader.send(ClientMessage::Seen(header.into())).await;
     }
     for node in 1..=3 {
         until_halted(&cluster, node, &[group]).await;
         assert_refused(&cluster, node, &owner, group).await;
+        assert_refused(&cluster, node, &owner, other).await;
     }
-    assert_eq!(
-        cluster.connect(1).await.save(&owner.posts(other, 1)).await,
-        [3]
-    );
 
     start_epoch(&cluster, 1).await;
     assert_eq!(report(&cluster, &owner, group).await, 4);

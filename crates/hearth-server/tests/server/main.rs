@@ -20,6 +20,7 @@ mod loss;
 mod moves;
 mod overload;
 mod own_posts;
+mod proofs;
 mod reader;
 mod recovery;
 mod relay;

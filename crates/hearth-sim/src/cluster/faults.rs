@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use hearth_replica::NodeId;
+use hearth_replica::consensus::Consensus;
 use hearth_store::disk::{Disk, File, MemoryDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -187,6 +188,18 @@ impl<M: Machine> Cluster<M> {
         disk.fail_after(None);
         let node = self.node(id);
         (node.disk, node.is_failing) = (disk, false);
+    }
+
+    /// Tells every running node that its folder was moved, as `hearth cluster moved` does.
+    pub fn accept_moves(&mut self) {
+        for id in self.running() {
+            self.accept_move(id);
+        }
+    }
+
+    /// The same for one node, if it is running.
+    pub fn accept_move(&mut self, id: NodeId) {
+        self.consensus(id).map(Consensus::accept_move);
     }
 
     /// Kills a node and removes the trace from its credentials. It then shows as little as one

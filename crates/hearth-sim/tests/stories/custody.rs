@@ -110,6 +110,7 @@ fn a_contradicted_log_is_kept_and_halts_its_shard() {
     cluster.kill(A);
     // No peer that is up can tell this from a restart.
     cluster.swap_disk(B, image);
+    cluster.lose_trace(B);
     cluster.start(B);
     cluster.start(C);
     cluster.wait_until("the others have a leader", |cluster| {

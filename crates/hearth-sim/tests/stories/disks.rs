@@ -137,6 +137,7 @@ fn a_node_with_the_only_copy_stops_rather_than_erase_it() {
     assert!(cluster.view(A).is_none());
     cluster.swap_disk(A, backup);
     cluster.start(A);
+    cluster.accept_moves();
     assert!(write(&mut cluster, A) > index);
 }
 
@@ -160,8 +161,10 @@ fn moved_folders_wait_for_all_and_resume_from_the_most_advanced() {
         }
         cluster.heal();
         cluster.kill(A);
+        cluster.accept_moves();
         assert_stopped(cluster, &[B, C]);
         cluster.start(A);
+        cluster.accept_moves();
         assert!(write(cluster, C) > index);
     });
 }

@@ -288,3 +288,48 @@ fn disks_that_were_away_are_good_though_their_stand_ins_took_part_in_other_shard
     assert!(write(cluster, A) > index);
     converge(cluster);
 }
+
+/// Puts every node back on an old copy of its disk, or on an empty one, with no trace to tell.
+fn go_back(cluster: &mut Cluster, copies: &[MemoryDisk]) {
+    for (place, id) in cluster.ids().into_iter().enumerate() {
+        cluster.swap_disk(
+            id,
+            copies.get(place).map(MemoryDisk::copy).unwrap_or_default(),
+        );
+        cluster.lose_trace(id);
+    }
+    cluster.heal();
+}
+
+fn copies_of(cluster: &Cluster) -> Vec<MemoryDisk> {
+    Vec::from_iter(cluster.ids().iter().map(|id| cluster.disk(*id).copy()))
+}
+
+#[test]
+fn old_copies_make_no_majority_by_themselves_even_after_a_restart() {
+    for (nodes, copies) in [(1, 1), (3, 3), (3, 2), (5, 5), (5, 3)] {
+        let cluster = &mut cluster(nodes);
+        write(cluster, A);
+        let old = copies_of(cluster);
+        write(cluster, A);
+        go_back(cluster, &old[..copies]);
+        let ids = cluster.ids();
+        assert_stopped(cluster, &ids);
+        ids.iter().for_each(|id| cluster.cut_power(*id));
+        cluster.heal();
+        assert_stopped(cluster, &ids);
+        assert!(!answers(cluster, A));
+    }
+}
+
+#[test]
+fn the_word_that_folders_were_moved_covers_no_later_copy() {
+    let cluster = &mut cluster(3);
+    let index = write(cluster, A);
+    let moved = copies_of(cluster);
+    go_back(cluster, &moved);
+    cluster.accept_moves();
+    assert!(write(cluster, A) > index);
+    go_back(cluster, &moved);
+    assert_stopped(cluster, &[A, B, C]);
+}

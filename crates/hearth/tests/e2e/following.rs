@@ -250,6 +250,7 @@ fn it_keeps_its_posts_when_the_cluster_comes_back_from_old_disks_and_overtakes_i
         dev.restore(node);
     }
     NODES.iter().for_each(|node| dev.restart(node));
+    dev.say_moved("node-1");
     dev.restart("home-b");
     let since = Instant::now();
     b.ok(&["join", group]);

@@ -179,8 +179,14 @@ fn an_order_that_can_be_written_down_nowhere_is_not_acknowledged() {
 }
 
 #[test]
-fn init_says_when_there_is_one_replica() {
-    for (nodes, flags, is_one) in [(1, "", true), (2, "", true), (3, "", false), (3, "1", true)] {
+fn init_says_when_there_is_one_replica_and_refuses_two_nodes_unless_that_is_asked_for() {
+    for (nodes, flags, is_one) in [
+        (1, "", Some(true)),
+        (2, "", None),
+        (2, "1", Some(true)),
+        (3, "", Some(false)),
+        (3, "1", Some(true)),
+    ] {
         let dev = Dev::empty();
         let mut init = Cli::new(dev.dir()).command(&["cluster", "init", "--dir"]);
         init.arg(dev.dir());
@@ -191,7 +197,12 @@ fn init_says_when_there_is_one_replica() {
         init.args((!flags.is_empty()).then(|| format!("--replicas={flags}")));
         let output = init.output().unwrap();
         let said = String::from_utf8(output.stdout).unwrap();
-        assert!(output.status.success());
-        assert_eq!(said.contains("one replica"), is_one, "{said}");
+        let is_written = output.status.success();
+        assert_eq!(
+            is_written.then(|| said.contains("one replica")),
+            is_one,
+            "{said}"
+        );
+        assert_eq!(dev.dir().join("node-1").exists(), is_written);
     }
 }

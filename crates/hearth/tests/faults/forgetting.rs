@@ -146,5 +146,8 @@ fn all_folders_are_moved_to_new_disks(replicas: usize) {
         Image::take(scene.data(node)).restore_copy();
     }
     scene.undo(&nodes, Fault::Kill);
+    wait_for("all nodes to hear of the move", || {
+        scene.cluster.operate(0, "moved").ok()
+    });
     scene.finish();
 }

@@ -5,7 +5,7 @@
 //! imposes their present identities as the voters.
 //!
 //! No acknowledged command is lost. It was synced on a majority. Resuming requires that the nodes
-//! *known* to have lost data are a minority, so one of that majority still has it, and so does the
+//! that may have lost data are a minority, so one of that majority still has it, and so does the
 //! most advanced log. There are never two leaders in a term: the voters are on the same nodes as
 //! before, a node has one live identity, and so any two majorities still share a vote.
 
@@ -21,6 +21,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
+use crate::consensus::start::AFTER_COPIES;
 use crate::consensus::term::{epoch_of, first_of};
 use crate::consensus::writer::encode;
 
@@ -32,8 +33,8 @@ const PATIENCE_MS: u64 = 10_000;
 #[derive(Default)]
 pub(super) struct Survey {
     round: Option<Round>,
-    /// Whether the operator was told that a majority lost data.
-    warned: bool,
+    /// Once the operator has been told that writes have stopped, whether that was for copies.
+    warned: Option<bool>,
 }
 
 struct Round {
@@ -185,7 +186,7 @@ impl Replica {
             self.vote(term, candidate);
             self.settle(host);
         }
-        let claim = self.claim();
+        let claim = self.claim(host);
         host.send_after(
             self.write_job,
             from,
@@ -199,13 +200,14 @@ impl Replica {
         self.raft.vote = candidate.0;
     }
 
-    fn claim(&self) -> Claim {
+    fn claim(&self, host: &Host) -> Claim {
         Claim {
             id: self.id(),
             term: self.raft.term,
             vote: self.raft.vote,
             last: (self.raft.raft_log.last_term(), self.log().last()),
             former: self.former.clone(),
+            is_copy: host.is_copy,
         }
     }
 
@@ -218,7 +220,7 @@ impl Replica {
             return;
         };
         let claim_of = |node| match node == host.node {
-            true => Some((node, self.claim())),
+            true => Some((node, self.claim(host))),
             false => Some((node, round.claims.get(&node)?.clone())),
         };
         let claims: Option<BTreeMap<_, _>> =
@@ -263,14 +265,31 @@ impl Replica {
         if !is_stuck || most_advanced.is_none_or(|(node, _)| *node != host.node) {
             return false;
         }
-        let has_lost = |id: &&ReplicaId| !is_live(**id) && !claims[&id.node()].former.contains(id);
-        let has_kept = |half: &[ReplicaId]| half.iter().filter(has_lost).count() * 2 <= half.len();
+        let has_kept = |half: &[ReplicaId], trusts_copies: bool| {
+            let has_lost = |id: &&ReplicaId| {
+                let claim = &claims[&id.node()];
+                !(is_live(**id) || claim.former.contains(id) && (trusts_copies || !claim.is_copy))
+            };
+            half.iter().filter(has_lost).count() * 2 <= half.len()
+        };
         // What this log lacks could only have been committed by a half of its newest membership.
         let newest = self.possible_members().last();
-        if newest.is_some_and(|m| has_kept(&m.voters) && has_kept(&m.outgoing)) {
+        let [is_whole, rests_on_copies] = [false, true].map(|trusts| {
+            newest.is_some_and(|m| has_kept(&m.voters, trusts) && has_kept(&m.outgoing, trusts))
+        });
+        if is_whole {
             return true;
         }
-        if !std::mem::replace(&mut self.survey.warned, true) {
+        if self.survey.warned.replace(rests_on_copies) == Some(rests_on_copies) {
+            return false;
+        }
+        if rests_on_copies {
+            tracing::error!(
+                shard = %self.shard,
+                "there is no majority without copied data folders, so writes have stopped; \
+                 {AFTER_COPIES}"
+            );
+        } else {
             tracing::error!(
                 shard = %self.shard,
                 "a majority of the replicas lost data, so writes have stopped; \

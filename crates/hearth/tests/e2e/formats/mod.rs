@@ -153,6 +153,8 @@ impl Dev {
 
     fn start_node(&mut self) {
         self.restart(NODE);
+        // A release's folder is a copy.
+        self.say_moved(NODE);
         self.until_ready(NODE);
     }
 

@@ -25,6 +25,13 @@ impl Dev {
         assert_eq!(ran.code, 0, "{ran:?}");
     }
 
+    /// Says that the data folders were moved, as soon as `node` reaches all the others.
+    pub(crate) fn say_moved(&self, node: &str) {
+        eventually("all hear of the move", || {
+            self.operate(node, &["moved"]).code == 0
+        });
+    }
+
     /// What a node's admin port answers, if that is a success.
     pub(crate) fn look(&self, node: &str, path: &str) -> Option<String> {
         let url = format!("http://{}{path}", self.process(node).admin.as_ref()?);

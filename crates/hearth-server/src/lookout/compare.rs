@@ -1,0 +1,78 @@
+//! Holding what a host once signed against the log that it has now.
+
+use hearth_core::log::seen::Statement;
+use hearth_core::rules::Decided;
+use hearth_core::{Attestation, Frame, FrameHeader, Hash, Seq, Verdict};
+use hearth_replica::machine::{Entries, GroupReader};
+use hearth_store::Error;
+
+/// The most entries that are read for one statement. Past that, only its number is compared.
+const MAX_ENTRIES: Seq = 1 << 16;
+
+/// Whether `group`'s log reaches as far as `statement`, and agrees with it. This may read the disk.
+pub(super) fn is_borne_out(group: &GroupReader, statement: &Statement) -> Result<bool, Error> {
+    if group.head()? < statement.reach().2 {
+        return Ok(false);
+    }
+    match statement {
+        Statement::Frame(header) => has_frame(group, header),
+        Statement::View(view) => has_root(group, view.seq, view.log_root),
+        Statement::Checkpoint(it) => has_root(group, it.seq, it.log_root),
+        Statement::Attestation(attestation) => has_verdicts(group, attestation),
+    }
+}
+
+/// Whether comparing takes so much reading that a signature had better be checked first.
+pub(super) fn is_dear(statement: &Statement) -> bool {
+    match statement {
+        Statement::Frame(header) => header.last.saturating_sub(header.first) > 64,
+        _ => true,
+    }
+}
+
+fn has_frame(group: &GroupReader, header: &FrameHeader) -> Result<bool, Error> {
+    let after = header.first.saturating_sub(1);
+    let Some(parts) = read(group, after, header.last)? else {
+        return Ok(true);
+    };
+    let entries = parts.iter().flat_map(Entries::outgoing);
+    Ok(Frame::hashes_of(entries) == header.sections)
+}
+
+/// The root at `seq` follows from the subtrees that the head shares with it, and the entries since.
+fn has_root(group: &GroupReader, seq: Seq, root: Hash) -> Result<bool, Error> {
+    let mut tree = group.view(&[], &[])?.log.shared_with(seq);
+    let Some(parts) = read(group, tree.seq(), seq)? else {
+        return Ok(true);
+    };
+    for (_, bytes) in parts.iter().flat_map(Entries::iter) {
+        tree.push(bytes);
+    }
+    Ok(tree.root() == root)
+}
+
+fn has_verdicts(group: &GroupReader, attestation: &Attestation) -> Result<bool, Error> {
+    let ids = Vec::from_iter(attestation.edits.iter().map(|edit| edit.id));
+    let mut pairs = attestation.edits.iter().zip(group.decided(&ids)?.1);
+    Ok(pairs.all(|(edit, decided)| match edit.verdict {
+        Verdict::Saved(then) => matches!(decided, Some(Decided::Saved { seq, .. }) if seq == then),
+        Verdict::Rejected(_) => true,
+    }))
+}
+
+/// The entries after `after` up to `last`, unless they are too many.
+fn read(group: &GroupReader, mut after: Seq, last: Seq) -> Result<Option<Vec<Entries>>, Error> {
+    if last.saturating_sub(after) > MAX_ENTRIES {
+        return Ok(None);
+    }
+    let mut parts = Vec::new();
+    while after < last {
+        let (_, entries) = group.log(after, (last - after) as usize)?;
+        let Some(newest) = entries.entries().last() else {
+            break;
+        };
+        after = newest.seq;
+        parts.push(entries);
+    }
+    Ok(Some(parts))
+}

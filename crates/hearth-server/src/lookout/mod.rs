@@ -1,0 +1,237 @@
+//! Noticing, from what clients show, that the host has lost entries.
+//!
+//! The host signs only committed entries. So if a client shows a signed frame, view, checkpoint or
+//! attestation that a majority's log lacks or contradicts, acknowledged data is gone: say, every node
+//! was put back from an image. Other groups will have lost entries too, and retractions among them.
+//! So the whole host halts, until the operator starts a new epoch: it takes no write, confirms no
+//! read, and gives no body.
+//!
+//! A proof is kept until it is judged, for as long as its connection lasts. Unless this node has
+//! reached it, that connection's writes to the group wait meanwhile. Others' do not, or any reader
+//! that is ahead of a follower could hold up a group. If they pass its number, it still differs.
+
+mod compare;
+mod doubts;
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hearth_core::backoff::Backoff;
+use hearth_core::log::seen::{Seen, Statement};
+use hearth_core::wire::ClientMessage;
+use hearth_replica::ShardId;
+use hearth_replica::catalog::Change;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::doubts::Doubts;
+use crate::api::{Outgoing, Part};
+use crate::node::{Node, Request};
+
+/// The most that a node keeps of proofs that are yet to be judged, and a connection of those.
+const ROOM_BYTES: (usize, usize) = (64 << 20, 8 << 20);
+/// What it takes to keep one, beside its own bytes.
+const TASK_BYTES: usize = 1 << 10;
+/// A frame's header with a section for every channel is smaller than this.
+const PROOF_BYTES: usize = 128 << 10;
+/// How many proofs are held against the disk at once.
+const READERS: usize = 2;
+/// The pause before a proof that could not be judged is tried again.
+const PAUSE: Backoff = Backoff::new(20, 1_000);
+/// How long the catalog gets to take a halt, before the proof is judged again.
+const HALT_WAIT: Duration = Duration::from_secs(5);
+
+/// From a node that has no replica of the group. The reply says whether the proof was judged.
+#[derive(Serialize, Deserialize)]
+struct Judge(Seen);
+
+impl Request for Judge {
+    const NAME: &str = "judge what was seen";
+    type Reply = bool;
+}
+
+struct Proof {
+    seen: Seen,
+    statement: Statement,
+}
+
+impl Proof {
+    fn open(seen: Seen) -> Option<Arc<Self>> {
+        (seen.size_bytes() <= PROOF_BYTES).then_some(())?;
+        let statement = seen.unverified().ok()?;
+        Some(Arc::new(Self { seen, statement }))
+    }
+
+    fn is_genuine(&self, node: &Node) -> bool {
+        self.seen.check(&self.statement, node.host()).is_ok()
+    }
+
+    /// Whoever stole a key that has been replaced must not be able to stop the host with it.
+    fn could_be_news(&self, node: &Node) -> bool {
+        let (group, epoch, last) = self.statement.reach();
+        last > 0
+            && epoch >= node.epoch()
+            && self.seen.serial() >= node.signing_key().warrant().serial
+            && !node.catalog().halted().contains(&group)
+    }
+}
+
+/// Judges the proofs that clients show.
+pub(crate) struct Lookout {
+    node: Arc<Node>,
+    room: Arc<Semaphore>,
+    readers: Semaphore,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Lookout {
+    pub(crate) fn start(node: &Arc<Node>) -> Arc<Self> {
+        let lookout = Arc::new(Self {
+            node: node.clone(),
+            room: Arc::new(Semaphore::new(ROOM_BYTES.0)),
+            readers: Semaphore::new(READERS),
+            runtime: tokio::runtime::Handle::current(),
+        });
+        let this = lookout.clone();
+        node.peers().on_request(move |_, Judge(seen)| {
+            let this = this.clone();
+            async move {
+                match Proof::open(seen) {
+                    Some(proof) => this.judge(&proof, false).await.is_some(),
+                    None => true,
+                }
+            }
+        });
+        lookout
+    }
+
+    /// The part of a connection whose writes wait for `doubts`.
+    pub(crate) fn part(self: &Arc<Self>, doubts: Arc<Doubts>) -> Box<dyn Part> {
+        Box::new(Watch {
+            lookout: self.clone(),
+            doubts,
+            room: Arc::new(Semaphore::new(ROOM_BYTES.1)),
+        })
+    }
+
+    /// Whether this node's own replica has come as far as `proof`.
+    fn has_reached(&self, proof: &Proof) -> bool {
+        let (node, (group, epoch, last)) = (&self.node, proof.statement.reach());
+        let shard = node.shard_of(&group).filter(|it| node.route(*it).answers);
+        let head = shard.and_then(|shard| node.machine().group(shard, group).ok()?.head().ok());
+        epoch == node.epoch() && head.is_some_and(|head| head >= last)
+    }
+
+    /// Whether this node's replica agrees with `proof`, if it can tell.
+    async fn bears_out(&self, shard: ShardId, proof: &Arc<Proof>) -> Option<bool> {
+        let (node, (group, epoch, _)) = (&self.node, proof.statement.reach());
+        let _turn = self.readers.acquire().await.ok()?;
+        let (reader, proof) = (node.machine().group(shard, group).ok()?, proof.clone());
+        let compare = move || compare::is_borne_out(&reader, &proof.statement);
+        let agrees = spawn_blocking(compare).await.ok()?.ok()?;
+        (node.route(shard).answers).then(|| agrees && epoch <= node.epoch())
+    }
+
+    /// Halts the host if `proof` shows a loss. Gives `None` if that cannot be told yet.
+    async fn judge(&self, proof: &Arc<Proof>, may_pass_on: bool) -> Option<()> {
+        let (node, (group, epoch, last)) = (&self.node, proof.statement.reach());
+        if !proof.could_be_news(node) {
+            return Some(());
+        }
+        if let Some(shard) = node.shard_of(&group) {
+            let route = node.route(shard);
+            if !route.answers {
+                let leader = route.leader.filter(|it| may_pass_on && *it != node.id())?;
+                let judged = node.peers().ask(leader, &Judge(proof.seen.clone())).await;
+                return judged.ok()?.then_some(());
+            }
+            if compare::is_dear(&proof.statement) && !proof.is_genuine(node)
+                || self.bears_out(shard, proof).await?
+            {
+                return Some(());
+            }
+        }
+        if !proof.is_genuine(node) {
+            return Some(());
+        }
+        node.confirm(ShardId::CATALOG).await.ok()?;
+        let own_epoch = node.epoch();
+        if let Some(shard) = node.shard_of(&group) {
+            // A replica that is discarded just after confirming also seems to lack entries.
+            for _ in 0..2 {
+                node.confirm(shard).await.ok()?;
+                if self.bears_out(shard, proof).await? {
+                    return Some(());
+                }
+            }
+        }
+        if !proof.could_be_news(node) {
+            return Some(());
+        }
+        tracing::error!(
+            %group,
+            "DATA WAS LOST: a client holds entry {last} of epoch {epoch}, which this group lacks. \
+             The host has halted. Run `hearth cluster recover`, with the newest data folders that are left."
+        );
+        node.change_catalog(Change::HaltGroup(group, own_epoch.into()));
+        let mut catalogs = node.watch_catalog();
+        let halted = catalogs.wait_for(|it| it.halted().contains(&group));
+        timeout(HALT_WAIT, halted).await.ok()?.ok().map(drop)
+    }
+}
+
+/// One connection's proofs.
+struct Watch {
+    lookout: Arc<Lookout>,
+    doubts: Arc<Doubts>,
+    /// It is closed when the connection ends.
+    room: Arc<Semaphore>,
+}
+
+impl Watch {
+    fn take(&self, seen: Seen) -> Option<()> {
+        let (lookout, own_room) = (self.lookout.clone(), self.room.clone());
+        let proof = Proof::open(seen).filter(|it| it.could_be_news(&lookout.node))?;
+        let size_bytes = (2 * proof.seen.size_bytes() + TASK_BYTES) as u32;
+        let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(size_bytes).ok();
+        let room = (take(&own_room)?, take(&lookout.room)?);
+        let doubt =
+            (!lookout.has_reached(&proof)).then(|| self.doubts.raise(proof.statement.reach().0));
+        self.lookout.runtime.spawn(async move {
+            for tries in 0.. {
+                if lookout.judge(&proof, true).await.is_some()
+                    || own_room.is_closed()
+                    || tries == 0 && !proof.is_genuine(&lookout.node)
+                {
+                    break;
+                }
+                sleep(Duration::from_millis(PAUSE.ms(tries))).await;
+            }
+            drop((doubt, room));
+        });
+        Some(())
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.room.close();
+    }
+}
+
+impl Part for Watch {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        let ClientMessage::Seen(seen) = message else {
+            return Some(message);
+        };
+        self.take(seen);
+        None
+    }
+
+    fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
+        Poll::Pending
+    }
+}

@@ -1,0 +1,169 @@
+//! What clients can prove after images of all nodes were put back in place.
+
+use hearth_core::log::seen::Seen;
+use hearth_core::wire::call::{GetView, View};
+use hearth_core::wire::{ClientMessage, Outcome};
+use hearth_core::{
+    Attestation, Attested, Checkpoint, EditId, FORMAT_VERSION, FrameHeader, Seq, Signed, Verdict,
+};
+
+use crate::loss::{back_up, header_after, key_with_serial, restore, until_halted};
+use crate::reader::{Reader, after};
+use crate::support::{Cluster, Group, Member};
+
+async fn view_of(cluster: &Cluster, node: usize, group: Group) -> View {
+    let get = GetView {
+        group: group.id,
+        keys: Vec::new(),
+        newest: vec![0],
+        bodies: 10,
+    };
+    cluster.connect(node).await.call(get, None).await.unwrap()
+}
+
+/// Saves a post, and gives each kind of proof of it.
+async fn post_with_proofs(cluster: &Cluster, owner: &Member, group: Group) -> [Seen; 4] {
+    let mut client = cluster.connect(1).await;
+    let (id, seq): (EditId, Seq) = client.post(owner, group, b"proved").await;
+    let key = key_with_serial(cluster, client.hello.warrant.unwrap().serial);
+    let view = view_of(cluster, 1, group).await.header;
+    let log_root = view.unverified().unwrap().log_root;
+    let checkpoint = Checkpoint {
+        v: FORMAT_VERSION,
+        group: group.id,
+        epoch: 1,
+        seq,
+        log_root,
+        state_root: log_root,
+        rules: 1,
+        upgrades: Default::default(),
+    };
+    let attestation = Attestation {
+        v: FORMAT_VERSION,
+        group: group.id,
+        epoch: 1,
+        base: None,
+        edits: vec![Attested {
+            id,
+            verdict: Verdict::Saved(seq),
+            time_ms: 1,
+        }],
+    };
+    [
+        header_after(cluster, group, seq - 1).await.into(),
+        view.into(),
+        Signed::new(&checkpoint, &key).into(),
+        Signed::new(&attestation, &key).into(),
+    ]
+}
+
+async fn found<const N: usize>(cluster: &Cluster, owner: &Member) -> [Group; N] {
+    let mut groups = Vec::new();
+    for _ in 0..N {
+        groups.push(cluster.connect(1).await.found(owner).await);
+    }
+    std::array::from_fn(|place| groups[place])
+}
+
+#[tokio::test]
+async fn every_kind_of_proof_counts_though_new_edits_have_passed_its_number() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    let groups: [Group; 4] = found(&cluster, &owner).await;
+    back_up(&mut cluster);
+    let mut proofs = Vec::new();
+    for (kind, group) in groups.iter().enumerate() {
+        proofs.push(post_with_proofs(&cluster, &owner, *group).await[kind].clone());
+    }
+    restore(&mut cluster).await;
+    for group in groups {
+        cluster.connect(1).await.save(&owner.posts(group, 3)).await;
+    }
+    let mut reader = cluster.connect(2).await;
+    for proof in proofs {
+        reader.send(ClientMessage::Seen(proof)).await;
+    }
+    until_halted(&cluster, 1, &groups).await;
+}
+
+#[tokio::test]
+async fn proofs_of_what_the_host_still_has_halt_nothing_on_any_node() {
+    let (cluster, owner) = (Cluster::start(5).await, Member::new());
+    let [group, last] = found(&cluster, &owner).await;
+    let mut proofs = Vec::new();
+    for _ in 0..20 {
+        proofs.extend(post_with_proofs(&cluster, &owner, group).await);
+    }
+    let mut readers = Vec::new();
+    for node in 1..=5 {
+        let mut reader = cluster.connect(node).await;
+        for proof in &proofs {
+            reader.send(ClientMessage::Seen(proof.clone())).await;
+        }
+        // A node with no replica takes this only once it has had them all judged.
+        while !matches!(
+            reader.submit(&owner.posts(group, 1)).await[0],
+            Outcome::Answers(_)
+        ) {}
+        readers.push(reader);
+    }
+    // One that does halt is judged after them, and must be the only one.
+    let header = header_after(&cluster, last, 0).await;
+    let ahead = FrameHeader {
+        last: 99,
+        ..header.unverified().unwrap()
+    };
+    let ahead = Signed::new(&ahead, &key_with_serial(&cluster, header.serial()));
+    readers[0].send(ClientMessage::Seen(ahead.into())).await;
+    until_halted(&cluster, 1, &[last]).await;
+}
+
+#[tokio::test]
+async fn a_proof_of_a_group_that_the_images_lack_halts_the_host() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    back_up(&mut cluster);
+    cluster.ready().await;
+    let [young] = found(&cluster, &owner).await;
+    let header = header_after(&cluster, young, 0).await;
+    restore(&mut cluster).await;
+    let mut reader = cluster.connect(2).await;
+    reader.send(ClientMessage::Seen(header.into())).await;
+    until_halted(&cluster, 1, &[young]).await;
+}
+
+#[tokio::test]
+async fn a_backlog_cannot_pass_the_proof_that_went_before_it_on_any_node() {
+    for node in 1..=4 {
+        let (mut cluster, owner) = (Cluster::start(4).await, Member::new());
+        let [group] = found(&cluster, &owner).await;
+        back_up(&mut cluster);
+        let [proof, ..] = post_with_proofs(&cluster, &owner, group).await;
+        restore(&mut cluster).await;
+        let mut writer = cluster.connect(node).await;
+        writer.send(ClientMessage::Seen(proof)).await;
+        let outcomes = writer.submit(&owner.posts(group, 3)).await;
+        assert!(outcomes.iter().all(|it| matches!(it, Outcome::Retry(_))));
+        until_halted(&cluster, node, &[group]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_halted_host_confirms_no_read_and_gives_no_body_of_any_group() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    let [group, other] = found(&cluster, &owner).await;
+    back_up(&mut cluster);
+    let [proof, ..] = post_with_proofs(&cluster, &owner, group).await;
+    restore(&mut cluster).await;
+    cluster.connect(1).await.post(&owner, other, b"text").await;
+    let before = view_of(&cluster, 1, other).await;
+    assert!(!before.stale && before.bodies.len() == 1);
+
+    let mut reader = cluster.connect(1).await;
+    reader.send(ClientMessage::Seen(proof)).await;
+    for node in 1..=3 {
+        until_halted(&cluster, node, &[group]).await;
+        let view = view_of(&cluster, node, other).await;
+        assert!(view.stale && view.bodies.is_empty());
+        let mut reader = Reader::start(cluster.address(node), after(other, 0)).await;
+        assert_eq!(reader.probe().await, None);
+    }
+}
