@@ -97,6 +97,8 @@ impl Chaos {
         for (id, (folder, hides)) in std::mem::take(&mut self.volumes) {
             cluster.mount(id, folder, hides);
         }
+        let mut moved = cluster.ids();
+        moved.retain(|id| !self.harmed.contains(id));
         if !std::mem::take(&mut self.spoilt).is_empty() {
             self.harmed.extend(cluster.ids());
         }
@@ -114,11 +116,7 @@ impl Chaos {
             cluster.start(id);
         }
         // The operator vouches for the folders that were moved, and for none that went back.
-        for id in cluster.ids() {
-            if !self.harmed.contains(&id) {
-                cluster.accept_move(id);
-            }
-        }
+        moved.into_iter().for_each(|id| cluster.accept_move(id));
         self.harmed.clear();
     }
 
@@ -220,6 +218,9 @@ impl Chaos {
         if let Some((folder, hides)) = self.volumes.remove(&id) {
             return cluster.mount(id, folder, hides);
         }
+        if self.unmounted.contains_key(&id) {
+            return;
+        }
         // To hide what the node has written meanwhile is a loss.
         let hides = self.may_harm(cluster, id) && self.rng.random();
         if hides {
@@ -242,6 +243,7 @@ impl Chaos {
                 cluster.swap_disk(id, image.image())
             }
             (Fault::RollBack, Some(image)) => cluster.swap_disk(id, image.copy()),
+            (Fault::Unmount, _) if self.volumes.contains_key(&id) => {}
             (Fault::Unmount, _) => match self.unmounted.remove(&id) {
                 Some(disk) => cluster.swap_disk(id, disk),
                 None => {
