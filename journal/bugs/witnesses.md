@@ -32,3 +32,8 @@ The trace is weaker after a power cut, when it may lack the last half minute or 
 
 One more case is left. An image of a node's whole machine from when it was alone, put back in place while its peers are out of reach for over 500 ms, is a cluster of one
 that restarts. It leads in the same terms as the real one did, so when the peers return only the digests show the fork.
+
+## What the simulator corrected
+
+A leader spoke only to a node's newest identity. If a guest had been added as a learner, and the real disk came back as the voter, that was never caught up, and a
+swap which needed it hung (`edits` seed 3). The leader now speaks to the member that the node says it is.

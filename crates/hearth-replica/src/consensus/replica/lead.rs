@@ -99,6 +99,12 @@ impl Replica {
         said.copied().or_else(|| self.members.on(node))
     }
 
+    /// The member that `node` is now. A disk that has come back may be an older one than its newest.
+    fn member_on(&self, node: NodeId) -> Option<ReplicaId> {
+        let is_member = |id: &ReplicaId| self.members.all().any(|member| member == *id);
+        (self.identity_on(node).filter(is_member)).or_else(|| self.members.on(node))
+    }
+
     pub(super) fn matched(&self, id: ReplicaId) -> u64 {
         self.raft
             .prs()
@@ -123,7 +129,7 @@ impl Replica {
 
     /// Stops streaming to `peer`, as what is on the way may be lost.
     pub(super) fn probe(&mut self, peer: NodeId) {
-        if let Some(id) = self.members.on(peer)
+        if let Some(id) = self.member_on(peer)
             && let Some(progress) = self.raft.mut_prs().get_mut(id.0)
             && progress.state == ProgressState::Replicate
         {
@@ -171,8 +177,7 @@ impl Replica {
     /// What `peer` needs, going by its progress since the last heartbeat.
     fn assess(&mut self, host: &Host, peer: NodeId) -> Need {
         let progress = self
-            .members
-            .on(peer)
+            .member_on(peer)
             .and_then(|id| self.raft.prs().get(id.0));
         let (Some(lead), Some(progress)) = (&mut self.lead, progress) else {
             return Need::Nothing;
@@ -208,7 +213,7 @@ impl Replica {
 
     fn notify(&mut self, host: &mut Host, peer: NodeId, need: Need) {
         let committed = self.raft.raft_log.committed;
-        let standing = if let Some(id) = self.members.on(peer) {
+        let standing = if let Some(id) = self.member_on(peer) {
             let commit = committed.min(self.matched(id));
             Standing::Member { id, commit, need }
         } else if wanted_nodes(self.shard, self.placement(host), &host.catalog).contains(&peer) {
@@ -241,7 +246,7 @@ impl Replica {
     pub(super) fn announce_commits(&mut self, host: &mut Host) {
         let Some(lead) = &self.lead else { return };
         let is_owed = |peer: &NodeId| {
-            let matched = self.members.on(*peer).map_or(0, |id| self.matched(id));
+            let matched = self.member_on(*peer).map_or(0, |id| self.matched(id));
             let commit = matched.min(self.raft.raft_log.committed);
             lead.followers
                 .get(peer)
