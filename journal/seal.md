@@ -91,6 +91,6 @@ Seeds 9001 to 9200 of the random test ran twice on a machine with up to eight bu
 | 1, in a later run | A text stayed blank after its author's hiding ban was lifted. | Told `withdrawn`, readers did not ask again for 30 s. | A post that shows again is asked for at once. |
 | 9016 | A join was never reported as lost. | It was reviewed while its invite was out on a trial, and so only followed that. | Followers are reviewed again. |
 | 9099 | A limit on a channel came back void. | The channel had been closed since, so the check asked too much. | The check passes over closed channels. |
-| 9139 | A seal waited for a banned moderator whose server was connected. | Not proved. Their server knew of its ban and so followed no view, and probably asked whether to report before the ban and the role were back. | Open. It fails closed, and the operator's waiver ends it. |
+| 9139 | A seal waited for a banned moderator whose server was connected. | Not proved. Their server knew of its ban and so followed no view, and probably asked whether to report before the ban and the role were back. | [They now report without being asked](bugs/seal-waits-for-ever.md). |
 
 We first took seed 1 for a fault of the check, because the verdict seemed to come after the loss. That was only when the checker had looked.

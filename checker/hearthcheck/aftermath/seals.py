@@ -86,7 +86,10 @@ class Warden:
             devices[base32(it["key"])] if it["key"] else members[it["did"]]
             for it in seal["awaited"]
         ]
+        claimed = seal.get("claimed", [])
         missing = [base32(it["id"]) for it in seal["missing"]]
         returned = [home.name for home in self.homes if home.online]
         names = [*sorted({it["did"] for it in seal["awaited"]}), *missing]
+        names += [base32(it["id"]) for it in claimed]
+        missing += [base32(it["closing"]["id"]) for it in claimed]
         return Seal(group, awaited, missing, returned, names)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .formats import Map, choice, labelled, present, verifies
-from .seal import MAY_BE_RETURNING, tightens
+from .seal import MAY_BE_RETURNING, closes, outlasts_a_closing, tightens
 from .state import (
     HIDDEN,
     MINUTE_MS,
@@ -160,9 +160,15 @@ class Decision:
 
     def effect(self) -> Map:
         seal = self.core.get("seal")
-        if not seal or seal["ended"] or self.name in (*NEVER_WAIT, "report", "endSeal"):
+        if not seal or self.name in (*NEVER_WAIT, "report", "endSeal"):
             return self.past_the_seal()
-        if self.name == "timeout":
+        if outlasts_a_closing(self.core, self.name, self.fields):
+            raise Waiting
+        if seal["ended"] and not closes(self.name, self.fields):
+            return self.past_the_seal()
+        if seal["ended"]:
+            passes = True
+        elif self.name == "timeout":
             until, _ = self.group.member(self.fields["member"])[TIMEOUT] or (0, None)
             passes = self.end("until") > max(until, self.time)
         else:
@@ -176,7 +182,7 @@ class Decision:
         raise Waiting
 
     def seal_step(self) -> Map:
-        """Of a report by an awaited member that names no device, or of the owner's end."""
+        """Of an awaited member's report that names no device, or the end by the owner's root."""
         seal = self.core.get("seal", {})
         awaited = {it["did"] for it in seal.get("awaited", [])}
         if self.name == "report":

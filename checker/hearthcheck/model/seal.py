@@ -7,7 +7,7 @@ from .formats import Map, choice
 
 CLOSING = {"profile", "roles", "invite", "remove", "ban"}
 """Whoever has one of these permissions is waited for."""
-TIGHTENING = ("banAndHide", "remove", "leave", "revokeInvite", "clearReaction", "closeChannel")
+TIGHTENING = ("banAndHide", "remove", "leave", "revokeInvite", "clearReaction")
 MAY_BE_RETURNING = ("not_member", "not_permitted", "no_such_member")
 """An edit waits for the seal instead of being rejected for these."""
 
@@ -50,6 +50,34 @@ def withholds(core: Map, seq: int) -> bool:
         return False
     is_new = seal["ended"] is not None and seq > seal["ended"] and not seal["missing"]
     return seq > seal["after"] and not is_new
+
+
+def outlasts_a_closing(core: Map, name: str, fields: Map) -> bool:
+    """Such an edit waits until the seal has gone."""
+    match name:
+        case "approve" | "assignRole":
+            return bool(fields["on"])
+        case "ban":
+            return not fields["on"]
+        case "setDoor":
+            return fields.get("approval") is False
+        case "setProfile":
+            return any(fields["profile"][it] > core["profile"][it] for it in ("public", "open"))
+    return name in ("join", "createInvite", "handOver", "changeRole", "closeChannel")
+
+
+def closes(name: str, fields: Map) -> bool:
+    """Of all but the revocation of a key, which never waits."""
+    match name:
+        case "ban":
+            return bool(fields["on"])
+        case "approve":
+            return not fields["on"]
+        case "setDoor":
+            return fields.get("approval") is True
+        case "setProfile":
+            return not fields["profile"]["public"]
+    return name in ("leave", "remove", "banAndHide", "revokeInvite")
 
 
 def tightens(core: Map, name: str, fields: Map) -> bool:

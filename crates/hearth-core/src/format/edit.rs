@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::Waivers;
 use crate::{
-    Cid, Claim, Closings, Did, EditId, GroupId, Hash, Invalid, Nonce, PublicKey, SecretKey,
+    Cid, Claim, Closes, Closings, Did, EditId, GroupId, Hash, Invalid, Nonce, PublicKey, SecretKey,
     Signature, Signed, Warrant, limits,
 };
 
@@ -172,6 +172,12 @@ pub enum Action {
     /// Says that this device has sent all that it has to bring back in `epoch`. `devices` are the
     /// author's others.
     Report { epoch: u32, devices: Vec<PublicKey> },
+    /// Says with no proof that the author's closing `edit` was saved before `epoch`, and is not back.
+    Claim {
+        epoch: u32,
+        edit: EditId,
+        closes: Box<Closes>,
+    },
     /// Reopens a group that was sealed in `epoch` to writes, and stops waiting for what it waives.
     /// The operator signs it with the key that the host has warranted `by` this.
     EndSeal {
@@ -327,6 +333,7 @@ impl Action {
             | Self::RevokeKey { .. }
             | Self::Recall { .. }
             | Self::Report { .. }
+            | Self::Claim { .. }
             | Self::EndSeal { .. } => Class::Withdrawal,
             Self::Hide { .. }
             | Self::ClearReaction { .. }
@@ -347,7 +354,10 @@ impl Action {
             Self::ClearReaction { .. }
             | Self::CreateInvite { lasts: Some(_), .. }
             | Self::Timeout { lasts: Some(_), .. } => 2,
-            Self::Recall { .. } | Self::Report { .. } | Self::EndSeal { .. } => 3,
+            Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. } => 3,
             _ => 1,
         }
     }

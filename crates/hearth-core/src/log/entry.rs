@@ -128,11 +128,13 @@ pub enum Effect {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         ends: Vec<EditId>,
     },
-    /// A member gains or loses a role.
+    /// A member gains or loses a role. To a returning change of standing they may `also` lose others.
     AssignRole {
         member: MemberNo,
         role: RoleNo,
         on: bool,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        also: Vec<RoleNo>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         ends: Vec<EditId>,
     },
@@ -223,6 +225,9 @@ pub struct Cleared {
     pub emojis: Vec<String>,
     /// The post's reactors pages that list any of its givers.
     pub pages: Vec<u16>,
+    /// If the clearing returns after a loss, those that were given after it and so stay.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Reacted>,
 }
 
 impl Effect {

@@ -49,10 +49,15 @@ pub(super) fn apply(rows: &mut Vec<Member>, entry: &Entry) {
             member, did, to, ..
         } => stand(member, did, to),
         Effect::AssignRole {
-            member, role, on, ..
+            member,
+            role,
+            on,
+            ref also,
+            ..
         } => {
             if let Some(member) = rows.get_mut(row(member)) {
                 toggle(&mut member.roles, role, on);
+                member.roles.retain(|held| !also.contains(held));
                 member.roles_changed = Some(entry.seq);
             }
         }

@@ -26,7 +26,7 @@ pub use self::members::{Member, Timeout};
 pub use self::names::DisplayName;
 pub use self::pins::{Pin, PinList};
 pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
-pub use self::seal::{Awaited, Seal, SealStep, Waiver, Waivers};
+pub use self::seal::{Awaited, Claimed, Seal, SealStep, Waiver, Waivers};
 use crate::log::entry::{Posted, Revised};
 use crate::{Did, Effect, Entry, Invalid, PostAt, cbor, direct};
 

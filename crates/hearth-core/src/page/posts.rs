@@ -245,9 +245,10 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
         Effect::Hide {
             clears: Some(cleared),
             ..
-        } => mark
-            .reactions
-            .retain(|held| !cleared.emojis.iter().any(|it| *it == *held.emoji)),
+        } => {
+            (mark.reactions).retain(|held| !cleared.emojis.iter().any(|it| *it == *held.emoji));
+            (cleared.spares.iter()).for_each(|it| react(&mut mark.reactions, it));
+        }
         Effect::Hide { on, .. } => mark.hidden = on.then_some(entry.seq),
         _ => mark.retracted = Some(entry.seq),
     }
@@ -294,7 +295,10 @@ pub(super) fn apply_to_reactors(reactors: &mut Vec<Reactor>, effect: &Effect) {
         Effect::Hide {
             clears: Some(cleared),
             ..
-        } => reactors.retain(|held| !cleared.emojis.contains(&held.emoji)),
+        } => reactors.retain(|held| {
+            let is_this = |it: &Reacted| (it.member, &it.emoji) == (held.member, &held.emoji);
+            !cleared.emojis.contains(&held.emoji) || cleared.spares.iter().any(is_this)
+        }),
         _ => {}
     }
 }

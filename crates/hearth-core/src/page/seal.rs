@@ -24,6 +24,19 @@ pub struct Seal {
     pub more: bool,
     /// The closings that the host once saved, and that are not back.
     pub missing: Vec<NamedClosing>,
+    /// Those that are not back, and that only their makers say were saved.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub claimed: Vec<Claimed>,
+}
+
+/// A lost closing that has no proof. It is decided as a new edit, and may need others that the seal
+/// holds back. So it keeps bodies withheld, but keeps no edit waiting that it would not have stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimed {
+    /// The claim's own id. It is met or waived by that, so a false one cannot pass for a proven closing.
+    pub id: EditId,
+    /// What is claimed.
+    pub closing: NamedClosing,
 }
 
 /// A device whose report a seal waits for.
@@ -106,6 +119,8 @@ pub enum SealStep {
         key: PublicKey,
         others: Vec<PublicKey>,
     },
+    /// The author claims this closing.
+    Claimed { closing: NamedClosing },
     /// These closings are back or outdone, and these devices are revoked.
     Met {
         closings: Vec<EditId>,
@@ -122,7 +137,41 @@ impl Seal {
     /// be behind a missing closing.
     pub fn withholds(&self, version: Seq) -> bool {
         let is_new = self.ended.is_some_and(|ended| version > ended);
-        version > self.after && !(is_new && self.missing.is_empty())
+        version > self.after && !(is_new && self.closings().next().is_none())
+    }
+
+    /// The closings that it waits for, each under the id that names it here.
+    fn closings(&self) -> impl Iterator<Item = NamedClosing> {
+        let claimed = self.claimed.iter().map(|it| NamedClosing {
+            id: it.id,
+            ..it.closing
+        });
+        self.missing.iter().copied().chain(claimed)
+    }
+
+    /// Whether a report or a proven closing is still to come, so that the group's state is partial.
+    pub fn is_in_doubt(&self) -> bool {
+        self.more || !self.awaited.is_empty() || !self.missing.is_empty()
+    }
+
+    /// Whether a missing closing revokes this device.
+    pub fn misses_revocation_of(&self, did: Did, key: PublicKey) -> bool {
+        (self.missing.iter()).any(|it| it.closes == Closes::Key { did, key })
+    }
+
+    /// Whether a missing closing puts this member out.
+    pub fn misses_parting_of(&self, member: Did) -> bool {
+        let is_theirs = |closes| matches!(closes, Closes::Standing { did, .. } if did == member);
+        self.missing.iter().any(|it| is_theirs(it.closes))
+    }
+
+    /// Whether a device may have lost its say in what was lost. Its member's other devices could know
+    /// of its revocation, until they have reported. Nothing revokes a root key.
+    pub fn doubts(&self, did: Did, key: PublicKey) -> bool {
+        let is_sibling = |it: &Awaited| it.did == did && it.key.is_some_and(|it| it != key);
+        self.misses_parting_of(did)
+            || self.misses_revocation_of(did, key)
+            || Did::of(&key) != did && self.awaited.iter().any(is_sibling)
     }
 
     /// Whether it waits for some device of this member's.
@@ -130,7 +179,7 @@ impl Seal {
         self.awaited.iter().any(|it| it.did == *did)
     }
 
-    /// Whether a report matters from someone who stands so. A member can watch the seal, and report
+    /// Whether the host asks for a report from someone who stands so. A member can watch the seal, and report
     /// if a returning role makes it wait for them. Someone who is out cannot, and so reports at once.
     pub fn wants_report(&self, did: &Did, standing: Option<Standing>) -> bool {
         let is_out = standing.is_some_and(|it| it != Standing::Active);
@@ -141,7 +190,7 @@ impl Seal {
     pub fn waits_for(&self, name: &Waiver) -> bool {
         match name {
             Waiver::Member(did) => self.awaits(did),
-            Waiver::Closing(id) => self.missing.iter().any(|it| it.id == *id),
+            Waiver::Closing(id) => self.closings().any(|it| it.id == *id),
         }
     }
 
@@ -154,8 +203,8 @@ impl Seal {
                 format!("a report from {device} of {}", call(did)),
             )
         });
-        let closings = self.missing.iter().map(|NamedClosing { id, closes }| {
-            let what = match closes {
+        let closings = self.closings().map(|NamedClosing { id, closes }| {
+            let what = match &closes {
                 Closes::Standing { did, to } => match to {
                     Standing::Banned => format!("the ban of {}", call(did)),
                     Standing::Removed => format!("the removal of {}", call(did)),
@@ -170,13 +219,13 @@ impl Seal {
                     format!("the revocation of the device {key} of {}", call(did))
                 }
             };
-            (Waiver::Closing(*id), what)
+            (Waiver::Closing(id), what)
         });
         reports.chain(closings).collect()
     }
 
     fn is_over(&self) -> bool {
-        self.awaited.is_empty() && !self.more && self.missing.is_empty()
+        !self.is_in_doubt() && self.claimed.is_empty()
     }
 }
 
@@ -209,6 +258,7 @@ pub(super) fn apply(state: &mut Option<Box<Seal>>, entry: &Entry, step: &SealSte
                 awaited: Vec::new(),
                 more: false,
                 missing: Vec::new(),
+                claimed: Vec::new(),
             })
         });
     }
@@ -236,12 +286,18 @@ pub(super) fn apply(state: &mut Option<Box<Seal>>, entry: &Entry, step: &SealSte
             let others = others.iter().map(|&key| Some(key));
             seal.awaited.extend(others.map(|key| Awaited { did, key }));
         }
+        &SealStep::Claimed { closing } => {
+            let id = entry.id;
+            seal.claimed.push(Claimed { id, closing });
+        }
         SealStep::Met { closings, devices } => {
+            seal.claimed.retain(|it| !closings.contains(&it.id));
             seal.missing.retain(|it| !closings.contains(&it.id));
             seal.awaited.retain(|it| !devices.contains(it));
         }
         SealStep::Ended { waive } => {
             seal.ended.get_or_insert(entry.seq);
+            seal.claimed.retain(|it| !waive.closings.contains(&it.id));
             seal.missing.retain(|it| !waive.closings.contains(&it.id));
             seal.awaited.retain(|it| !waive.members.contains(&it.did));
         }

@@ -113,6 +113,11 @@ impl<L: Ledger> Case<'_, L> {
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
             Action::Report { epoch, ref devices } => return self.report(epoch, devices),
+            Action::Claim {
+                epoch,
+                edit: id,
+                ref closes,
+            } => return self.claim(epoch, id, **closes),
             Action::EndSeal {
                 epoch,
                 ref waive,
@@ -205,6 +210,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Claim { .. }
             | Action::EndSeal { .. } => {
                 unreachable!("decided above")
             }

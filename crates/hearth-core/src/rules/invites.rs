@@ -138,8 +138,9 @@ fn invites_after(effect: &Effect, core: &Core, number: MemberNo, mut roles: Vec<
             member,
             role,
             on: false,
+            ref also,
             ..
-        } if member == number => roles.retain(|held| *held != role),
+        } if member == number => roles.retain(|held| *held != role && !also.contains(held)),
         Effect::Role { role, ref spec, .. } if !spec.permissions.contains(&Permission::Invite) => {
             roles.retain(|held| *held != role)
         }

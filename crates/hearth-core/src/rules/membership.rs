@@ -121,6 +121,7 @@ impl<L: Ledger> Case<'_, L> {
             member,
             role,
             on,
+            also: Vec::new(),
             ends: Vec::new(),
         })
     }

@@ -89,7 +89,11 @@ impl<L: Ledger> Case<'_, L> {
             post,
             at,
             on: false,
-            clears: Some(Box::new(Cleared { emojis, pages })),
+            clears: Some(Box::new(Cleared {
+                emojis,
+                pages,
+                spares: Vec::new(),
+            })),
         })
     }
 

@@ -243,6 +243,52 @@ fn a_role_outlasts_a_leaving_that_came_before_it_and_no_other_does() {
 }
 
 #[test]
+fn a_leaving_that_returns_late_takes_all_earlier_roles_and_no_later_one() {
+    let mut host = Host::new();
+    let [early, late] = ["early", "late"].map(|name| {
+        let spec = role(name, 1, &[]);
+        let role = host.keep("owner", Action::CreateRole { spec }).written.id;
+        let (member, on) = (did("mod"), true);
+        Action::AssignRole { role, member, on }
+    });
+    host.keep("owner", early);
+    host.back_up();
+    let (mut left, mut joined) = (host.keep("mod", Action::Leave {}), host.keep("mod", JOIN));
+    let mut given = host.keep("owner", late);
+    let before = host.member("mod").unwrap().roles;
+    host.restore();
+    for lost in [&mut given, &mut left, &mut joined] {
+        host.take_back(lost);
+    }
+    assert_eq!(host.member("mod").unwrap().roles, before);
+}
+
+#[test]
+fn a_clearing_that_returns_late_leaves_the_reactions_that_came_after_it() {
+    for earlier in [1, page::Reaction::LISTED + 1] {
+        let mut host = Host::new();
+        let post = host.post();
+        let post = host.keep("ann", post).written.id;
+        for name in (0..earlier).map(|it| format!("fan {it}")) {
+            host.save(&name, JOIN);
+            host.save(&name, react(post, true));
+        }
+        host.back_up();
+        let emoji = "👍".into();
+        let mut cleared = host.keep("mod", Action::ClearReaction { post, emoji });
+        let mut given = ["bob", "fan 0"].map(|name| host.keep(name, react(post, true)));
+        host.restore();
+        given.iter_mut().for_each(|it| _ = host.take_back(it));
+        host.take_back(&mut cleared);
+        assert_eq!(host.mark(post).reactions[0].count, 2);
+        for name in ["bob", "fan 0"] {
+            host.keep(name, react(post, false));
+        }
+        assert!(host.mark(post).reactions.is_empty());
+    }
+}
+
+#[test]
 fn a_reaction_returns_to_a_post_that_is_hidden_for_now() {
     let mut host = Host::new();
     let post = host.post();

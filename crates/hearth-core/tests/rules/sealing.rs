@@ -60,6 +60,29 @@ impl Host {
         Action::Recall { closings }
     }
 
+    /// Has the operator end the seal, and waive nothing.
+    fn reopen(&mut self) {
+        let signer = SigningKey::issue(&key("host"), 1, crate::stage::device("node").key);
+        let end = Action::EndSeal {
+            epoch: self.trust().epoch,
+            waive: Box::default(),
+            by: Some(signer.warrant().into()),
+        };
+        self.keep("node", end);
+    }
+
+    fn claim(&mut self, name: &str, closing: &Kept, closes: Closes) -> Answer {
+        let (epoch, edit, closes) = (self.trust().epoch, closing.written.id, closes.into());
+        self.attempt(
+            name,
+            Action::Claim {
+                epoch,
+                edit,
+                closes,
+            },
+        )
+    }
+
     /// Whether the body of a post is withheld, once it is back.
     fn withholds(&mut self, post: &mut Kept) -> bool {
         let Ok(decided) = self.ledger.decided(&post.written.id);
@@ -112,7 +135,8 @@ fn a_seal_takes_only_what_returns_or_tightens_until_the_moderators_have_reported
     );
     assert!(host.withholds(&mut lost) && !host.withholds(&mut survivor));
 
-    assert!(is_rejected(host.report("ann"), Reason::NoChange));
+    assert!(is_rejected(host.report("stranger"), Reason::NoChange));
+    host.report("ann");
     host.report("owner");
     assert!(host.withholds(&mut lost));
     host.report("mod");
@@ -223,6 +247,7 @@ fn a_missing_closing_is_met_by_itself_or_by_a_new_edit_that_is_as_strict() {
             false => _ = host.keep("owner", ban("bob", true)),
         }
         assert_eq!(host.seal(), None);
+        host.keep("owner", ban("bob", false));
         assert!(is_rejected(host.attempt("ann", recall), Reason::NoChange));
     }
 }
@@ -380,4 +405,178 @@ fn an_edit_from_between_two_losses_follows_all_that_its_log_shares_whatever_the_
     host.restore();
     assert!(host.take_back(&mut lifted));
     assert_eq!(host.standing("eve"), Some(Standing::Left));
+}
+
+fn revoke(name: &str) -> Action {
+    let (member, _) = name.split_once('/').unwrap();
+    let sig = Some(Device::revocation(&key(member), key(name).public()).into());
+    let key = key(name).public();
+    Action::RevokeKey { key, sig }
+}
+
+fn banning(name: &str) -> Closes {
+    let (did, to) = (did(name), Standing::Banned);
+    Closes::Standing { did, to }
+}
+
+#[test]
+fn a_device_whose_revocation_is_missing_has_no_say() {
+    let mut host = Host::new();
+    let post = host.posts("owner").written.id;
+    host.back_up();
+    let revoked = host.keep("owner", revoke("owner/phone"));
+    let recall = host.word_on(&revoked);
+    host.restore_sealed();
+    host.keep("bob", recall);
+    let ended = host.end_seal("owner/phone", &[]);
+    assert!(is_rejected(ended, Reason::NotPermitted));
+    let member = did("ann");
+    for _ in 0..2 {
+        for action in [
+            Action::HandOver { member },
+            ban("bob", true),
+            Action::Retract { post },
+            host.post(),
+        ] {
+            assert!(is_sealed(host.attempt("owner/phone", action)));
+        }
+        assert!(is_sealed(host.report("owner/phone")));
+        assert_eq!(host.awaited(), [did("owner"), did("mod")]);
+        if host.seal().unwrap().ended.is_none() {
+            host.reopen();
+        }
+    }
+}
+
+#[test]
+fn an_owners_device_ends_no_seal_while_another_may_know_that_it_is_revoked() {
+    let mut host = Host::new();
+    host.restore_sealed();
+    let (epoch, devices) = (host.trust().epoch, vec![key("owner/laptop").public()]);
+    host.keep("owner", Action::Report { epoch, devices });
+    let all = [did("owner"), did("mod")].map(Waiver::Member);
+    assert!(is_rejected(
+        host.end_seal("owner", &all),
+        Reason::NotPermitted
+    ));
+    host.end_seal("owner/laptop", &all);
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_moderator_whose_ban_is_missing_has_no_say() {
+    let mut host = Host::new();
+    let mut banned = host.keep("owner", ban("mod", true));
+    let recall = host.word_on(&banned);
+    host.restore_sealed();
+    let channel = host.general;
+    let mut closing = host.draft("mod", Action::CloseChannel { channel });
+    assert!(is_sealed(host.submit(&mut closing)), "it cannot be undone");
+    host.keep("ann", recall);
+    assert!(is_sealed(host.attempt("mod", ban("bob", true))));
+    host.reopen();
+    let post = host.post();
+    assert!(is_sealed(host.attempt("mod", post)));
+    host.take_back(&mut banned);
+    host.report_moderators();
+    assert!(is_rejected(host.submit(&mut closing), Reason::Banned));
+}
+
+#[test]
+fn a_seal_that_has_ended_lets_nobody_in_until_it_has_gone() {
+    let mut host = Host::new();
+    let replaces = host.core().profile_version.unwrap().id;
+    let profile = Profile {
+        public: false,
+        ..profile(false)
+    };
+    let mut private = host.keep("owner", Action::SetProfile { replaces, profile });
+    host.restore_sealed();
+    host.reopen();
+    host.posts("ann");
+    let mut join = host.draft("eve", JOIN);
+    assert!(is_sealed(host.submit(&mut join)));
+    let member = did("ann");
+    assert!(is_sealed(
+        host.attempt("owner", Action::HandOver { member })
+    ));
+    host.take_back(&mut private);
+    host.report_moderators();
+    host.report("ann");
+    assert!(matches!(host.submit(&mut join), Answer::Rejected(_)));
+}
+
+#[test]
+fn a_revoked_device_adds_nobody_to_a_seal() {
+    let mut host = Host::new();
+    host.keep("owner", revoke("owner/phone"));
+    host.back_up();
+    host.restore_sealed();
+    for _ in 0..2 {
+        host.attempt("owner/phone", Action::HandOver { member: did("eve") });
+    }
+    host.report_moderators();
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_closing_that_was_made_again_before_its_recall_seals_nothing_once_that_is_lifted() {
+    let mut host = Host::new();
+    let banned = host.keep("mod", ban("bob", true));
+    let recall = host.word_on(&banned);
+    host.restore_sealed();
+    host.keep("owner", ban("bob", true));
+    host.attempt("ann", recall.clone());
+    host.report_moderators();
+    host.keep("owner", ban("bob", false));
+    host.attempt("ann", recall);
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_report_that_comes_before_a_members_role_and_ban_are_back_counts() {
+    let mut host = Host::new();
+    let (role, member, on) = (host.moderators, did("bob"), true);
+    let mut promotion = host.keep("owner", Action::AssignRole { role, member, on });
+    let mut banned = host.keep("owner", ban("bob", true));
+    host.restore_sealed();
+    host.report("bob");
+    host.take_back(&mut promotion);
+    host.take_back(&mut banned);
+    host.report_moderators();
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_claimed_closing_keeps_bodies_withheld_while_what_it_needs_is_decided() {
+    let mut host = Host::new();
+    let (role, member, on) = (host.moderators, did("ann"), true);
+    let promotion = host.keep("owner", Action::AssignRole { role, member, on });
+    let banned = host.keep("ann", ban("bob", true));
+    let mut post = host.posts("owner");
+    host.restore_sealed();
+    let early = host.claim("ann", &banned, banning("bob"));
+    assert!(is_rejected(early, Reason::NoChange), "she is not awaited");
+    assert!(is_sealed(host.replay(&promotion)));
+    host.claim("ann", &banned, banning("bob"));
+    host.report_moderators();
+    host.report("ann");
+    assert!(host.withholds(&mut post) && is_sealed(host.replay(&banned)));
+    assert!(matches!(host.replay(&promotion), Answer::Saved(_)));
+    assert!(host.withholds(&mut post));
+    assert!(matches!(host.replay(&banned), Answer::Saved(_)));
+    assert_eq!(host.seal(), None);
+}
+
+#[test]
+fn a_false_claim_does_not_meet_a_proven_closing() {
+    let mut host = Host::new();
+    let banned = host.keep("owner", ban("mod", true));
+    let recall = host.word_on(&banned);
+    host.restore_sealed();
+    host.claim("mod", &banned, banning("eve"));
+    host.keep("mod", ban("eve", true));
+    assert_eq!(host.seal().unwrap().claimed, []);
+    host.keep("ann", recall);
+    assert_eq!(host.seal().unwrap().missing[0].id, banned.written.id);
 }

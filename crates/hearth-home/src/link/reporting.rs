@@ -1,6 +1,7 @@
-//! This server's part in a group's seal: recalling closings to the host, and reporting.
+//! This server's part in a group's seal: recalling closings to the host, claiming those that have no
+//! proof, and reporting.
 //!
-//! Neither is kept in the outbox. Each is made anew in every round of a [return](super::returning)
+//! None of these is kept in the outbox. Each is made anew in every round of a [return](super::returning)
 //! that finds it necessary, and sending one twice does no harm.
 
 use std::collections::HashSet;
@@ -8,7 +9,8 @@ use std::time::Duration;
 
 use hearth_core::wire::Submission;
 use hearth_core::{
-    Action, Class, Did, Edit, EditId, Grounds, GroupId, Nonce, Seq, Verdict, Wait, limits,
+    Action, Class, Did, Edit, EditId, Grounds, GroupId, Nonce, Reason, Seq, Standing, Verdict,
+    Wait, limits,
 };
 use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
@@ -17,7 +19,7 @@ use super::returning::{PATIENCE, Pair};
 use super::{Link, Note};
 use crate::Error;
 use crate::home::{Home, now_us};
-use crate::store::edits::{self, Stored};
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::{closings, members, returning};
 
 /// How often the disk is asked whether a member's own closings have their verdicts.
@@ -61,6 +63,12 @@ impl Link {
         if self.host.epoch > Some(1) && self.is_in_doubt(group, member) {
             self.returns.hurry((group, member));
         }
+    }
+
+    fn is_out(&self, group: GroupId, member: Did) -> bool {
+        let seat = self.groups.get(&group).and_then(|it| it.seats.get(&member));
+        seat.and_then(|it| it.standing)
+            .is_some_and(|it| it != Standing::Active)
     }
 
     fn send_about_seal(&mut self, (group, author): Pair, action: Action) -> Result<EditId, Error> {
@@ -152,10 +160,22 @@ impl Home {
     ) -> Result<Option<Vec<EditId>>, Error> {
         let (group, author) = pair;
         let ((), is_wanted) = self.ask_about(group, author, Vec::new(), |_, _| ()).await?;
-        if let Some(of) = epoch.filter(|_| is_wanted == Some(true)) {
+        // The host may have lost the edit that put the member out, and a role before that. They have no
+        // view in which to see the seal come to wait for them, so they report without being asked.
+        let is_ahead = is_wanted == Some(false)
+            && epoch > Some(1)
+            && self.link_in(epoch)?.is_out(group, author);
+        if let Some(of) = epoch.filter(|_| is_wanted == Some(true) || is_ahead) {
             let open = self.send_own_closings(pair, epoch).await?;
             if !open.is_empty() {
                 return Ok(Some(open));
+            }
+            let unreturned = self.db.read(move |db| claims(db, pair, of)).await?;
+            // Only an awaited member's claim counts, so while one is to be made no report goes ahead.
+            let is_early = is_ahead && unreturned.iter().any(|(_, is_pending)| *is_pending);
+            let claims = unreturned.into_iter().map(|(claim, _)| claim).collect();
+            if is_early || !self.tell_seal(pair, epoch, claims).await? {
+                return Ok(Some(Vec::new()));
             }
             let known = self
                 .db
@@ -191,11 +211,8 @@ impl Home {
                     if is_first && !returns {
                         link.send_ahead(&stored)?;
                     }
-                    let is_answered = match link.retry(&stored.id()).map(|it| it.why) {
-                        Some(Wait::Sealed) => true,
-                        Some(Wait::Waiting) => !returns || empowers(&stored.edit.action),
-                        _ => false,
-                    };
+                    let why = link.retry(&stored.id()).map(|it| it.why);
+                    let is_answered = matches!(why, Some(Wait::Sealed | Wait::Waiting));
                     open.extend((!is_answered).then_some(stored.id()));
                 }
             }
@@ -236,6 +253,32 @@ fn empowers(action: &Action) -> bool {
         action,
         Action::HandOver { .. } | Action::AssignRole { .. } | Action::ChangeRole { .. }
     )
+}
+
+/// The claims of a member's closings that were saved, and that wait or have been rejected for want of
+/// proof. The seal must not go with their report while those are not in force. Each comes with
+/// whether its edit is pending.
+fn claims(
+    db: &Connection,
+    (group, author): Pair,
+    epoch: u32,
+) -> Result<Vec<(Action, bool)>, Error> {
+    let mut claims = Vec::new();
+    for edit in returning::unreturned(db, group, &author)? {
+        let is_given_up = |it: &Stored| matches!(it.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::Abandoned);
+        let stored = edits::get(db, edit)?.filter(|it| it.moves_to().is_none() && !is_given_up(it));
+        if let Some(stored) = stored
+            && let Some(closes) = stored.edit.action.closes(author).map(Box::new)
+        {
+            let claim = Action::Claim {
+                epoch,
+                edit,
+                closes,
+            };
+            claims.push((claim, stored.fate == Fate::Pending));
+        }
+    }
+    Ok(claims)
 }
 
 /// A member's pending closings, and their returning edits that empower others, each with whether it

@@ -62,6 +62,20 @@ pub(crate) fn holds(db: &Connection, id: EditId) -> Result<bool, Error> {
     Ok(db.prepare_cached(sql)?.exists([id.0])?)
 }
 
+/// A member's edits that were saved in a group before a loss, and are not now.
+pub(crate) fn unreturned(
+    db: &Connection,
+    group: GroupId,
+    author: &Did,
+) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT id FROM edits WHERE author = ? AND grp = ? AND seq IS NULL
+               AND (EXISTS (SELECT 1 FROM attested WHERE attested.id = edits.id AND saved)
+                   OR pending AND place IN (SELECT place FROM returns))";
+    rows(db, sql, (author.as_str(), group.0), |row| {
+        Ok(EditId(row.get(0)?))
+    })
+}
+
 /// Whether an edit is still to be sent.
 pub(crate) fn is_wanted(db: &Connection, id: EditId) -> Result<bool, Error> {
     let sql = format!("SELECT 1 FROM edits WHERE {WANTED} AND id = ?");

@@ -121,6 +121,7 @@ pub(crate) fn intent(
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Claim { .. }
         | Action::EndSeal { .. } => return None,
     })
 }

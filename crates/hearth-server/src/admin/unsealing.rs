@@ -1,6 +1,6 @@
 //! `hearth cluster seals` and `hearth cluster unseal`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use hearth_core::GroupId;
 use hearth_core::page::{Waiver, Waivers};
@@ -45,23 +45,36 @@ impl UnsealArgs {
         let client = self.node.client()?;
         let only = self.group.map(|it| whole_id(&client, &it)).transpose()?;
         let Seals { groups, .. } = client.post("/seals", &Question(only))?;
-        let (waive, mut changed) = (Waivers::from_iter(self.waive.iter().copied()), 0);
-        for Sealed { group, seal } in groups {
-            if let Some(seal) = &seal {
-                let unknown = self.waive.iter().find(|it| !seal.waits_for(it));
-                ensure!(
-                    unknown.is_none(),
-                    "the seal does not wait for {}",
-                    unknown.expect("some")
-                );
-            }
-            let waive = waive.clone();
-            let ended = client.post::<bool>("/seals/end", &End { group, waive });
-            changed += usize::from(ended.with_context(|| format!("{group} is still sealed"))?);
-        }
+        let changed = end_all(groups, &self.waive, |end| client.post("/seals/end", end))?;
         println!("Seals that were ended or changed: {changed}.");
         show(&client, only)
     }
+}
+
+/// Has each seal ended, even after one fails, and counts those that changed.
+fn end_all(
+    groups: Vec<Sealed>,
+    names: &[Waiver],
+    mut end: impl FnMut(&End) -> Result<bool>,
+) -> Result<usize> {
+    let (mut changed, mut failure) = (0, None);
+    for Sealed { group, seal } in groups {
+        if let Some(seal) = &seal {
+            if let Some(unknown) = names.iter().find(|it| !seal.waits_for(it)) {
+                bail!("the seal does not wait for {unknown}");
+            }
+            // Asking again would be rejected, and a shard stores only so many rejections at a time.
+            if names.is_empty() && seal.ended.is_some() {
+                continue;
+            }
+        }
+        let waive = Waivers::from_iter(names.iter().copied());
+        match end(&End { group, waive }).with_context(|| format!("{group} is still sealed")) {
+            Ok(is_changed) => changed += usize::from(is_changed),
+            Err(error) => failure = failure.or(Some(error)),
+        }
+    }
+    failure.map_or(Ok(changed), Err)
 }
 
 fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
@@ -72,8 +85,8 @@ fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
             continue;
         };
         match seal.ended {
-            None => println!("{group}: sealed. It waits for:"),
-            Some(_) => println!("{group}: takes writes, but withholds posts. It waits for:"),
+            None if seal.is_in_doubt() => println!("{group}: sealed. It waits for:"),
+            _ => println!("{group}: takes writes, but withholds posts. It waits for:"),
         }
         for (name, what) in seal.wants(ToString::to_string) {
             println!("  {name}  {what}");
@@ -88,4 +101,36 @@ fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
         println!("Nothing is sealed.");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::page::Seal;
+
+    use super::*;
+
+    #[test]
+    fn ending_all_seals_skips_those_that_have_ended_and_goes_on_past_a_failure() {
+        let sealed = |number, ended| Sealed {
+            group: GroupId([number; 20]),
+            seal: Some(Box::new(Seal {
+                epoch: 2,
+                after: 1,
+                ended,
+                awaited: Vec::new(),
+                more: true,
+                missing: Vec::new(),
+                claimed: Vec::new(),
+            })),
+        };
+        let groups = vec![sealed(1, Some(3)), sealed(2, None), sealed(3, None)];
+        let mut asked = Vec::new();
+        let outcome = end_all(groups, &[], |end| {
+            asked.push(end.group.0[0]);
+            ensure!(asked.len() > 1, "no leader");
+            Ok(true)
+        });
+        assert!(outcome.is_err());
+        assert_eq!(asked, [2, 3]);
+    }
 }

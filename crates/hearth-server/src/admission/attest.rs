@@ -36,7 +36,12 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
         });
         return Ok(());
     };
-    let trust = trust::current(node).ok_or_else(busy)?;
+    let mut trust = trust::current(node).ok_or_else(busy)?;
+    // A founding is decided alike with a precedent and without. All that one adds is that the group
+    // is from before the loss and so is sealed, and for that a replaced key's word is enough.
+    if matches!(&open.edits[..], [(_, edit)] if matches!(edit.action, Action::Found { .. })) {
+        trust.least_serial = 0;
+    }
     let wrapped = grounds.apply(&ticket.submission.run, open, trust);
     let wrapped = wrapped.map_err(|invalid| Outcome::Refused(invalid.into()))?;
     ticket.submission.run = wrapped.ok_or_else(busy)?;

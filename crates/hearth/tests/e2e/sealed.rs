@@ -20,6 +20,15 @@ impl Dev {
         self.on_seals(&["seals", group]).out
     }
 
+    /// Loses all since the backup while these personal servers are down, and voids their proofs.
+    fn lose_the_proofs_too(&mut self, homes: &[&str]) {
+        homes.iter().for_each(|home| self.kill(home));
+        self.lose_all_since_the_backup();
+        let authority = format!("--authority={}/authority", self.dir().display());
+        let ran = self.on_seals(&["replace-key", &authority]);
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+
     /// Has the operator end a group's seal, and waive all that it waits for.
     pub(crate) fn waive_seal(&self, group: &str) {
         eventually("nothing is sealed", || {
@@ -117,7 +126,9 @@ fn a_seal_waits_for_each_of_the_owners_devices_and_a_ban_passes_what_waits() {
     eventually("it waits", || owner.edit(&unhide)["why"] == "sealed");
     owner.ok(&["ban", group, &member.did()]);
 
-    owner.ok(&["group", "unseal", group, "--waive", &owner.did()]);
+    // The laptop may be the one that knows this device to be stolen.
+    owner.rejected(&["group", "unseal", group, "--waive", &owner.did()]);
+    dev.restart("laptop");
     assert_eq!(owner.verdict(&unhide)["status"], "saved");
     assert_eq!(wanted(&owner, group), [""; 0]);
 }
@@ -171,4 +182,54 @@ fn a_closing_that_is_queued_behind_a_post_is_in_force_before_the_seal_ends() {
     dev.go_online("home-a");
     let [post, private] = [post, private].map(|it| owner.verdict(&it)["seq"].as_u64().unwrap());
     assert!(private < post);
+}
+
+#[test]
+fn closings_with_no_proof_are_in_force_before_the_seal_of_a_refounded_group_goes() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let banned = dev.add_home("banned");
+    dev.back_up_host();
+    let group = &owner.found_with(&[&moderator, &banned]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    let ban = moderator.ok(&["ban", group, &banned.did()]);
+    let code = owner.ok(&["invite", "create", group]).text("code");
+    let revocation = owner.ok(&["invite", "revoke", group, &code]);
+    owner.post(group, "after the ban");
+    let away = moderator.did();
+    dev.lose_the_proofs_too(&["home-a", "home-b", "banned"]);
+
+    dev.restart("home-a");
+    eventually("the owner has reported, and the seal waits on", || {
+        let seals = dev.seals(group);
+        seals.contains(&away) && seals.contains("the invite") && !seals.contains(&owner.did())
+    });
+    dev.restart("home-b");
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    assert_eq!(moderator.verdict(&ban)["status"], "saved");
+    assert_eq!(owner.verdict(&revocation)["status"], "saved");
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_moderator_who_was_banned_reports_before_their_role_and_ban_are_back() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_private_with(&[&moderator]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    dev.back_up_host();
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    owner.ok(&["ban", group, &moderator.did()]);
+    eventually("they know", || {
+        moderator.ok(&["group", "list"])["groups"][0]["standing"] == "banned"
+    });
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    eventually("they have been back", || {
+        dev.seals(group).contains("It waits for")
+    });
+    dev.restart("home-a");
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
 }

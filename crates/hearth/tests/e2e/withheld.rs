@@ -46,7 +46,7 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
     assert_eq!(retractions.column("edits", "status"), ["saved"]);
     dev.restart("home-a");
     eventually("it is back", || b.edit(&reply)["status"] == "saved");
-    assert_eq!(a.texts(group), ["who?"]);
+    eventually("the seal has gone", || a.texts(group) == ["who?"]);
 }
 
 #[test]

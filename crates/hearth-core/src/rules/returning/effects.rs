@@ -23,7 +23,10 @@ impl<L: Ledger> Case<'_, L> {
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
             // What was asked of one seal means nothing to the next.
-            Action::Recall { .. } | Action::Report { .. } | Action::EndSeal { .. } => {
+            Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. } => {
                 return Err(Reason::NoChange.into());
             }
             Action::Join { ref invitation } => {
@@ -84,7 +87,8 @@ impl<L: Ledger> Case<'_, L> {
                 let names = self.needs_post(post)?;
                 let subject = Subject::Clearing(post, text::key_2(emoji).into());
                 self.must_prevail(subject, rank, Ordering::Greater)?;
-                self.clear_reaction(actor, post, emoji, names)
+                let effect = self.clear_reaction(actor, post, emoji, names)?;
+                self.spare_later_reactions(effect, emoji, rank)
             }
             Action::Hide { post, on } => {
                 let names = self.needs_post(post)?;
@@ -162,6 +166,7 @@ impl<L: Ledger> Case<'_, L> {
                     member,
                     role,
                     on,
+                    also: Vec::new(),
                     ends: Vec::new(),
                 })
             }
@@ -243,6 +248,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Join { .. }
             | Action::RequestJoin {}

@@ -3,7 +3,23 @@
 use super::invites::Spent;
 use super::trail::Subject;
 use crate::rules::{Barred, Decided, Ledger, Memo};
-use crate::{Closes, NamedClosing, PageKey, Seq, Standing};
+use crate::{Closes, NamedClosing, PageKey, Reason, Seq, Standing};
+
+/// The same as [`is_met`] for a closing with no proof, which is decided anew and may be found needless.
+pub(in crate::rules) fn is_claim_met<L: Ledger>(
+    ledger: &mut L,
+    closing: &NamedClosing,
+    after: Seq,
+) -> Result<bool, L::Error> {
+    let is_needless = match ledger.decided(&closing.id)? {
+        Some(Decided::Rejected(it)) => match closing.closes {
+            Closes::Invite { .. } if it.reason == Reason::DependencyRejected => true,
+            _ => it.reason == Reason::NoChange,
+        },
+        _ => false,
+    };
+    Ok(is_needless || is_met(ledger, closing, after)?)
+}
 
 /// Whether a closing is back, or something as strict is so for good. For what can be set back, that
 /// takes a new edit after the entry `after`: an older one could be undone by a lost edit that returns.

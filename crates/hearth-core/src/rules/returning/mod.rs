@@ -9,10 +9,11 @@
 mod effects;
 mod invites;
 mod met;
+mod reactions;
 mod standing;
 mod trail;
 
-pub(super) use self::met::is_met;
+pub(super) use self::met::{is_claim_met, is_met};
 use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
 use super::{Barred, Decided, Ledger, seal};

@@ -49,8 +49,8 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// A role that was given later shows that its holder was a member again by then. All that is left
-    /// of the edit is that it took their earlier roles. No entry can take several and leave another,
-    /// so then they lose them all.
+    /// of the edit is that it took their earlier roles. Under version 2 of the rules no entry
+    /// could take several and leave another, so then they lose them all.
     fn outdone_by_a_role(
         &mut self,
         did: Did,
@@ -71,12 +71,15 @@ impl<L: Ledger> Case<'_, L> {
         match earlier[..] {
             _ if earlier == held => Ok(None),
             [] => Err(Reason::Conflict.into()),
-            [role] => Ok(Some(Effect::AssignRole {
-                member,
-                role,
-                on: false,
-                ends: Vec::new(),
-            })),
+            [role, ref also @ ..] if also.is_empty() || self.rules >= 3 => {
+                Ok(Some(Effect::AssignRole {
+                    member,
+                    role,
+                    on: false,
+                    also: also.to_vec(),
+                    ends: Vec::new(),
+                }))
+            }
             _ => self.stand(&did, Standing::Active, None).map(Some),
         }
     }

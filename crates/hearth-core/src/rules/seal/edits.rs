@@ -2,10 +2,12 @@
 
 use super::passing::sealed;
 use super::{Reported, Waived, is_unlisted, lineage};
-use crate::page::{Awaited, Seal, SealStep, Waivers};
+use crate::page::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
-use crate::rules::{Ledger, Memo, returning};
-use crate::{Closes, Closings, Effect, PublicKey, Reason, Signed, Warrant, limits};
+use crate::rules::{Decided, Ledger, Memo, returning};
+use crate::{
+    Closes, Closings, EditId, Effect, NamedClosing, PublicKey, Reason, Signed, Warrant, limits,
+};
 
 impl<L: Ledger> Case<'_, L> {
     /// Has the seal wait for those of the closings that are missing. The node that took the edit has
@@ -15,15 +17,28 @@ impl<L: Ledger> Case<'_, L> {
         let since = lineage.latest().ok_or(Reason::NoChange)?;
         let seal = self.core()?.seal.as_deref();
         let (known, more) = seal.map_or((Vec::new(), false), |it| (it.missing.clone(), it.more));
-        let mut missing = Vec::new();
+        let (mut missing, mut outdone) = (Vec::new(), Vec::new());
         for closing in word.unverified().map_or(Vec::new(), |it| it.closings) {
-            let is_met = returning::is_met(self.ledger, &closing, since.seq);
             let waiver = Waived::Closing(closing.id).get(self.ledger);
-            let is_settled =
-                is_met.map_err(Halt::Storage)? || waiver.map_err(Halt::Storage)?.is_some();
-            missing.extend((!is_settled && !known.contains(&closing)).then_some(closing));
+            if waiver.map_err(Halt::Storage)?.is_some()
+                || known.contains(&closing)
+                || matches!(self.decided(&closing.id)?, Some(Decided::Saved { .. }))
+            {
+                continue;
+            }
+            match returning::is_met(self.ledger, &closing, since.seq).map_err(Halt::Storage)? {
+                true => outdone.push(closing),
+                false => missing.push(closing),
+            }
         }
-        ensure(!missing.is_empty(), Reason::NoChange)?;
+        if missing.is_empty() {
+            ensure(!outdone.is_empty(), Reason::NoChange)?;
+            let closings = outdone.iter().map(|it| it.id).collect();
+            let devices = Vec::new();
+            return Ok(SealStep::Met { closings, devices }.into_effect(self.id));
+        }
+        // An entry takes one step, so the host's next one notes these as met.
+        missing.extend(outdone);
         if known.len() + missing.len() > limits::MISSING {
             return Err(sealed());
         }
@@ -37,20 +52,35 @@ impl<L: Ledger> Case<'_, L> {
         Ok(step.into_effect(self.id))
     }
 
-    /// Only a report that [matters](Seal::wants_report) is saved, and only an awaited member's can
-    /// name other devices.
+    /// An awaited member could hold the seal by not reporting, so their word is enough to hold it.
+    pub(in crate::rules) fn claim(
+        &mut self,
+        epoch: u32,
+        id: EditId,
+        closes: Closes,
+    ) -> Ruling<Effect, L> {
+        let (did, closing) = (self.signer.did, NamedClosing { id, closes });
+        let seal = self.seal_of(epoch)?;
+        let is_new = seal.claimed.iter().all(|it| it.closing != closing);
+        ensure(seal.awaits(&did) && is_new, Reason::NoChange)?;
+        if seal.claimed.len() >= limits::MISSING {
+            return Err(sealed());
+        }
+        Ok(SealStep::Claimed { closing }.into_effect(self.id))
+    }
+
+    /// Someone who is not awaited may report ahead, as one who cannot watch the seal must. Only an
+    /// awaited member can name other devices.
     pub(in crate::rules) fn report(
         &mut self,
         epoch: u32,
         devices: &[PublicKey],
     ) -> Ruling<Effect, L> {
         let (did, key) = (self.signer.did, self.signer.key);
-        let number = self.signer.known.member;
-        let standing = number
-            .map(|it| self.member(it).map(|row| row.standing))
-            .transpose()?;
+        let is_known = self.signer.known.member.is_some();
         let seal = self.seal_of(epoch)?;
-        ensure(seal.wants_report(&did, standing), Reason::NoChange)?;
+        let may_matter = is_known && !seal.awaited.is_empty();
+        ensure(seal.awaits(&did) || may_matter, Reason::NoChange)?;
         let devices = if seal.awaits(&did) { devices } else { &[] };
         let earlier = Reported(epoch, did, Some(key)).get(self.ledger);
         ensure(earlier.map_err(Halt::Storage)?.is_none(), Reason::NoChange)?;
@@ -71,7 +101,7 @@ impl<L: Ledger> Case<'_, L> {
         Ok(SealStep::Reported { key, others }.into_effect(self.id))
     }
 
-    /// Only the owner may, or a key that the host has warranted.
+    /// Only the owner may, by a device that the seal does not [doubt](Seal::doubts), or a key that the host has warranted.
     pub(in crate::rules) fn end_seal(
         &mut self,
         epoch: u32,
@@ -88,20 +118,11 @@ impl<L: Ledger> Case<'_, L> {
             Reason::NotPermitted,
         )?;
         let seal = self.seal_of(epoch)?;
-        let missing = |id| seal.missing.iter().find(|it| it.id == id);
-        let waived = Vec::from_iter(waive.closings.iter().filter_map(|&id| missing(id)));
-        // The hand-over that came before an owner's ban may be lost too.
-        let is_own = |closes| match closes {
-            Closes::Standing { did: of, .. } => of == did,
-            _ => closes == Closes::Key { did, key },
-        };
-        ensure(
-            !waived.iter().any(|it| is_own(it.closes)),
-            Reason::NotPermitted,
-        )?;
+        ensure(is_operator || !seal.doubts(did, key), Reason::NotPermitted)?;
+        let is_listed = |id: &EditId| seal.waits_for(&Waiver::Closing(*id));
         let waive = Waivers {
             members: Vec::from_iter(waive.members.iter().copied().filter(|it| seal.awaits(it))),
-            closings: Vec::from_iter(waived.iter().map(|it| it.id)),
+            closings: Vec::from_iter(waive.closings.iter().copied().filter(is_listed)),
         };
         ensure(
             seal.ended.is_none() || waive != Waivers::default(),

@@ -4,11 +4,11 @@
 //! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
 
 use super::{LineageOf, is_unlisted, lineage, state};
-use crate::page::{Awaited, PAGE_ROWS, Role, Seal, SealStep};
+use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Ledger, Memo, reset, returning};
 use crate::{
-    Action, Class, Closes, Did, Entry, OpenRun, Page, PageKey, Permission, Place, RoleSpec,
-    Standing, Verdict, limits,
+    Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
+    RoleSpec, Standing, Verdict, limits,
 };
 
 /// Whoever has one of these can make a closing, or can let someone else.
@@ -42,8 +42,8 @@ pub fn before_run<L: Ledger>(
     };
     let since = begins.map(|seq| Place { epoch, seq }).or(lineage.latest());
     // What an awaited member sends with no proof may be a lost edit too.
-    let is_awaited = |seal: &Seal| seal.ended.is_none() && seal.awaits(&run.run.author);
-    let is_telling = returns || state(ledger)?.is_some_and(is_awaited);
+    let is_awaited = state(ledger)?.is_some_and(|it| it.awaits(&run.run.author));
+    let is_telling = returns || is_awaited;
     let (Some(since), true) = (since, begins.is_some() || is_telling) else {
         return Ok(None);
     };
@@ -52,12 +52,20 @@ pub fn before_run<L: Ledger>(
         devices = closers(ledger)?;
     }
     let is_closer = devices.iter().any(|it| it.did == run.run.author);
-    for (_, edit) in run.edits.iter().filter(|_| is_telling || is_closer) {
+    let has_a_say = returns || (is_awaited || is_closer) && !is_revoked(ledger, run)?;
+    for (_, edit) in run.edits.iter().filter(|_| has_a_say) {
         devices.extend(shown_by(ledger, run, &edit.action)?);
     }
     let step = wait_for(ledger, since, devices, false)?;
     let is_news = matches!(&step, SealStep::Waits { awaited, .. } if !awaited.is_empty());
     Ok((is_news || begins.is_some()).then_some(step))
+}
+
+/// Whether a run's key is known to be revoked, though that edit may not be back.
+fn is_revoked<L: Ledger>(ledger: &mut L, run: &OpenRun) -> Result<bool, L::Error> {
+    let (did, key) = (run.run.author, run.run.key);
+    let is_missing = state(ledger)?.is_some_and(|it| it.misses_revocation_of(did, key));
+    Ok(is_missing || ledger.tombstone(&did, &Barred::Key(key))?.is_some())
 }
 
 /// The step that must follow a run: the one that takes from the seal what the run has met, or that
@@ -83,12 +91,14 @@ pub fn after_run<L: Ledger>(
     let author = run.run.author;
     let shut = Vec::from_iter((run.edits.iter()).filter_map(|(_, it)| it.action.closes(author)));
     let is_touched = |closes: &Closes| shut.iter().any(|it| it.shares_subject(closes));
-    let missing = Vec::from_iter(
-        seal.missing
-            .iter()
-            .copied()
-            .filter(|it| is_touched(&it.closes) || run.edits.iter().any(|(id, _)| *id == it.id)),
-    );
+    let lists = |action: &Action| matches!(action, Action::Recall { .. } | Action::Claim { .. });
+    let is_listing = run.edits.iter().any(|(_, it)| lists(&it.action));
+    let may_be_met = |it: &NamedClosing| {
+        is_listing || is_touched(&it.closes) || run.edits.iter().any(|(id, _)| *id == it.id)
+    };
+    let missing = Vec::from_iter(seal.missing.iter().copied().filter(may_be_met));
+    let claimed = seal.claimed.iter().copied();
+    let claimed = Vec::from_iter(claimed.filter(|it| may_be_met(&it.closing)));
     let awaited =
         Vec::from_iter(seal.awaited.iter().copied().filter(|it| {
             (it.key).is_some_and(|key| is_touched(&Closes::Key { did: it.did, key }))
@@ -101,6 +111,9 @@ pub fn after_run<L: Ledger>(
     let (mut closings, mut devices) = (Vec::new(), Vec::new());
     for closing in missing {
         closings.extend(returning::is_met(ledger, &closing, after)?.then_some(closing.id));
+    }
+    for Claimed { id, closing } in claimed {
+        closings.extend(returning::is_claim_met(ledger, &closing, after)?.then_some(id));
     }
     for device in awaited {
         let key = Barred::Key(device.key.expect("it was chosen for its key"));

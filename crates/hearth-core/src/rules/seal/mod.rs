@@ -36,7 +36,8 @@ impl Memo for Reported {
     type Value = bool;
 }
 
-/// Names something that is not to be waited for again.
+/// Names something that is not to be waited for again. A closing that was met counts as waived, since
+/// what stood in for it may have been lifted on purpose since.
 #[derive(Serialize)]
 enum Waived {
     Member(u32, Did),
@@ -70,6 +71,10 @@ pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<(), L::Er
             let members = waive.members.iter().map(|&did| Waived::Member(epoch, did));
             let closings = waive.closings.iter().map(|&id| Waived::Closing(id));
             members.chain(closings).for_each(|it| it.put(ledger, &true));
+        }
+        SealStep::Met { ref closings, .. } => {
+            let closings = closings.iter().map(|&id| Waived::Closing(id));
+            closings.for_each(|it| it.put(ledger, &true));
         }
         _ => {}
     }

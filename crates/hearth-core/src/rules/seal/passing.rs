@@ -1,14 +1,56 @@
 //! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
 
+use crate::page::Seal;
 use crate::rules::Ledger;
 use crate::rules::decide::{Case, Halt, Ruling};
-use crate::{Action, Class, Effect, Reason, Wait};
+use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
 
 /// How long an edit that meets a seal is told to stay away.
 const DELAY_MS: u64 = 1000;
 
 pub(super) fn sealed<E>() -> Halt<E> {
     Halt::Early(Wait::Sealed, DELAY_MS)
+}
+
+/// Whether a closing that the seal waits for would stop an edit, were it back.
+fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
+    let is_revoked = seal.misses_revocation_of(did, key);
+    let shuts_the_way = |invite| {
+        seal.claimed.iter().any(|it| match it.closing.closes {
+            Closes::Profile { .. } | Closes::Door {} => true,
+            Closes::Invite { invite: revoked } => invite == Some(revoked),
+            Closes::Standing { .. } | Closes::Key { .. } => false,
+        })
+    };
+    match action {
+        // These only bring a closing back, and a doubted device's `endSeal` is told so at once.
+        Action::Recall { .. } | Action::RevokeKey { .. } | Action::EndSeal { .. } => false,
+        Action::Leave {} => is_revoked,
+        _ if action.class() == Class::Withdrawal => is_revoked,
+        Action::Join { invitation } if shuts_the_way(invitation.as_ref().map(|it| it.invite)) => {
+            true
+        }
+        _ => is_revoked || seal.misses_parting_of(did),
+    }
+}
+
+/// Whether an action lets someone read or rule, or cannot be undone. A closing that returned after it
+/// would come too late, so it waits for as long as one may, even if the seal has ended.
+fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
+    match *action {
+        Action::Join { .. }
+        | Action::CreateInvite { .. }
+        | Action::HandOver { .. }
+        | Action::ChangeRole { .. }
+        | Action::CloseChannel { .. } => true,
+        Action::Approve { on, .. } | Action::AssignRole { on, .. } => on,
+        Action::Ban { on, .. } => !on,
+        Action::SetDoor { approval, .. } => approval == Some(false),
+        Action::SetProfile { ref profile, .. } => {
+            profile.public && !old.public || profile.open && !old.open
+        }
+        _ => false,
+    }
 }
 
 impl<L: Ledger> Case<'_, L> {
@@ -18,12 +60,24 @@ impl<L: Ledger> Case<'_, L> {
         action: &Action,
         usual: impl FnOnce(&mut Self) -> Ruling<Effect, L>,
     ) -> Ruling<Effect, L> {
-        let is_sealed = (self.core()?.seal.as_ref()).is_some_and(|it| it.ended.is_none());
-        if !is_sealed || action.class() == Class::Withdrawal {
+        let (did, key) = (self.signer.did, self.signer.key);
+        let core = self.core()?;
+        let Some(seal) = core.seal.as_deref() else {
+            return usual(self);
+        };
+        if would_stop(seal, did, key, action) {
+            return Err(sealed());
+        }
+        if action.class() == Class::Withdrawal {
             return usual(self);
         }
-        if !self.tightens(action)? {
+        let (is_in_doubt, is_ended) = (seal.is_in_doubt(), seal.ended.is_some());
+        let lasts = outlasts_a_closing(action, &core.profile);
+        if is_in_doubt && (lasts || !is_ended && !self.tightens(action)?) {
             return Err(sealed());
+        }
+        if is_ended && !lasts && action.closes(did).is_none() {
+            return usual(self);
         }
         match usual(self) {
             // The joining or the role that it lacks may be on its way back.
@@ -60,8 +114,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Remove { .. }
             | Action::Leave {}
             | Action::RevokeInvite { .. }
-            | Action::ClearReaction { .. }
-            | Action::CloseChannel { .. } => true,
+            | Action::ClearReaction { .. } => true,
             Action::Timeout {
                 ref member,
                 until,

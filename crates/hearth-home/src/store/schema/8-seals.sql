@@ -10,6 +10,9 @@ UPDATE closings SET unrecalled = 1 WHERE grp IN (SELECT grp FROM withheld WHERE 
 -- The members who have yet to finish their return to a group, and to report that.
 CREATE TABLE unreported (author TEXT NOT NULL, grp BLOB NOT NULL, PRIMARY KEY (author, grp)) WITHOUT ROWID;
 INSERT INTO unreported SELECT DISTINCT author, grp FROM withheld WHERE NOT released;
+-- An earlier release did not report, so after a loss any seal may still wait for this server.
+INSERT OR IGNORE INTO unreported SELECT member, grp FROM memberships
+WHERE standing IS NOT NULL AND (SELECT value ->> 'epoch' FROM settings WHERE name = 'host') > 1;
 DROP TABLE withheld;
 
 -- The host has listed a group's closings up to `listed`, and has none after it up to the entry

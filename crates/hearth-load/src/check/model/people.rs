@@ -294,6 +294,7 @@ impl Model {
                     member: person.number,
                     role: number,
                     on,
+                    also: Vec::new(),
                     ends: Vec::new(),
                 }
             }

@@ -309,7 +309,11 @@ impl Model {
                     .get_mut(&Print::of(&post))?
                     .retain(|it| *it != kind);
                 let cleared = posts.get(&post)?;
-                let clears = Some(Box::new(Cleared { emojis, pages }));
+                let clears = Some(Box::new(Cleared {
+                    emojis,
+                    pages,
+                    spares: Vec::new(),
+                }));
                 Effect::Hide {
                     post,
                     at: cleared.at,
