@@ -14,6 +14,8 @@ the client holds the edit back, from carriers too, for any other. Nothing new is
 
 **It costs** a round trip where an edit must follow two, and a second meeting if it goes by a carrier. A live edit now waits for its author's
 earlier backlog if that holds anything but posts, revisions, reactions and names, and so does a ban.
+In the storm (seed 7, a release build without LTO, 32 cores of an AMD EPYC, three alternate runs), the whole drained in 38.3 to 45.2 s, against
+35.6 to 42.2 s before. The median server drained in 29.6 to 34.4 s, against 18.4 to 21.3 s.
 
 **Wrong guesses:**
 - I took a chain of `after`s to be transitive. The property test showed that a retracted post was rejected without waiting, which let its

@@ -295,12 +295,9 @@ impl Home {
                 member,
                 on,
             },
-            Change::RevokeInvite { invite } => {
-                let coded = InviteCode::parse(&invite).map(|code| code.invite);
-                Action::RevokeInvite {
-                    invite: coded.map_or_else(|| invite.parse(), Ok)?,
-                }
-            }
+            Change::RevokeInvite { invite } => Action::RevokeInvite {
+                invite: self.invite_in(member, group, &invite).await?,
+            },
             Change::Timeout { member, lasts_ms } => Action::Timeout {
                 member,
                 until: 0,

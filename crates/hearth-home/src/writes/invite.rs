@@ -4,7 +4,11 @@ use std::fmt;
 
 use hearth_core::{Did, EditId, GroupId, Invitation};
 
+use crate::Error;
+use crate::home::Home;
 use crate::keys::Seed;
+use crate::members::Member;
+use crate::store::edits;
 
 /// `GROUP-INVITE-SECRET`. The secret never reaches the host, which knows only its public key.
 pub(super) struct InviteCode {
@@ -38,6 +42,33 @@ impl InviteCode {
             self.group,
             member,
         ))
+    }
+}
+
+impl Home {
+    /// The invite that a member means by its code or id, unless it is known to be of another group.
+    /// Its revocation would wait in this one for ever, and leave it valid.
+    pub(super) async fn invite_in(
+        &self,
+        member: &Member,
+        group: GroupId,
+        text: &str,
+    ) -> Result<EditId, Error> {
+        let (invite, known) = match InviteCode::parse(text) {
+            Some(code) => (code.invite, Some(code.group)),
+            None => {
+                let id = text.parse()?;
+                let made = self.db.read(move |db| edits::get(db, id)).await?;
+                let own = made.filter(|it| it.author == member.did);
+                (id, own.map(|it| it.group))
+            }
+        };
+        match known.filter(|it| *it != group) {
+            Some(other) => Err(Error::Invalid(format!(
+                "the invite {invite} is of the group {other}, and not of {group}; name that one"
+            ))),
+            None => Ok(invite),
+        }
     }
 }
 

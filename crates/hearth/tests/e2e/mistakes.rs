@@ -127,3 +127,16 @@ fn the_key_of_another_host_is_taken_only_by_a_server_without_groups() {
     dev.run("new", command);
     new.found_with(&[]);
 }
+
+#[test]
+fn an_invite_of_another_group_is_not_revoked() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let (right, wrong) = (&a.found_with(&[]), &a.found_with(&[]));
+    let invite = a.ok(&["invite", "create", right]);
+    for named in ["code", "id"].map(|it| invite.text(it)) {
+        let refusal = a.fails(&["invite", "revoke", wrong, &named]);
+        assert!(refusal.contains(right), "{refusal}");
+    }
+    a.ok(&["invite", "revoke", right, &invite.text("code")]);
+}
