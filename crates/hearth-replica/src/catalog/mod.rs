@@ -72,6 +72,8 @@ pub enum Change {
     ListGroups(ShardId, Vec<GroupId>),
     /// Ends the recovery of this epoch, once every shard's groups are listed.
     Regrouped(u64),
+    /// Gives these shards no more groups, unless that would leave none.
+    GiveUp(Vec<ShardId>),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -96,6 +98,7 @@ pub struct Catalog {
     /// The last epoch in which each shard was recovered. Format 2 ends before it.
     recovered: BTreeMap<ShardId, u64>,
     is_regrouping: bool,
+    given_up: BTreeSet<ShardId>,
 }
 
 impl Catalog {
@@ -145,6 +148,18 @@ impl Catalog {
         &self.halted
     }
 
+    /// The shards that the operator has given up for lost.
+    pub fn given_up(&self) -> &BTreeSet<ShardId> {
+        &self.given_up
+    }
+
+    /// Whether all of `shards` hold groups, and another that does would be left.
+    pub fn could_give_up(&self, shards: &[ShardId]) -> bool {
+        let all = 0..self.group_counts.len() as u16;
+        let stays = |shard: ShardId| !self.given_up.contains(&shard) && !shards.contains(&shard);
+        shards.iter().all(|shard| all.contains(&shard.0)) && all.map(ShardId).any(stays)
+    }
+
     /// What the operator has barred.
     pub fn orders(&self) -> &Orders {
         &self.orders
@@ -185,6 +200,9 @@ impl Catalog {
                 groups.iter().any(|it| self.lacks_group(*shard, it))
             }
             Change::Regrouped(epoch) => self.is_regrouping && *epoch == self.epoch,
+            Change::GiveUp(shards) => {
+                self.could_give_up(shards) && shards.iter().any(|it| !self.given_up.contains(it))
+            }
         }
     }
 
@@ -212,6 +230,7 @@ impl Catalog {
             }
             Change::AddGroup(group) => {
                 let counts = self.group_counts.iter_mut().zip(0..);
+                let counts = counts.filter(|(_, shard)| !self.given_up.contains(&ShardId(*shard)));
                 if let Some((count, shard)) = counts.min_by_key(|(count, _)| **count) {
                     *count += 1;
                     self.groups.insert(group, ShardId(shard));
@@ -227,6 +246,7 @@ impl Catalog {
             Change::Resume(resumption) => self.resume(resumption),
             Change::ListGroups(shard, groups) => self.list_groups(shard, groups),
             Change::Regrouped(_) => self.is_regrouping = false,
+            Change::GiveUp(shards) => self.given_up.extend(shards),
         }
     }
 }

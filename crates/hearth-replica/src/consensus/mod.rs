@@ -306,13 +306,17 @@ impl Consensus {
             .collect()
     }
 
-    /// Whether every shard has a leader, and every replica that belongs here votes and answers.
+    /// Whether every shard has a leader or was given up, and every replica that belongs here votes and answers.
     pub fn is_ready(&self) -> bool {
         let is_ready = |(shard, placement): (&ShardId, &catalog::Placement)| {
             let route = self.route(*shard);
             let is_settled = || self.replicas.get(shard).is_some_and(|r| r.status().settled);
-            route.leader.is_some()
-                && (!placement.nodes.contains(&self.host.node) || route.answers && is_settled())
+            match route.leader {
+                Some(_) => {
+                    !placement.nodes.contains(&self.host.node) || route.answers && is_settled()
+                }
+                None => self.catalog().given_up().contains(shard),
+            }
         };
         self.catalog().is_founded() && self.catalog().placements().iter().all(is_ready)
     }

@@ -21,7 +21,7 @@ use crate::signing::{self, Spread};
 use crate::{backup, orders};
 
 /// How long an order waits for the catalog.
-const CATALOG_WAIT: Duration = Duration::from_secs(6);
+pub(super) const CATALOG_WAIT: Duration = Duration::from_secs(6);
 
 pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
@@ -134,6 +134,6 @@ async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
     Ok(given)
 }
 
-fn no_majority() -> Problem {
+pub(super) fn no_majority() -> Problem {
     ProblemCode::Unavailable.because("the catalog has no majority; bring nodes back, and try again")
 }

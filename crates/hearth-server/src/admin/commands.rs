@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Recover(RecoverArgs),
     /// Goes on after most nodes' data folders were moved with all that they held. Never use it after old images.
     Moved(AdminArgs),
+    /// Lets foundings and backups go on without shards of which no copy is left.
+    GiveUp(super::giving_up::GiveUpArgs),
     /// Lists the groups that are sealed after a restore or a recovery, and what each waits for.
     Seals(SealsArgs),
     /// Reopens a sealed group, or all of them, to writes. That shows no withheld post.
@@ -112,6 +114,7 @@ impl Command {
             }),
             Self::Recover(args) => args.run(),
             Self::Moved(node) => crate::moved::run(&node),
+            Self::GiveUp(args) => args.run(),
             Self::Seals(args) => args.run(),
             Self::Unseal(args) => args.run(),
             Self::Blank(node) => {
@@ -157,8 +160,11 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         tracing::debug!("cannot note the serial and the epoch: {error:#}");
     }
     let saved = backup::save(client.download("/backup")?, file);
-    let Summary { groups, size_bytes } =
-        saved.with_context(|| format!("no backup was written to {}", file.display()))?;
+    let Summary {
+        groups,
+        size_bytes,
+        given_up,
+    } = saved.with_context(|| format!("no backup was written to {}", file.display()))?;
     if let Err(error) = record.end_trials(&client) {
         tracing::debug!("cannot look for trials: {error:#}");
     }
@@ -166,6 +172,12 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         "Wrote {}: {groups} groups in {size_bytes} bytes.",
         file.display()
     );
+    for (shard, is_kept) in given_up {
+        match is_kept {
+            true => println!("Shard {shard} is given up. The file keeps its last copy of that."),
+            false => println!("Shard {shard} is given up. The file has no copy of its groups."),
+        }
+    }
     println!(
         "It holds no posts' text or files. After a restore, those come back from their owners."
     );

@@ -5,6 +5,7 @@ mod actions;
 mod blank;
 mod client;
 pub(crate) mod commands;
+mod giving_up;
 mod metrics;
 pub(crate) mod page;
 pub(crate) mod seals;
@@ -70,6 +71,7 @@ impl AdminListener {
             .merge(cluster::admin::actions())
             .route("/epoch", get(actions::last_epoch).post(actions::epoch))
             .route("/moved", post(crate::moved::spread))
+            .route("/give-up", post(giving_up::give_up))
             .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
             .route("/backup/look", post(backup::look::look))

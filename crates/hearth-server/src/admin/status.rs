@@ -34,6 +34,7 @@ pub(super) async fn status(
         "epoch": node.epoch(),
         "halted": Value::from_iter(catalog.halted().iter().map(short_id::of)),
         "suspended": Value::from_iter(catalog.orders().suspended.iter().map(short_id::of)),
+        "givenUp": Value::from_iter(catalog.given_up().iter().map(ShardId::to_string)),
         "purged": catalog.orders().purged.len(),
         "host": node.host(),
         "cluster": node.credentials.cluster(),

@@ -41,6 +41,8 @@ pub(super) enum Record {
     Orders(OrderBook),
     /// The only one in the index of a backup's folder.
     Index(Index),
+    /// From a node, in place of a shard that is given up. No file holds it.
+    GivenUp(ShardId),
 }
 
 /// Encodes records, in their order.
@@ -109,24 +111,70 @@ impl<R: BufRead> Reader<R> {
 pub(crate) struct Summary {
     pub(crate) groups: usize,
     pub(crate) size_bytes: u64,
+    /// The shards that the cluster has given up, and whether an older copy of each was kept.
+    pub(crate) given_up: Vec<(ShardId, bool)>,
 }
 
 /// Checks a backup as it arrives, and puts it at `path` only once it is whole and synced.
 pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
     let (mut reader, mut writer) = (Reader::new(input)?, Writer::default());
     let (mut draft, mut size_bytes) = (BufWriter::new(files::sole_draft_of(path)?), 0);
-    loop {
-        let record = reader.next()?;
-        if let Record::Start { host, .. } = record {
-            ensure_replaceable(path, host)?;
-        }
-        let bytes = writer.encode(&record);
-        draft.write_all(&bytes)?;
+    let mut write = |record: &Record| {
+        let bytes = writer.encode(record);
         size_bytes += bytes.len() as u64;
-        if let Record::End(heritage) = record {
-            files::keep(draft.into_inner().map_err(|it| it.into_error())?, path)?;
-            let groups = heritage.group_count();
-            return Ok(Summary { groups, size_bytes });
+        draft.write_all(&bytes)
+    };
+    let mut given_up = Vec::new();
+    let groups = loop {
+        let record = reader.next()?;
+        match &record {
+            Record::Start { host, .. } => ensure_replaceable(path, *host)?,
+            Record::GivenUp(shard) => {
+                given_up.push((*shard, false));
+                continue;
+            }
+            Record::End(heritage) => {
+                let why = "the older backup may have the last copy of a shard that is given up, \
+                           and cannot be read; name another file";
+                carry_over(path, &mut given_up, &mut write).context(why)?;
+                write(&record)?;
+                break heritage.group_count();
+            }
+            _ => {}
+        }
+        write(&record)?;
+    };
+    files::keep(draft.into_inner().map_err(|it| it.into_error())?, path)?;
+    Ok(Summary {
+        groups,
+        size_bytes,
+        given_up,
+    })
+}
+
+/// Writes the snapshots that the backup at `path` has of `shards`, and notes which those are.
+fn carry_over(
+    path: &Path,
+    shards: &mut [(ShardId, bool)],
+    mut write: impl FnMut(&Record) -> std::io::Result<()>,
+) -> Result<()> {
+    if shards.is_empty() || !path.try_exists()? || fs::metadata(path)?.len() == 0 {
+        return Ok(());
+    }
+    let (mut old, mut is_wanted) = (Reader::new(BufReader::new(File::open(path)?))?, false);
+    loop {
+        let record = old.next()?;
+        match record {
+            Record::Shard(shard, _) => {
+                let wanted = shards.iter_mut().find(|(it, _)| *it == shard);
+                is_wanted = wanted.map(|(_, is_kept)| *is_kept = true).is_some();
+            }
+            Record::Chunk { .. } => {}
+            Record::End(_) => return Ok(()),
+            _ => is_wanted = false,
+        }
+        if is_wanted {
+            write(&record)?;
         }
     }
 }

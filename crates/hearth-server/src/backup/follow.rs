@@ -59,6 +59,8 @@ pub(super) struct Follower {
     /// The newest epoch that has been seen. The index stays in its own until every shard is in this.
     epoch: u64,
     tracks: BTreeMap<ShardId, Track>,
+    /// The shards that are not waited for.
+    given_up: Vec<ShardId>,
     /// What the index holds is at least this recent.
     as_of: Option<SystemTime>,
 }
@@ -73,6 +75,7 @@ impl Follower {
         });
         Ok(Self {
             tracks: tracks.collect(),
+            given_up: Vec::new(),
             epoch: whole.map_or(0, |it| it.epoch),
             as_of: whole.map(|it| it.as_of),
             name: rand::random(),
@@ -266,7 +269,17 @@ impl Follower {
             due.retain(|(_, head)| self.tracks[&head.shard].is_estranged);
             return Ok(due);
         }
-        let as_of = self.tracks.values().map(|track| track.as_of).min();
+        for shard in &cluster.given_up {
+            if !self.given_up.contains(shard) {
+                tracing::warn!(%shard, "this shard is given up; keeping the last copy of it, if any");
+            }
+        }
+        self.given_up = cluster.given_up;
+        let awaited = self
+            .tracks
+            .iter()
+            .filter(|it| !self.given_up.contains(it.0));
+        let as_of = awaited.map(|(_, track)| track.as_of).min();
         if let Some(as_of) = as_of.flatten() {
             let copy = |(shard, track): (&ShardId, &Track)| Some((*shard, track.copy.clone()?));
             let old = self.records.whole();

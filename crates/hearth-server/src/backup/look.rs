@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::lag::Report;
 use super::source::{CONFIRM_WAIT, Head, Heads, Next};
-use super::take::data_shards;
+use super::take::{data_shards, given_up};
 use crate::admin::Admin;
 use crate::api::xrpc::{self, Failure};
 use crate::format::FORMAT;
@@ -56,6 +56,8 @@ pub(super) struct Cluster {
     pub(super) heritage: Option<Heritage>,
     /// One replica of each shard that has a majority.
     pub(super) heads: Vec<(NodeId, Head)>,
+    /// The shards that the backup is not to wait for.
+    pub(super) given_up: Vec<ShardId>,
 }
 
 /// Answers a [`Look`] with a [`Sight`].
@@ -93,6 +95,7 @@ async fn cluster(node: &Node, look: &Look) -> Option<Cluster> {
         shards: data_shards(&catalog).len() as u16,
         heritage: is_news.then(|| catalog.heritage()),
         heads,
+        given_up: given_up(node),
     })
 }
 

@@ -63,9 +63,14 @@ impl Taking<'_> {
             shards,
         })
         .await?;
+        let (mut live, given_up) = (all.clone(), given_up(node));
+        live.retain(|shard| !given_up.contains(shard));
+        for shard in given_up {
+            self.send(Record::GivenUp(shard)).await?;
+        }
         // All wait for their next checkpoint at once.
-        let sources = try_join_all(all.iter().map(|shard| source(node, *shard, &[]))).await?;
-        for (&shard, (mut from, mut index)) in all.iter().zip(sources) {
+        let sources = try_join_all(live.iter().map(|shard| source(node, *shard, &[]))).await?;
+        for (&shard, (mut from, mut index)) in live.iter().zip(sources) {
             let mut failed = Vec::new();
             while index > 0 && !self.copy(shard, from, index).await? {
                 failed.push(from);
@@ -130,6 +135,13 @@ async fn current_catalog(node: &Node) -> Result<Arc<Catalog>> {
     bail!("the catalog has no majority; bring nodes back, and try again")
 }
 
+/// The shards that the operator has given up, and that have not come back.
+pub(super) fn given_up(node: &Node) -> Vec<ShardId> {
+    let mut shards = Vec::from_iter(node.catalog().given_up().iter().copied());
+    shards.retain(|shard| node.route(*shard).leader.is_none());
+    shards
+}
+
 pub(super) fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
     let shards = catalog.placements().keys().copied();
     shards.filter(|shard| *shard != ShardId::CATALOG).collect()
@@ -149,5 +161,7 @@ async fn source(node: &Node, shard: ShardId, failed: &[NodeId]) -> Result<(NodeI
         }
         sleep(PAUSE).await;
     }
-    bail!("no replica of shard {shard} gave a current copy; try again once /ready answers 200")
+    bail!(
+        "no replica of shard {shard} gave a current copy; try again once /ready answers 200, or if no copy of it is left, run `hearth cluster give-up {shard}`"
+    )
 }

@@ -61,7 +61,7 @@ impl RecoverArgs {
         ensure!(
             lost.is_empty(),
             "these shards did not resume: {}; no running node has a copy of them, so bring back a \
-             disk of each and try again, or restore a backup",
+             disk of each and try again, restore a backup, or run `hearth cluster give-up`",
             lost.join(", ")
         );
         println!("Every shard has a leader. Writes resume as the empty nodes catch up.");

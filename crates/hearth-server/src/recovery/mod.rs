@@ -206,7 +206,7 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     let names = |shards: BTreeSet<ShardId>| shards.iter().map(ShardId::to_string).collect();
     Ok(Report {
         epoch: epoch as u32,
-        lost: names(lost),
+        lost: names(&lost - node.catalog().given_up()),
         late: names(late),
         unreadable: unreadable.into_iter().flatten().flatten().collect(),
     })

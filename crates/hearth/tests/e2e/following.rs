@@ -471,3 +471,85 @@ fn it_takes_no_folder_that_holds_something_else() {
     let ran = follow(dev.dir().join("authority"));
     assert!(ran.err.contains("is not a backup's folder"), "{ran:?}");
 }
+
+/// Each shard's name, and the node that leads it, as `node` sees them.
+fn leaders(dev: &Dev, node: &str) -> Vec<(String, Option<&'static str>)> {
+    let status: Value = serde_json::from_str(&dev.look(node, "/status").unwrap()).unwrap();
+    let of = |shard: &Value| {
+        let leader = shard["leader"].as_u64().map(|it| NODES[it as usize - 1]);
+        (shard["shard"].as_str().unwrap().into(), leader)
+    };
+    status["shards"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(of)
+        .collect()
+}
+
+#[test]
+fn once_dead_shards_are_given_up_foundings_and_backups_go_on_and_keep_their_last_copies() {
+    for from_file in [true, false] {
+        let mut dev = Dev::start();
+        let (a, _) = dev.members();
+        dev.order("node-1", &["policy", "--replicas=1"]);
+        eventually("each shard has one replica", || {
+            let overview: Value =
+                serde_json::from_str(&dev.look("node-1", "/cluster").unwrap()).unwrap();
+            let nodes = overview["nodes"].as_array().unwrap().iter();
+            let held: u64 = nodes.map(|it| it["shards"].as_u64().unwrap()).sum();
+            overview["atRest"] == true && overview["shards"] == held
+        });
+        let before = leaders(&dev, "node-1");
+        let keeper = before.last().unwrap().1.unwrap();
+        let victim = *NODES.iter().rfind(|node| **node != keeper).unwrap();
+        let found_on = |is_victims: bool| {
+            let mut groups = std::iter::repeat_with(|| a.found_with(&[]));
+            groups.find(|it| (dev.leader(it) == victim) == is_victims)
+        };
+        let (doomed, kept) = (&found_on(true).unwrap(), &found_on(false).unwrap());
+        a.post(doomed, "before the loss");
+        let file = dev.dir().join("host.backup");
+        let back_up = |dev: &Dev| dev.operate(keeper, &["backup", file.to_str().unwrap()]);
+        assert_eq!(back_up(&dev).code, 0);
+        let backup = Backup::of_nodes(&dev, "", &[keeper]);
+        until_caught_up(&dev, keeper);
+
+        dev.kill(victim);
+        fs::remove_dir_all(dev.process(victim).dir.join("data")).unwrap();
+        dev.restart(victim);
+        let dead = before.iter().filter(|(_, leader)| *leader == Some(victim));
+        let dead = Vec::from_iter(dead.map(|(shard, _)| shard.as_str()));
+        eventually("they are given up", || {
+            dev.operate(keeper, &["give-up", &dead.join(",")]).code == 0
+        });
+        let live = before.iter().find(|(_, leader)| *leader != Some(victim));
+        assert_ne!(dev.operate(keeper, &["give-up", &live.unwrap().0]).code, 0);
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        for _ in 0..6 {
+            a.found_with(&[]);
+        }
+        a.post(kept, "after the loss");
+        until_caught_up(&dev, keeper);
+        let ran = back_up(&dev);
+        assert_eq!(
+            ran.out.matches("is given up").count(),
+            dead.len(),
+            "{ran:?}"
+        );
+        assert!(ran.out.contains("keeps its last copy"), "{ran:?}");
+
+        drop(backup);
+        for name in NODES.into_iter().chain(["home-a", "home-b"]) {
+            dev.kill(name);
+        }
+        fs::copy(
+            dev.dir().join("authority/host.key"),
+            dev.dir().join("host.key"),
+        )
+        .unwrap();
+        let source = if from_file { file } else { folder(&dev) };
+        restore_from(&mut dev, &source);
+        assert_eq!(posts_in(&mut dev, &[doomed, kept]), [1, 1]);
+    }
+}
