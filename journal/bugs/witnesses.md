@@ -31,7 +31,8 @@ Only something that did not go back can tell the two apart. That is the trace if
 The trace is weaker after a power cut, when it may lack the last half minute or so.
 
 One more case is left. An image of a node's whole machine from when it was alone, put back in place while its peers are out of reach for over 500 ms, is a cluster of one
-that restarts. It leads in the same terms as the real one did, so when the peers return only the digests show the fork.
+that restarts, and may give numbers again. It leads in the same terms as the real one did, so Raft cannot see the fork. Once a peer is heard, such a replica is therefore
+set aside and rebuilt, unless the node restarts before a leader's next heartbeat. Only a client's proof then tells of the edits that it saved alone.
 
 ## What the simulator corrected
 

@@ -96,6 +96,7 @@ impl Consensus {
                         "node {from} remembers more of this node than its disk holds; catching up before voting"
                     );
                 }
+                (self.replicas.values_mut()).for_each(|replica| replica.suspect_fork(host));
                 self.renew_all(true);
                 return false;
             }

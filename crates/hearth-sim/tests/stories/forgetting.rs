@@ -333,3 +333,27 @@ fn the_word_that_folders_were_moved_covers_no_later_copy() {
     go_back(cluster, &moved);
     assert_stopped(cluster, &[A, B, C]);
 }
+
+#[test]
+fn a_log_that_went_on_alone_from_before_the_growth_is_not_joined_to_the_real_one() {
+    let cluster = &mut cluster(1);
+    write(cluster, A);
+    cluster.wait(1_000);
+    let image = cluster.disk(A).image();
+    // The real log begins its second term later than the image will.
+    write(cluster, A);
+    cluster.kill(A);
+    cluster.start(A);
+    write(cluster, A);
+    let index = grow(cluster, 3);
+    cluster.swap_disk(A, image);
+    cluster.lose_trace(A);
+    cluster.isolate(A);
+    cluster.start(A);
+    cluster.wait_until("it leads", |cluster| leader(cluster, A, SHARD) == Some(A));
+    cluster.wait(50);
+    cluster.heal();
+    cluster.wait(50);
+    assert!(write(cluster, B) > index);
+    converge(cluster);
+}

@@ -55,6 +55,12 @@ impl Replica {
         replica
     }
 
+    /// Notes that the disk is old. If it has led alone, as it did before the cluster grew, it has
+    /// done so in the terms that the real log did, so Raft could not tell their items apart.
+    pub(in crate::consensus) fn suspect_fork(&mut self, host: &Host) {
+        self.may_be_forked |= host.vouched && self.members.rests_on(host.node);
+    }
+
     /// Whether the log is intact, and the state is missing or damaged.
     pub(in crate::consensus) fn lacks_state(&self) -> bool {
         self.custody == Custody::Stateless
@@ -120,6 +126,12 @@ impl Replica {
         }
         let committed = self.raft.raft_log.committed;
         match self.custody {
+            Custody::Whole | Custody::Stateless if self.may_be_forked => {
+                if host.ailment(notice.leader.node(), self.shard).is_none() {
+                    self.set_aside(host);
+                }
+                return false;
+            }
             Custody::Checkpoint(index) => {
                 let is_sound = host.ailment(notice.leader.node(), self.shard).is_none();
                 if is_sound && notice.last >= index {

@@ -120,6 +120,7 @@ impl Replica {
                 };
             }
         }
+        self.may_be_forked &= source.node != host.node;
         self.renew(host, true);
     }
 

@@ -61,6 +61,8 @@ pub(super) struct Replica {
     custody: Custody,
     /// Whether part of its state cannot be read.
     is_flawed: bool,
+    /// Whether it went on alone from an old disk. It is set aside under any sound leader.
+    may_be_forked: bool,
     /// Whether its state is fit to answer reads from.
     caught_up: bool,
     /// The term and vote that were last queued for the disk.
@@ -124,6 +126,7 @@ impl Replica {
             former: saved.former.clone(),
             custody: Custody::Whole,
             is_flawed: false,
+            may_be_forked: false,
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
             saved_commit: saved.commit,
