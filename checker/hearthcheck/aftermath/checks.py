@@ -92,9 +92,8 @@ def check_kept(facts: Facts) -> Iterator[str]:
         if edit.id in facts.final or not (voucher := facts.voucher(edit.id)) or facts.lacks(edit):
             continue
         for claim in outboxes[voucher.device]:
-            if (claim.edit, claim.status) == (edit.id, "rejected") and not is_moot(
-                facts, edit, claim.reason
-            ):
+            has_failed = claim.edit == edit.id and claim.status in ("rejected", "lost")
+            if has_failed and not is_moot(facts, edit, claim.reason):
                 yield f"{facts.describe(edit)} is now rejected as {claim.reason}"
 
 

@@ -83,7 +83,7 @@ impl Follower {
         let placed = match start {
             Start::Saved(saved) if saved.group == group => {
                 view = *saved;
-                view.core().is_some()
+                view.core().is_some() && !view.may_lack_seal
             }
             Start::After(seq) => {
                 view.seq = seq;

@@ -20,6 +20,8 @@ struct Saved {
     seq: Seq,
     #[serde(default)]
     began: Seq,
+    #[serde(default)]
+    knows_seals: bool,
     channels: Option<Vec<ChannelNo>>,
     log: Option<LogTree>,
     pages: Vec<(PageKey, Blob)>,
@@ -33,7 +35,7 @@ impl View {
         let mut outline = Self::new(self.group);
         (outline.host, outline.epoch, outline.seq) = (self.host, self.epoch, self.seq);
         outline.clear();
-        outline.began = self.began;
+        (outline.began, outline.may_lack_seal) = (self.began, self.may_lack_seal);
         if let Some(core) = self.page(PageKey::Core) {
             outline.pages.install(PageKey::Core, core.clone(), self.seq);
         }
@@ -54,6 +56,7 @@ impl View {
             seen: self.seen.clone(),
             seq: self.seq,
             began: self.began,
+            knows_seals: !self.may_lack_seal,
             channels: self.channels.clone(),
             log: self.history.as_ref().map(History::tree),
             pages,
@@ -76,6 +79,7 @@ impl View {
             seen: saved.seen,
             seq: saved.seq,
             began: saved.began,
+            may_lack_seal: !saved.knows_seals && saved.epoch > Some(1),
             channels: saved.channels,
             history: saved.log.map(History::new),
             pages: Pages::at(saved.seq),

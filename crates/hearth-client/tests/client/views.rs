@@ -445,6 +445,31 @@ fn only_a_signed_view_of_a_new_epoch_lets_the_number_fall() {
 }
 
 #[test]
+fn a_view_that_an_earlier_release_kept_after_a_loss_reads_offline_and_is_loaded_anew() {
+    let mut host = busy_host().0;
+    host.epoch = 2;
+    let mut world = World::following(host, Following::default());
+    let (posts, saved) = (world.read(0, None, 50), world.view().save());
+    let mut fields = saved[32..].to_vec();
+    let name = b"knows_seals";
+    let at = fields.windows(name.len()).position(|it| it == name);
+    fields[at.unwrap() + name.len()] = cbor::encode(&false)[0];
+    let saved = [&Hash::of(&[&fields]).0, &fields[..]].concat();
+
+    let start = Start::Saved(Box::new(View::restore(&saved).unwrap()));
+    let mut world = World::with(world.host, config());
+    let following = Following {
+        start,
+        ..Following::default()
+    };
+    world.client.follow(world.host.group, following);
+    assert_eq!(world.read(0, None, 50), posts);
+    world.client.connect();
+    world.sync();
+    assert!(matches!(resets(&world)[..], [(_, Reload::Start)]));
+}
+
+#[test]
 fn a_saved_view_reads_offline_and_goes_on_where_it_stopped() {
     let mut world = World::following(busy_host().0, Following::default());
     let (posts, mut saved) = (world.read(0, None, 50), world.view().save());

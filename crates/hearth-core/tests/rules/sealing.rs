@@ -580,3 +580,20 @@ fn a_false_claim_does_not_meet_a_proven_closing() {
     host.keep("ann", recall);
     assert_eq!(host.seal().unwrap().missing[0].id, banned.written.id);
 }
+
+#[test]
+fn a_claimed_profile_holds_only_the_joins_that_it_would_stop() {
+    for open in [true, false] {
+        let mut host = Host::new();
+        let replaces = host.core().profile_version.unwrap().id;
+        let profile = Profile {
+            public: false,
+            ..profile(open)
+        };
+        let private = host.keep("owner", Action::SetProfile { replaces, profile });
+        host.restore_sealed();
+        host.claim("owner", &private, Closes::Profile { open });
+        host.report_moderators();
+        assert_eq!(is_sealed(host.attempt("eve", JOIN)), !open);
+    }
+}

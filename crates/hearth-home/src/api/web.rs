@@ -20,7 +20,7 @@ pub struct WebLink {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignOut {}
 
-/// Stops showing a rejected edit in the web app's timelines.
+/// Stops showing a rejected edit in the web app's timelines. A lost one is also abandoned.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dismiss {
     /// The edit.

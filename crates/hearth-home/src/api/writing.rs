@@ -182,6 +182,8 @@ pub enum Status {
     Saved,
     /// It is in the outbox, and will be sent until it has a verdict.
     Pending,
+    /// It has no verdict, and waits for an edit that the host lost. It is sent again if that returns.
+    Lost,
     /// It will never be in the log.
     Rejected,
 }

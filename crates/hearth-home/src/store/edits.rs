@@ -306,10 +306,12 @@ pub(crate) fn newest(
         None => "",
         Some(Status::Pending) => "AND pending",
         Some(Status::Saved) => "AND seq IS NOT NULL",
-        Some(Status::Rejected) => "AND seq IS NULL AND NOT pending",
+        Some(Status::Lost) => "AND seq IS NULL AND refusal IS ?2",
+        Some(Status::Rejected) => "AND seq IS NULL AND NOT pending AND refusal IS NOT ?2",
     };
-    let sql = format!("WHERE author = ? {only} ORDER BY place DESC LIMIT ?");
-    let mut edits = select(db, &sql, (author.as_str(), limit.map_or(-1, i64::from)))?;
+    let sql = format!("WHERE author = ?1 {only} ORDER BY place DESC LIMIT ?3");
+    let params = (author.as_str(), LOST, limit.map_or(-1, i64::from));
+    let mut edits = select(db, &sql, params)?;
     edits.reverse();
     Ok(edits)
 }

@@ -7,6 +7,7 @@ use hearth_core::{Action, Class, Did, EditId, Invalid, Reason, Retry, Verdict, W
 use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
+use super::writing;
 use crate::Error;
 use crate::api::{Done, EditState, ListOutbox, Outbox, PAGE_ITEMS, Settle, Status};
 use crate::home::Home;
@@ -112,9 +113,18 @@ impl Home {
         self.explained(&stored.await?).await
     }
 
-    /// Stops showing a rejected edit as one that needs attention. Its text is kept.
+    /// Stops showing a rejected edit as one that needs attention. Its text is kept. A lost one is
+    /// abandoned first, since another device or a carrier could still deliver it.
     pub(crate) async fn dismiss(&self, member: &Member, id: EditId) -> Result<Done, Error> {
-        let did = member.did;
+        let (did, _turn) = (member.did, member.turn.lock().await);
+        let found = self.db.read(move |db| {
+            let is_new = !web::is_dismissed(db, id)?;
+            Ok(edits::get(db, id)?.filter(|it| is_new && it.author == did && it.is_stranded()))
+        });
+        if let Some(lost) = found.await? {
+            let abandon = (writing(Action::Abandon { edit: id }), Vec::new());
+            self.submit(member, lost.group, abandon).await?;
+        }
         self.db.write(move |db| web::dismiss(db, &did, id)).await?;
         Ok(Done {})
     }
@@ -176,11 +186,11 @@ impl Link {
                 state.cause = rejection.cause;
             }
             Fate::Refused(message) => {
-                let reason = if message == edits::LOST {
-                    "lost"
-                } else {
-                    "refused"
+                let (status, reason) = match stored.is_stranded() {
+                    true => (Status::Lost, "lost"),
+                    false => (Status::Rejected, "refused"),
                 };
+                state.status = status;
                 (state.reason, state.message) = (Some(reason.into()), Some(message.clone()));
             }
             Fate::Pending => {

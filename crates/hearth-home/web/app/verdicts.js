@@ -4,7 +4,7 @@ import { call } from "./api.js";
 
 /**
  * @typedef {"saved" | "pending" | "rejected"} Tone
- * @typedef {{ id: string, group: string, status: Tone, why: string | null, message: string | null }} Edit
+ * @typedef {{ id: string, group: string, status: Tone | "lost", why: string | null, message: string | null }} Edit
  * @typedef {object} Outcome Of one request.
  * @property {string} [name] What it changes, if others may be made beside it.
  * @property {Edit[]} edits
@@ -49,7 +49,7 @@ export function sumUp(outcomes) {
  */
 function describe({ edits, refusal }) {
   if (refusal) return { words: refusal, tone: "rejected" };
-  const tones = edits.map(({ status, why }) => (why === "done" ? "saved" : status));
+  const tones = edits.map(({ status, why }) => (why === "done" ? "saved" : toneOf(status)));
   const tone = worst(tones);
   const edit = edits[tones.indexOf(tone)];
   if (!edit) return { words: "", tone };
@@ -58,6 +58,14 @@ function describe({ edits, refusal }) {
   const count = tones.filter((it) => it === tone).length;
   const share = count < edits.length ? `: ${count} of ${edits.length}` : "";
   return { words: `${tone === "pending" ? "Pending" : "Rejected"}${share}. ${edit.message}`, tone };
+}
+
+/**
+ * A lost edit has no verdict yet.
+ * @param {Edit["status"]} status
+ */
+function toneOf(status) {
+  return status === "lost" ? "pending" : status;
 }
 
 /** @param {Tone[]} tones */

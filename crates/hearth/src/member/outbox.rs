@@ -173,17 +173,28 @@ impl Session {
                 output::note(format!("{decided} of {} have a verdict", edits.len()));
             }
         });
-        let [saved, pending, rejected] =
-            [Status::Saved, Status::Pending, Status::Rejected].map(|status| count(&edits, status));
-        let refusals = edits.iter().filter(|edit| edit.status == Status::Rejected);
+        let all = [
+            Status::Saved,
+            Status::Pending,
+            Status::Lost,
+            Status::Rejected,
+        ];
+        let [saved, pending, lost, rejected] = all.map(|status| count(&edits, status));
+        let refusals = edits
+            .iter()
+            .filter(|edit| matches!(edit.status, Status::Lost | Status::Rejected));
         let refusals: Vec<_> = refusals.cloned().collect();
         self.show(&wrap(edits), |_| {
             show_edits(&refusals)?;
+            let lost = match lost {
+                0 => String::new(),
+                _ => format!(", {lost} lost"),
+            };
             output::line(format!(
-                "{saved} saved, {pending} pending, {rejected} rejected"
+                "{saved} saved, {pending} pending, {rejected} rejected{lost}"
             ))
         })?;
-        Ok(exit_code(match (pending, rejected) {
+        Ok(exit_code(match (pending + lost, rejected) {
             (0, 0) => Status::Saved,
             (0, _) => Status::Rejected,
             _ => Status::Pending,
@@ -231,7 +242,7 @@ fn exit_code(status: Status) -> ExitCode {
     ExitCode::from(match status {
         Status::Saved => 0,
         Status::Rejected => 3,
-        Status::Pending => 4,
+        Status::Pending | Status::Lost => 4,
     })
 }
 

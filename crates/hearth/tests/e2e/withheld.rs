@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use hearth_home::api;
+
 use crate::harness::{Dev, Fields, eventually};
 
 #[test]
@@ -47,6 +49,39 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
     dev.restart("home-a");
     eventually("it is back", || b.edit(&reply)["status"] == "saved");
     eventually("the seal has gone", || a.texts(group) == ["who?"]);
+}
+
+#[test]
+fn a_lost_reply_is_not_rejected_and_once_dismissed_returns_from_no_device() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let phone = dev.add_paired(&b, "phone");
+    dev.back_up_host();
+    let question = a.post(group, "who?");
+    let reply = b.ok(&["post", group, "general", "me", "--reply-to", &question]);
+    eventually("the phone has it", || {
+        let outbox = phone.ok(&["outbox", "--status", "saved"]);
+        outbox.column("edits", "id").contains(&reply["id"])
+    });
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    eventually("it is stranded", || b.edit(&reply)["status"] == "lost");
+    let listed = |status| b.ok(&["outbox", "--status", status]).column("edits", "id");
+    assert_eq!(listed("lost"), [reply["id"].clone()]);
+    assert_eq!([listed("pending").len(), listed("rejected").len()], [0, 0]);
+    let edit = reply.text("id").parse().unwrap();
+    b.api().call(&api::Dismiss { edit }).unwrap();
+    b.ok(&["flush"]);
+    dev.restart("home-a");
+    eventually("the phone has its verdict", || {
+        matches!(
+            phone.edit(&reply)["status"].as_str(),
+            Some("saved" | "rejected")
+        )
+    });
+    assert_eq!(phone.edit(&reply)["reason"], "abandoned");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
 
-use crate::page::Seal;
+use crate::page::{Core, Seal};
 use crate::rules::Ledger;
 use crate::rules::decide::{Case, Halt, Ruling};
 use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
@@ -13,11 +13,12 @@ pub(super) fn sealed<E>() -> Halt<E> {
 }
 
 /// Whether a closing that the seal waits for would stop an edit, were it back.
-fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
+fn would_stop(core: &Core, seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
     let is_revoked = seal.misses_revocation_of(did, key);
     let shuts_the_way = |invite| {
         seal.claimed.iter().any(|it| match it.closing.closes {
-            Closes::Profile { .. } | Closes::Door {} => true,
+            Closes::Profile { open } => core.profile.open && !open,
+            Closes::Door {} => !core.door.approval,
             Closes::Invite { invite: revoked } => invite == Some(revoked),
             Closes::Standing { .. } | Closes::Key { .. } => false,
         })
@@ -65,7 +66,7 @@ impl<L: Ledger> Case<'_, L> {
         let Some(seal) = core.seal.as_deref() else {
             return usual(self);
         };
-        if would_stop(seal, did, key, action) {
+        if would_stop(core, seal, did, key, action) {
             return Err(sealed());
         }
         if action.class() == Class::Withdrawal {

@@ -83,10 +83,12 @@ mod tests {
 
     /// A copy of the database that release 0.1.0 wrote.
     fn released() -> (tempfile::TempDir, Connection) {
-        let stored = concat!(
-            env!("CARGO_MANIFEST_DIR"),
-            "/../hearth/tests/stored/0.1.0/home/home.db"
-        );
+        copy_of("0.1.0/home")
+    }
+
+    fn copy_of(home: &str) -> (tempfile::TempDir, Connection) {
+        let crate_dir = env!("CARGO_MANIFEST_DIR");
+        let stored = format!("{crate_dir}/../hearth/tests/stored/{home}/home.db");
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("home.db");
         std::fs::copy(stored, &path).unwrap();
@@ -118,6 +120,15 @@ mod tests {
         assert_eq!(tables(&old), tables(&new));
         assert!(!before.is_empty());
         assert_eq!(texts(&old, edits), before);
+    }
+
+    #[test]
+    fn a_server_that_heard_of_a_loss_before_its_upgrade_has_yet_to_report_to_each_group() {
+        let (_folder, mut old) = copy_of("56c5a26/after-a-loss/owner");
+        upgrade(&mut old, 7).unwrap();
+        let groups = |table| texts(&old, &format!("SELECT hex(grp) FROM {table} ORDER BY grp"));
+        assert_eq!(groups("memberships").len(), 2);
+        assert_eq!(groups("unreported"), groups("memberships"));
     }
 
     #[test]

@@ -15,6 +15,7 @@ pub(in crate::web) fn state(status: Status, seq: Option<Seq>) -> Markup {
     let (word, symbol) = match status {
         Status::Saved => ("saved", "check"),
         Status::Pending => ("pending", "clock"),
+        Status::Lost => ("lost", "alert"),
         Status::Rejected => ("rejected", "alert"),
     };
     let title = seq.map(|seq| format!("Entry {seq} of the group's log"));
@@ -65,7 +66,7 @@ pub(in crate::web) fn line(edit: &OwnEdit, group: &str) -> Markup {
 pub(in crate::web) fn record(edit: &OwnEdit, group: &str, more: Markup) -> Markup {
     let state = &edit.state;
     let fate = html! {
-        @if state.status == Status::Rejected && !edit.is_dismissed {
+        @if matches!(state.status, Status::Rejected | Status::Lost) && !edit.is_dismissed {
             div.fate.rejected {
                 span { (state.message.as_deref().unwrap_or_default()) }
                 a href=(Place::page(None, Page::Outbox).href()) { "It waits in the outbox" }
@@ -174,10 +175,10 @@ fn fate(edit: &OwnEdit) -> Markup {
                     (Call::write(state.group, Change::Abandon { edit: state.id }).button("replies", "Abandon"))
                 }
             },
-            Status::Rejected if state.resent.is_some() => div.fate {
+            Status::Rejected | Status::Lost if state.resent.is_some() => div.fate {
                 span.tag { "resent" } span.muted { (state.message.as_deref().unwrap_or_default()) " You sent it again." }
             },
-            Status::Rejected => div.fate.rejected {
+            Status::Rejected | Status::Lost => div.fate.rejected {
                 span { (state.message.as_deref().unwrap_or_default()) }
                 (again(edit))
                 @if !edit.is_dismissed { (Call::of(&Dismiss { edit: state.id }).button("button small", "Dismiss")) }

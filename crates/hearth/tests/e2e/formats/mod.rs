@@ -72,6 +72,11 @@ fn check_holds(value: &Value, model: &Value, path: &str) {
                 let is_over =
                     key == "timeout_until" && model.as_u64().is_some_and(|it| it <= now_ms);
                 let model = if is_over { &Value::Null } else { model };
+                // Earlier releases listed a lost edit as rejected.
+                let lost = fields
+                    .get("reason")
+                    .filter(|it| key == "status" && *it == "lost");
+                let model = lost.unwrap_or(model);
                 check_holds(&value[key], model, &format!("{path} .{key}"));
             }
         }
