@@ -134,6 +134,10 @@ impl Routes {
         let handler = move |State(home), request| async move {
             let (named, input) = parse::<M>(request).await?;
             let output = tokio::spawn(handle(home, named, input)).await;
+            if output.as_ref().is_err_and(|error| error.is_cancelled()) {
+                // The server is stopping. A refusal would say that nothing was done.
+                std::future::pending::<()>().await;
+            }
             let output = output.map_err(|error| Error::Unavailable(error.to_string()))??;
             Ok::<_, Error>(json(StatusCode::OK, &output))
         };

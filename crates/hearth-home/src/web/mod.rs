@@ -2,12 +2,14 @@
 //!
 //! Every view is rendered here, from what the server holds at that moment. A browser says where its
 //! member is (`place`) over a socket (`live`), and gets that page again whenever it looks different.
-//! `gather` reads what a page shows, and `pages` and `html` write it. Forms call the local API.
+//! `gather` reads what a page shows, and `pages` and `html` write it. Forms call the local API,
+//! over a second socket (`calls`).
 //!
 //! Rendering never waits for the network, and nothing that is kept between two renderings is a
 //! source of posts' text. So a retraction needs no code of its own: the next rendering lacks the post.
 
 mod assets;
+mod calls;
 mod gather;
 mod html;
 mod listeners;
@@ -39,7 +41,10 @@ const KEY_BYTES: usize = 256;
 /// The web app beside the local API, and both behind the checks against other sites.
 pub(crate) fn around(home: Arc<Home>, api: Router) -> Router {
     let sign_in = post(sessions::sign_in).layer(DefaultBodyLimit::max(KEY_BYTES));
+    let (callee, methods) = (home.clone(), api.clone());
+    let calls = get(async move |upgrade| calls::open(callee, methods, upgrade));
     Router::new()
+        .route("/calls", calls)
         .route("/sign-in", sign_in)
         .route("/ticket", post(resuming::ticket))
         .route("/prove", get(resuming::prove))

@@ -2,9 +2,9 @@
 //!
 //! The page holds a ticket in its script's memory, where no other page can read it. Before each
 //! connection it has the server prove that it knows the ticket's key and listens where it did. Only
-//! then does it open a new socket, and trade the ticket's secret for this run's token. A program
+//! then does it open new sockets, and trade the ticket's secret for this run's token. A program
 //! that holds the port can pass the challenge on only to a server that has the port back, and then
-//! the new socket is not its own.
+//! the new sockets are not its own.
 
 use std::sync::Arc;
 
@@ -55,8 +55,8 @@ pub(super) struct Ticket {
 /// What a page gets for its secret.
 #[derive(Serialize)]
 pub(super) struct Resumed {
-    token: String,
-    /// This run's own origin, which alone may store the token or fetch with it.
+    pub(super) token: String,
+    /// This run's own origin, which alone may store the token.
     origin: Option<String>,
 }
 

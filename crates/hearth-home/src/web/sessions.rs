@@ -84,9 +84,12 @@ impl Home {
 #[derive(Serialize)]
 pub(super) struct Granted {
     token: String,
-    /// Whose it is, if the browser has another member's. It asks before it switches, since anyone
-    /// who lives here can send a link of their own.
+    /// Whose it is, if the browser may be another member's. It asks before it switches, since anyone
+    /// who lives here can send a link of their own. A restart leaves a browser with no token, so on
+    /// a shared server only a session of the same member's spares the question.
     stranger: Option<String>,
+    /// Whether the browser has shown a session.
+    is_signed_in: bool,
 }
 
 /// Trades a link's key for a session.
@@ -113,10 +116,13 @@ pub(super) async fn sign_in(
     let token = tokens.token(secret, now_ms, expires_ms);
     let before = home.signed_in(bearer(&headers).unwrap_or_default()).await?;
     let member = home.member(Some(did.as_str())).await?;
-    let stranger = before
-        .filter(|before| before.did != did)
-        .map(|_| member.name().into());
-    Ok(Json(Granted { token, stranger }))
+    let is_shared = home.members.read().iter().len() > 1;
+    let is_theirs = before.as_ref().is_some_and(|before| before.did == did);
+    Ok(Json(Granted {
+        token,
+        stranger: (is_shared && !is_theirs).then(|| member.name().into()),
+        is_signed_in: before.is_some(),
+    }))
 }
 
 pub(super) fn now_ms() -> u64 {

@@ -36,10 +36,14 @@ impl Socket {
 
     pub(super) async fn next<T: DeserializeOwned>(&mut self) -> Option<T> {
         loop {
-            if let Message::Text(text) = timeout(SILENCE, self.0.recv()).await.ok()??.ok()? {
+            if let Message::Text(text) = self.message().await? {
                 return serde_json::from_str(&text).ok();
             }
         }
+    }
+
+    pub(super) async fn message(&mut self) -> Option<Message> {
+        timeout(SILENCE, self.0.recv()).await.ok()??.ok()
     }
 
     pub(super) async fn send(&mut self, message: &impl Serialize) -> Option<()> {

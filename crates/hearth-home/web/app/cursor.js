@@ -3,10 +3,13 @@
 // A page arrives some time after it is asked for, and until then the last one is still shown. So
 // asking takes the cursor out of its field, and going back into a field calls the move off. A new
 // page takes the cursor only if the member has typed nothing since, and has not lost the server.
+//
+// A page may also take away the field that the member is typing in. What they type on is then
+// neither text for another field nor a shortcut, until they point, or press Tab or Escape.
 
 import { on, one } from "./dom.js";
 import { askAfresh } from "./live.js";
-import { stay } from "./place.js";
+import { place, stay } from "./place.js";
 
 const FIELD = "#app :is(input, select, textarea)";
 
@@ -15,10 +18,13 @@ let offered = null;
 let mayTake = true;
 /** Counts what shows that the member is busy with something. */
 let strokes = 0;
+/** Whether the field that had the cursor was taken away. */
+let isAdrift = false;
 
 export function handleCursor() {
   for (const type of /** @type {const} */ (["focusin", "input"])) {
     on(type, FIELD, (field) => {
+      isAdrift = false;
       holdCursor();
       if (stay(field.closest("dialog") !== null)) askAfresh();
     });
@@ -29,11 +35,33 @@ export function handleCursor() {
     strokes += 1;
     holdCursor();
   };
+  /** @param {KeyboardEvent} event */
+  const strayed = (event) => {
+    if (event.key === "Tab" || event.key === "Escape") isAdrift = false;
+    const isText = event.key.length === 1 || event.key === "Enter";
+    if (!isAdrift || !isText || event.altKey || event.ctrlKey || event.metaKey) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  };
   document.addEventListener("keydown", typed, { capture: true });
+  document.addEventListener("keydown", strayed, { capture: true });
   document.addEventListener("input", () => strokes++);
   document.addEventListener("pointerdown", () => {
-    mayTake = true;
+    [mayTake, isAdrift] = [true, false];
   });
+}
+
+/**
+ * Changes the page, and notes whether that takes the cursor's field from a member who has not asked.
+ * @param {() => void} change
+ */
+export function watchingCursor(change) {
+  const field = one(`${FIELD}:focus`);
+  const wasAsked = field?.closest("dialog") && !place().has("dialog");
+  change();
+  if (!field || field.isConnected || wasAsked) return;
+  isAdrift = true;
+  holdCursor();
 }
 
 /** The member has asked for another page. */
@@ -41,7 +69,7 @@ export function releaseCursor() {
   const field = one(`${FIELD}:focus`);
   field?.blur();
   if (field) offered = null;
-  mayTake = true;
+  [mayTake, isAdrift] = [true, false];
 }
 
 /** Nothing takes the cursor, until the member asks for something again. */

@@ -15,6 +15,8 @@ import { confirmLeavingIf, fillTray } from "./tray.js";
 const drafts = new Map();
 /** The groups and channels that had no box when they were last shown. @type {Set<string>} */
 const shut = new Set();
+/** The boxes that went while the member stayed where they were. @type {Set<string>} */
+const vanished = new Set();
 /** The files that each box shows. @type {WeakMap<Element, File[]>} */
 const listed = new WeakMap();
 /** The files that were chosen when their draft was told to keep metadata. @type {WeakSet<File>} */
@@ -53,17 +55,34 @@ export function changeDraft(inside, change) {
   showDrafts();
 }
 
+/**
+ * Changes a page that the member has not left, and notes which boxes that takes away.
+ * @param {() => void} change
+ */
+export function watchingBoxes(change) {
+  for (const { id } of all(".draft")) vanished.add(id);
+  change();
+}
+
 /** Puts each draft in its box, or in the tray if the page says that it can have none. */
 export function showDrafts() {
   for (const holder of all(".draft")) {
     const [{ text, files }, box] = [draftOf(holder), holder.querySelector("textarea")];
     for (const id of draftOf(holder).within) shut.delete(id);
+    vanished.delete(holder.id);
     if (box && box.value !== text) box.value = text;
     if (listed.get(holder) !== files) showFiles(holder, files);
   }
   for (const notice of all("[data-shut]")) shut.add(notice.dataset.shut ?? "");
+  /** @param {string[]} within */
+  const isUnlisted = ([group, channel]) =>
+    one(`#side .channel[href*="${group}"]`) && !one(`#side .channel[href*="${channel}"]`);
   const stranded = [...drafts].filter(
-    ([, { within }]) => !fixture("signed-out").hidden || within.some((id) => shut.has(id)),
+    ([id, { within }]) =>
+      !fixture("signed-out").hidden ||
+      vanished.has(id) ||
+      within.some((it) => shut.has(it)) ||
+      (isUnlisted(within) && !document.getElementById(id)),
   );
   const rows = stranded.map(([id, draft]) => {
     const Discard = () => {

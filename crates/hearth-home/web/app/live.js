@@ -1,10 +1,11 @@
 // The socket that keeps the page current. The page asks, and the server answers once the place
 // looks different, or after two seconds. Nothing is sent unasked, so nothing can queue up.
 
+import { isUploading, keepLineOpen } from "./api.js";
 import { fixture } from "./dom.js";
 import { expectPage, place } from "./place.js";
 import { token } from "./session.js";
-import { connect, connection, SIGNED_OUT } from "./socket.js";
+import { connect, connection, hangUp, SIGNED_OUT } from "./socket.js";
 
 /**
  * @typedef {object} Answer
@@ -17,10 +18,15 @@ import { connect, connection, SIGNED_OUT } from "./socket.js";
 /** The page is stale this long after it sent the last question that was answered. */
 const TRUST_MS = 6000;
 const RETRY_MS = 1000;
+/** A connection that has answered nothing for this many looks at the clock is made anew. */
+const SILENT_LOOKS = 60;
+const LOOK_MS = 250;
 /** From this width on, the styles put a thread beside its channel, and not over it. */
 const wide = matchMedia("(min-width: 1081px)");
 
 let asks = 0;
+/** Counted, and not timed, so that a machine which wakes gives its connection time to answer. */
+let silentLooks = 0;
 /** The questions whose answers are still wanted. @type {Map<number, (address: string) => void>} */
 const open = new Map();
 /** When the last question was sent, and the last that was answered. `Date` counts time asleep. */
@@ -49,6 +55,7 @@ function question(afresh) {
   const watching = document.visibilityState === "visible";
   open.set(asks, expectPage());
   socket.send(JSON.stringify({ ask: asks, token: token(), place: where, watching, afresh }));
+  keepLineOpen();
 }
 
 /**
@@ -60,7 +67,9 @@ function question(afresh) {
 export function stayLive(ticket, show, lost, signedOut) {
   /** @param {WebSocket} socket */
   const opened = (socket) => {
+    silentLooks = 0;
     socket.onmessage = (message) => {
+      silentLooks = 0;
       /** @type {Answer} */
       const answer = JSON.parse(message.data);
       const drawn = open.get(answer.ask);
@@ -76,7 +85,6 @@ export function stayLive(ticket, show, lost, signedOut) {
       if (document.hidden) ask();
       else pause = setTimeout(ask, 4 * (performance.now() - began));
     };
-    socket.onclose = closed;
     ask();
   };
   /** @param {unknown} why */
@@ -90,12 +98,16 @@ export function stayLive(ticket, show, lost, signedOut) {
     judge();
     setTimeout(dial, RETRY_MS);
   };
-  const dial = () => connect(ticket).then(opened, closed);
+  const dial = () => connect(ticket, closed).then(opened, closed);
   const judge = () => {
     fixture("lost").hidden = Math.abs(Date.now() - trustedMs) < TRUST_MS;
     if (!fixture("lost").hidden) lost();
   };
-  const watch = setInterval(judge, 250);
+  const watch = setInterval(() => {
+    silentLooks = open.size > 0 && !isUploading() ? silentLooks + 1 : 0;
+    if (silentLooks > SILENT_LOOKS) hangUp();
+    judge();
+  }, LOOK_MS);
   document.addEventListener("visibilitychange", ask);
   wide.addEventListener("change", ask);
   dial();

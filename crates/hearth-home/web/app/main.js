@@ -2,10 +2,10 @@
 
 import { handleActions } from "./actions.js";
 import { handleComposers } from "./composer.js";
-import { handleCursor, holdCursor, offerCursor, releaseCursor } from "./cursor.js";
+import { handleCursor, holdCursor, offerCursor, releaseCursor, watchingCursor } from "./cursor.js";
 import { handleDialogs, showDialog } from "./dialogs.js";
 import { fixture } from "./dom.js";
-import { handleDrafts, showDrafts } from "./drafts.js";
+import { handleDrafts, showDrafts, watchingBoxes } from "./drafts.js";
 import { handleFiles, showImages } from "./files.js";
 import { handleKeys } from "./keys.js";
 import { ask, stayLive } from "./live.js";
@@ -19,17 +19,24 @@ import { closeGaps, handlePresses } from "./steady.js";
 import { handleStrays, showStrays } from "./strays.js";
 import { handleMidnight, writeTimes } from "./times.js";
 
+/** The address of the page that is shown. */
+let drawnAt = "";
+
 /**
  * @param {import("./live.js").Answer} answer
  * @param {boolean} isLatest Whether it is of the place where the member is now.
  */
 function show({ title, address, html }, isLatest) {
   if (document.title !== title) document.title = title;
+  const isSamePlace = location.hash === drawnAt;
   if (isLatest) settleAt(address);
+  drawnAt = address;
   if (html !== null) {
     const next = parse(html);
     writeTimes(next);
-    keepingPlace(() => morph(fixture("app"), next));
+    const draw = () => watchingCursor(() => keepingPlace(() => morph(fixture("app"), next)));
+    if (isSamePlace) watchingBoxes(draw);
+    else draw();
     closeGaps();
     showDrafts();
     showStrays();

@@ -3,7 +3,6 @@
 // since whoever takes the port then can read it. See `socket.js` for how an open page goes on.
 
 import { agrees } from "./notices.js";
-import { sendThrough } from "./transport.js";
 
 /** @typedef {{ id: string, key: string, secret: string, address: string }} Ticket */
 
@@ -29,8 +28,25 @@ export function storeToken(token) {
 /** @param {{ token: string, origin: string | null }} resumed This run's token, and its origin. */
 export function renewToken({ token, origin }) {
   current = token;
-  if (origin && origin !== location.origin) sendThrough(origin, token);
+  if (origin && origin !== location.origin) storeAt(origin, token);
   else storeToken(token);
+}
+
+/** @type {HTMLIFrameElement | undefined} */
+let courier;
+
+/**
+ * While the server was stopped, a stranger may have left a tab or a service worker at this page's
+ * origin, and those can read all that it stores. So a frame at the server's new origin does that.
+ * @param {string} origin
+ * @param {string} token
+ */
+function storeAt(origin, token) {
+  courier?.remove();
+  const frame = document.createElement("iframe");
+  frame.onload = () => frame.contentWindow?.postMessage(token, origin);
+  courier = Object.assign(frame, { hidden: true, src: `${origin}/courier.html` });
+  document.body.append(courier);
 }
 
 export function forgetToken() {
@@ -62,10 +78,12 @@ async function tradeLink() {
   history.replaceState(null, "", `#${address}`);
   const reply = await post("/sign-in", storedToken(), key);
   if (!reply.ok) return;
-  /** @type {{ token: string, stranger: string | null }} */
-  const { token: granted, stranger } = await reply.json();
-  const question = `This link is for another member, “${stranger}”. Act as them from now on?`;
-  if (stranger && !(await agrees(question, "Switch"))) return;
+  /** @type {{ token: string, stranger: string | null, is_signed_in: boolean }} */
+  const { token: granted, stranger, is_signed_in } = await reply.json();
+  const [question, yes] = is_signed_in
+    ? [`This link is for another member, “${stranger}”. Act as them from now on?`, "Switch"]
+    : [`This link is for “${stranger}”, one of several members here. Act as them?`, "Sign in"];
+  if (stranger && !(await agrees(question, yes))) return;
   for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, granted);
 }
 

@@ -1,6 +1,7 @@
 // Connects to the personal server, and to nobody else who may have its port. The server's
 // `resuming` module gives the argument.
 
+import { callOver } from "./api.js";
 import { renewToken } from "./session.js";
 
 /** The code that the server closes with when the session is over. */
@@ -16,11 +17,15 @@ export function connection() {
   return proven?.readyState === WebSocket.OPEN ? proven : undefined;
 }
 
+/** Ends the connection at once. A socket whose far end is gone may take minutes to say so. */
+export let hangUp = () => {};
+
 /**
  * Rejects with the event that closed a socket, or with an error.
  * @param {import("./session.js").Ticket} ticket
+ * @param {(why?: CloseEvent) => void} ended It is called once, when the connection that is made ends.
  */
-export async function connect({ id, key, secret, address }) {
+export async function connect({ id, key, secret, address }, ended) {
   const [nonce, began, text] = [crypto.randomUUID(), Date.now(), new TextEncoder()];
   const [challenged, proof] = await greet("/prove", { id, nonce });
   challenged.close();
@@ -29,9 +34,22 @@ export async function connect({ id, key, secret, address }) {
   const [claim, bytes] = [text.encode(`${address} ${nonce}`), Uint8Array.from(JSON.parse(proof))];
   const isOurs = await crypto.subtle.verify(hmac, checker, bytes, claim);
   if (!isOurs || Date.now() - began > PROOF_MS) throw new Error("not the personal server");
-  const [socket, resumed] = await greet("/live", { secret });
+  const greeted = [greet("/live", { secret }), greet("/calls", { secret })];
+  const [[socket, resumed], [line]] = await Promise.all(greeted).catch((why) => {
+    for (const other of greeted) other.then(([it]) => it.close()).catch(() => {});
+    throw why;
+  });
+  /** @param {CloseEvent} [why] */
+  const end = (why) => {
+    for (const it of [socket, line]) Object.assign(it, { onclose: null, onmessage: null }).close();
+    [proven, hangUp] = [undefined, () => {}];
+    callOver();
+    ended(why);
+  };
   renewToken(JSON.parse(resumed));
-  proven = socket;
+  callOver(line);
+  [proven, hangUp, socket.onclose, line.onclose] = [socket, end, end, end];
+  if ([socket, line].some((it) => it.readyState !== WebSocket.OPEN)) end();
   return socket;
 }
 

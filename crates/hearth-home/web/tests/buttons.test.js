@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { intercept } from "./harness/calls.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
 /** @param {string} name A new personal server, which becomes a device of Ash's. */
@@ -93,11 +94,12 @@ test("Sync now meets a peer at once", async () => {
   const birch = await signIn(dev.b);
   await birch.press("My data");
   const asked = Date.now();
-  const [reply] = await Promise.all([
-    birch.page.waitForResponse("**/api/sync-peers"),
-    birch.press("Sync now"),
-  ]);
-  const [{ last }] = (await reply.json()).peers;
+  /** @type {import("./harness/calls.js").Call} */
+  const { output } = await new Promise((resolve, reject) => {
+    const handled = intercept(birch, (call) => call.method === "sync-peers" && resolve(call));
+    handled.then(() => birch.press("Sync now")).catch(reject);
+  });
+  const [{ last }] = output.peers;
   assert.ok(last.time >= asked && last.error === null);
 });
 

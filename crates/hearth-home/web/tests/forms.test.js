@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { intercept } from "./harness/calls.js";
 import { eventually } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
@@ -10,6 +11,9 @@ const shown = (group) => dev.a.run("group", "show", group);
 
 test("going public is confirmed and audited, and an open form does not repeat it", async () => {
   const { group, ash } = await together("--open");
+  /** @type {import("./harness/calls.js").Call[]} */
+  const writes = [];
+  await intercept(ash, (call) => call.method === "write" && writes.push(call));
   await ash.press("Settings");
   const isPublic = ash.page.getByLabel("Anyone can find it");
   await isPublic.check();
@@ -23,11 +27,9 @@ test("going public is confirmed and audited, and an open form does not repeat it
   await ash.fill("About", "Wood and clay");
   await dev.a.run("group", "set", group, "--public", "false", "--name", "Potters");
   await eventually("the form follows", async () => !(await isPublic.isChecked()));
-  const [request] = await Promise.all([
-    ash.page.waitForRequest("**/api/write"),
-    ash.press("Save the profile"),
-  ]);
-  const { replaces, ...sent } = request.postDataJSON().change.set_profile;
+  await ash.press("Save the profile");
+  await eventually("it is sent", () => writes.length === 2);
+  const { replaces, ...sent } = writes[1].input.change.set_profile;
   assert.deepEqual(sent, { name: null, about: "Wood and clay", public: null, open: null });
   assert.ok(replaces);
   await eventually("it is saved", async () => (await shown(group)).about === "Wood and clay");
@@ -77,13 +79,11 @@ test("a second press lets in nobody else", async () => {
   await dev.a.run("group", "door", group, "--approval", "true");
   for (const name of ["cedar", "dock", "elm"])
     await (await dev.b.housemate(name)).run("join", group);
+  let presses = 0;
+  await intercept(ash, ({ method }) => method === "write" && presses++);
   await ash.page.locator("#side").getByText("Members").click();
   await ash.sees("3 requests to join");
   const { mouse } = ash.page;
-  let presses = 0;
-  ash.page.on("request", (request) => {
-    presses += Number(request.url().endsWith("/api/write"));
-  });
   // The second click may be too late to count as a double one. The last brings up a member's row.
   for (const [clickCount, left] of /** @type {const} */ ([
     [2, "2 requests to join"],

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { findChromium, passOn } from "./harness/chromium.js";
+import { intercept } from "./harness/calls.js";
+import { findChromium } from "./harness/chromium.js";
 import { eventually, filesHolding } from "./harness/dev.js";
 import { dev, open, signIn, together } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
@@ -130,11 +131,7 @@ test("a post's dialog closes even if the page shows the retraction before its re
   const { birch } = await together();
   await birch.say("gone in a moment");
   await birch.until("gone in a moment", "saved");
-  await birch.page.route("**/api/write", async (route) => {
-    const response = await passOn(route);
-    await birch.loses("gone in a moment");
-    await route.fulfill({ response });
-  });
+  await intercept(birch, ({ method }) => method === "write" && birch.loses("gone in a moment"));
   await birch.use("gone in a moment", "More");
   await birch.confirm("Retract");
 });

@@ -37,6 +37,22 @@ test("search finds a word however it is composed, cased or accented", async () =
   }
 });
 
+test("a search with too many matches keeps the newest, whatever their channel", async () => {
+  const { group, birch } = await together();
+  await dev.a.run("channel", "create", group, "kiln");
+  await dev.a.postAll(
+    group,
+    Array.from({ length: 60 }, (_, at) => `old glaze ${at}`),
+  );
+  await dev.a.run("post", group, "kiln", "newest glaze");
+  await dev.a.run("post", group, "general", "something else");
+  await birch.sees("something else");
+  await birch.press("Search");
+  await birch.fill("Search for words", "glaze");
+  await birch.sees("The newest 50 posts");
+  await birch.sees("newest glaze");
+});
+
 test("what is cleaned off a photo does not count towards the limit", async () => {
   const { ash, birch } = await together();
   const buffer = Buffer.concat([

@@ -154,6 +154,19 @@ test("another member's link takes over a browser only if its member agrees", asy
   }
 });
 
+test("a housemate's link is not taken unasked after a restart", async () => {
+  const home = await dev.addHome("shared");
+  const [tab, guest] = [await signIn(home), await home.housemate("guest")];
+  await dev.kill("shared");
+  await tab.lost.waitFor();
+  await dev.restart("shared");
+  await tab.lost.waitFor({ state: "hidden" });
+  const page = await tab.page.context().newPage();
+  await page.goto((await guest.run("web")).link);
+  await page.locator("#confirm[open], #main").waitFor();
+  assert.match(await page.locator("#confirm-text").innerText(), /guest/);
+});
+
 test("another site can neither frame the app, nor reach it under its own name", async () => {
   const { address } = dev.process("home-a");
   const headers = await bearer(await signIn(dev.a));

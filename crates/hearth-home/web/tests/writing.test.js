@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { passOn } from "./harness/chromium.js";
+import { intercept } from "./harness/calls.js";
 import { eventually, filesHolding } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
@@ -46,11 +46,8 @@ test("posts for a frozen server stay in sight and in order, and are sent after i
 
 test("a post whose reply is lost is posted once", async () => {
   const { ash, birch } = await together();
-  const losesReply = async (/** @type {import("playwright-core").Route} */ route) => {
-    await passOn(route);
-    await route.abort();
-  };
-  await birch.page.route("**/api/write", losesReply, { times: 2 });
+  let writes = 0;
+  await intercept(birch, ({ method }) => method === "write" && ++writes <= 2 && "lose");
   for (const text of ["only once", "and then"]) await birch.say(text);
   await ash.sees("and then");
   await shows(ash, "#main .text", ["only once", "and then"]);

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 
 use hearth_core::page::PAGE_ROWS;
+use hearth_core::wire::PostView;
 use hearth_core::{Page, PageKey, PostAt, Record, text};
 
 use super::{Group, Shown};
@@ -58,9 +59,14 @@ impl Group<'_> {
             });
             Some(timelines.collect::<Vec<_>>())
         });
-        let (mut pages, mut found) = (pages.unwrap_or_default(), Vec::new());
+        let mut pages = pages.unwrap_or_default();
+        let mut found: Vec<(_, PostView, _)> = Vec::new();
         pages.sort_unstable();
-        for (_, channel, page) in pages {
+        for (Reverse(newest), channel, page) in pages {
+            // Channels' pages overlap in time, so a later one may yet have newer posts.
+            if (found.get(FOUND - 1)).is_some_and(|(_, last, _)| last.seq > newest) {
+                break;
+            }
             // The link is held for one page at a time, so that the group goes on meanwhile.
             let indexes = (page * PAGE_ROWS..(page + 1) * PAGE_ROWS).rev();
             let places = indexes.map(|index| PostAt { channel, index });
@@ -71,13 +77,10 @@ impl Group<'_> {
                     found.push((channel, post, false));
                 }
             }
-            if found.len() >= FOUND {
-                break;
-            }
+            found.sort_by_key(|(_, post, _)| Reverse(post.seq));
+            found.truncate(FOUND);
             tokio::task::coop::consume_budget().await;
         }
-        found.sort_by_key(|(_, post, _)| Reverse(post.seq));
-        found.truncate(FOUND);
         let mut found = self.show(found).await?;
         found.retain(|shown| shown.text().is_some());
         Ok(found)

@@ -251,8 +251,10 @@ fn linked(text: &str) -> Markup {
 }
 
 fn link(address: &str, text: &str) -> Option<Markup> {
-    match &*address.split_once(':')?.0.to_ascii_lowercase() {
-        "http" | "https" if !address.contains("://") => None,
+    let (scheme, rest) = address.split_once(':')?;
+    match &*scheme.to_ascii_lowercase() {
+        // A browser would resolve it against the app's own address.
+        "http" | "https" if !rest.starts_with("//") => None,
         "http" | "https" | "mailto" => Some(html! {
             a href=(address) title=(address) target="_blank" rel="noopener noreferrer" { (text) }
         }),
@@ -287,6 +289,7 @@ mod tests {
             "a <img src=x onerror=alert(1)> <i data-same id=\"side\"></i>",
             "[a](javascript:alert(1)) [b](JaVa&#115;cript:x) <javascript:x> [c](data:text/html,x)",
             "[a](#key=x) [b](/api/write) [c](//example.org) [d](http:#key=x) ![e](file:///etc/passwd)",
+            "[a](http:#key=x&a=://) [b](https:/x?://)",
             "```\"><script>\n<b>\n```",
         ] {
             let html = markdown(text).0;
@@ -408,6 +411,12 @@ mod tests {
     }
 
     /// Work that grew with the square of the length would take an hour here.
+    #[test]
+    fn a_lone_carriage_return_hides_nothing() {
+        let html = markdown("    first\n\rsecond").0;
+        assert!(html.contains("first") && html.contains("second"), "{html}");
+    }
+
     #[test]
     fn a_long_word_of_dots_is_shown() {
         let text = "a._".repeat(1 << 20) + "/";

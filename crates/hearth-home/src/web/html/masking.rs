@@ -32,6 +32,8 @@ pub(super) fn addresses(text: &str) -> impl Iterator<Item = Range<usize>> {
 
 /// Hides the markup in addresses, and whatever would be an entity or a link's definition.
 pub(super) fn mask(text: &str) -> String {
+    // The parser can take a line that begins with a carriage return for a blank one.
+    let text = &text.replace("\r\n", "\n").replace('\r', "\n");
     let mut addresses = addresses(text)
         .map(|Range { start, end }| {
             // Emphasis that opens just before an address closes at its end.

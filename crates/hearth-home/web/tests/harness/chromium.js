@@ -13,16 +13,8 @@ export function findChromium() {
   return process.env.CHROMIUM ?? [...onPath, chromium.executablePath()].find(existsSync);
 }
 
-export function launch() {
-  const args = ["--disable-gpu", "--disable-quic"];
+/** @param {string[]} more Further flags. */
+export function launch(...more) {
+  const args = ["--disable-gpu", "--disable-quic", ...more];
   return chromium.launch({ executablePath: findChromium(), args });
-}
-
-/**
- * Makes a request that the test has caught. Only a browser knows the names under `localhost`.
- * @param {import("playwright-core").Route} route
- */
-export function passOn(route) {
-  const url = Object.assign(new URL(route.request().url()), { hostname: "127.0.0.1" });
-  return route.fetch({ url: url.href });
 }

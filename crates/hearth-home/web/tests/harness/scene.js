@@ -27,7 +27,11 @@ export async function open(link, options = {}) {
   page.on("pageerror", (error) => faults.push(`${error.stack}`));
   page.on("console", (said) => /Policy|Trusted/.test(said.text()) && faults.push(said.text()));
   await page.goto(link);
-  await page.locator("#main, #signed-out:visible").waitFor();
+  const [shown, question] = [page.locator("#main, #signed-out:visible"), "#confirm[open]"];
+  await shown.or(page.locator(question)).waitFor();
+  // A server with several members asks whose link it is.
+  if (await page.locator(question).isVisible()) await page.locator("#confirm-yes").click();
+  await shown.waitFor();
   return new Tab(page);
 }
 

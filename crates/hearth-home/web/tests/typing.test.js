@@ -1,0 +1,33 @@
+// What is typed stays in sight, and goes nowhere else, when its field is taken away.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { dev, together } from "./harness/scene.js";
+
+test("the rest of a revision is no shortcut when its post is hidden", async () => {
+  const { group, birch } = await together();
+  const { uri } = (await dev.b.run("post", group, "general", "Call me.")).edits[0];
+  await birch.post("Call me.").locator(".text").click();
+  await birch.page.keyboard.press("e");
+  await birch.dialog.locator("textarea").waitFor();
+  await birch.page.keyboard.type(" Or ");
+  await dev.a.run("hide", uri);
+  await birch.dialog.waitFor({ state: "detached" });
+  await birch.page.keyboard.type("write");
+  assert.doesNotMatch(birch.page.url(), /thread=/);
+  await birch.page.locator("#tray").getByText("Call me. Or").waitFor();
+});
+
+test("a draft moves to the tray when its channel is rejected", async () => {
+  const { group, birch } = await together();
+  await dev.a.run("role", "create", group, "mod", "--permissions", "channels");
+  await dev.a.run("role", "give", group, "mod", (await dev.b.run("whoami")).did);
+  await birch.page.getByLabel("New channel").waitFor();
+  await dev.goOffline("home-b");
+  await dev.b.run("channel", "create", group, "plans", "--wait", "0").catch(() => {});
+  await dev.a.run("channel", "create", group, "plans");
+  await birch.page.locator("#side .channel", { hasText: "plans" }).click();
+  await birch.page.locator(".draft[data-label*=plans] textarea").fill("a long post");
+  await dev.goOnline("home-b");
+  await birch.page.locator("#tray").getByText("a long post").waitFor();
+});
