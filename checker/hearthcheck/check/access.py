@@ -116,8 +116,9 @@ class Access:
         self.facts.report.seen[f"reads {error}"] += 1
         if error == "Unavailable" or (request.author is None and error != "NotFound"):
             return
+        is_shut_out = self.facts.may_recall_revoking(request.author, request.key)
         first, last = self.facts.at_least(request.sent), self.facts.at_most(received)
-        spans = self.spans(request.author, request.key)
+        spans = self.spans(None, None) if is_shut_out else self.spans(request.author, request.key)
         wrong = error == "NotFound" or any(start <= first and last < end for start, end in spans)
         what = "{} said {} to {}, whose rights are {}; {} was known"
         about = (describe(request), error, request.author, spans, first)

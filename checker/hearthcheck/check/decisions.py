@@ -78,6 +78,8 @@ class Decisions:
         given = present(reason=rejection["reason"], cause=rejection.get("cause"))
         times = [log[seq - 1].time, log[seq].time if seq < len(log) else 1 << 53]
         outcomes = [outcome for time in times for outcome in self.outcomes(edit, time)]
+        if self.facts.may_recall_revoking(edit.author, edit.key):
+            outcomes.append({"reason": "key_revoked"})
         if given not in outcomes and seq < last:
             self.replay.at(seq + 1, partial(self.check_rejection, edit, seq + 1, last))
             return

@@ -71,6 +71,14 @@ class Facts:
         """The longest prefix of the log whose edits had all been sent by `time`."""
         return bisect_right(self._earliest_times, time)
 
+    def may_recall_revoking(self, author: str | None, key: bytes | None) -> bool:
+        """Whether a node may know of this key's revocation from a log that has since been lost."""
+        return self.epoch > 1 and any(
+            edit.author == author and edit.action["revokeKey"]["key"] == key
+            for edit in self.edits.values()
+            if "revokeKey" in edit.action
+        )
+
     def is_leavers_offer(self, call: Call, output: Map) -> bool:
         """Whether someone who has gone offers their own bodies, and is told where they went."""
         warmed = [call.input["post"]] if call.input.get("warm") else []

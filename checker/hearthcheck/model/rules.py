@@ -89,6 +89,8 @@ class Group:
         self.state = State()
         self.saved: dict[bytes, Entry] = {}
         self.numbers: dict[str, int] = {}
+        self.only_banned: set[str] = set()
+        """Those who have their number from a ban, and have neither joined nor asked to since."""
         self.bars: dict[tuple[str, str, bytes], int | None] = {}
         """By action, author and target: the entry that set the bar, if it was saved."""
         self.turns: dict[tuple[str, int], int] = {}
@@ -105,6 +107,10 @@ class Group:
                     self.turns[entry.author, channel] = entry.time
             case "standing", effect:
                 self.numbers[effect["did"]] = effect["member"]
+                if effect["to"] in ("active", "requested"):
+                    self.only_banned.discard(effect["did"])
+                elif effect["to"] == "banned" and not effect.get("from"):
+                    self.only_banned.add(effect["did"])
             case name, {"post": target} | {"edit": target} | {"key": target} if name in NEVER_WAIT:
                 self.bars[name, entry.author, target] = entry.seq
 
@@ -312,7 +318,8 @@ class Decision:
         is_member = self.group.is_member(author)
         if self.name == "revokeKey":
             self.barred("revokeKey", fields["key"], "no_change")
-            refuse_if(author not in self.group.numbers, "not_member")
+            is_stranger = author not in self.group.numbers or author in self.group.only_banned
+            refuse_if(is_stranger, "not_member")
             return {"revokeKey": {"key": fields["key"]}}
         if self.name == "abandon":
             refuse_if(self.decided(fields["edit"]), "no_change")

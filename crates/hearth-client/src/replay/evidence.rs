@@ -53,6 +53,7 @@ pub(super) fn signed_edits(
                 is_barred: entry.is_void(),
                 ..precedent
             }),
+            is_revoked: false,
         })
     };
     let of_entry = |entry: &Entry| (!entry.is_hosts()).then(|| signed_edit(entry)).transpose();

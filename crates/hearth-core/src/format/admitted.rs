@@ -13,6 +13,8 @@ use crate::{
 
 /// The first byte of a wrapped run, which is an array of two. A run is a map.
 const WRAPPED: u8 = 0x82;
+/// The first byte of a run that is [marked](mark_revoked), which is an array of one.
+const MARKED: u8 = 0x81;
 
 /// Why the one edit of a run is not to be decided as usual.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +117,16 @@ impl Grounds {
 impl Run {
     /// Opens a run that a node has proposed, which may be wrapped.
     pub fn open_admitted(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+        if bytes.first() == Some(&MARKED) {
+            let (run,): (Blob,) = cbor::decode(bytes)?;
+            let mut open = Self::open_wrapped(&run)?;
+            open.is_revoked = true;
+            return Ok(open);
+        }
+        Self::open_wrapped(bytes)
+    }
+
+    fn open_wrapped(bytes: &[u8]) -> Result<OpenRun, Invalid> {
         let Some((run, precedent)) = unwrap(bytes)? else {
             return Self::open(bytes);
         };
@@ -131,6 +143,11 @@ impl Run {
 /// An encoded run, with the precedent of its edit. Without one, the edit is only unchained.
 pub fn wrap(run: &Blob, precedent: Option<Precedent>) -> Blob {
     Blob::of(&(run, precedent))
+}
+
+/// An encoded run, wrapped or not, with a node's word that its key is revoked.
+pub fn mark_revoked(run: &Blob) -> Blob {
+    Blob::of(&(run,))
 }
 
 /// What [`wrap`] was given, if that made these bytes.

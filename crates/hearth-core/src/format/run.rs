@@ -48,6 +48,8 @@ pub struct OpenRun {
     pub edits: Vec<(EditId, Edit)>,
     /// What a node found attested of its one edit; see [`Run::open_admitted`].
     pub precedent: Option<Precedent>,
+    /// Whether that node knew its key to be revoked, in whichever group.
+    pub is_revoked: bool,
 }
 
 impl Run {
@@ -84,6 +86,7 @@ impl Run {
             run,
             edits,
             precedent: None,
+            is_revoked: false,
         })
     }
 }

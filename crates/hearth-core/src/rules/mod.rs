@@ -20,6 +20,7 @@ pub mod reset;
 mod returning;
 pub mod seal;
 mod spans;
+mod strangers;
 mod terms;
 pub mod verdict;
 mod withdraw;
@@ -53,6 +54,7 @@ pub fn admit<L: Ledger>(
     let mut signer = Signer {
         did,
         key,
+        is_revoked: run.is_revoked,
         known: known.clone(),
     };
     let mut answers = Vec::with_capacity(run.edits.len());
@@ -87,6 +89,8 @@ pub fn is_member<L: Ledger>(ledger: &mut L, did: &Did, key: PublicKey) -> Result
 struct Signer {
     did: Did,
     key: PublicKey,
+    /// Whether the key is marked as revoked, which this group's log may not show.
+    is_revoked: bool,
     /// Their row, which is stored once at the end of the run.
     known: Author,
 }
@@ -131,7 +135,7 @@ fn admit_edit<L: Ledger>(
     };
     let outcome = match precedent {
         Some(precedent) => case.take_back(edit, precedent),
-        None => case.decide(edit),
+        None => (case.not_marked(&edit.action)).and_then(|()| case.decide(edit)),
     };
     let (bars, paces) = (case.bars, case.paces);
     let decided = match outcome {
@@ -150,13 +154,15 @@ fn admit_edit<L: Ledger>(
                 closings::note(ledger, &entry, rules)?;
                 seal::note(ledger, &entry)?;
             }
+            strangers::note(ledger, &entry, rules)?;
             save(ledger, signer, entry)?
         }
         Err(Halt::Rejected(_)) if let Some(rejection) = overruled => {
             return Ok(Answer::Rejected(rejection));
         }
         Err(Halt::Rejected(_))
-            if signer.known.member.is_none() && !ledger.has_room_for_stranger() =>
+            if strangers::is_stranger(ledger, signer, rules)?
+                && !ledger.has_room_for_stranger() =>
         {
             return Ok(Answer::Retry(Retry {
                 why: Wait::Busy,

@@ -4,9 +4,9 @@
 //! can bar nothing of anyone else's. The tombstone holds even when a stranger's edit is rejected,
 //! which keeps strangers out of the log without letting their post in later.
 
-use super::decide::{Case, Ruling, ensure, unless};
-use super::{Barred, Decided, Ledger, Made};
-use crate::{EditId, Effect, PublicKey, Reason, Standing};
+use super::decide::{Case, Halt, Ruling, ensure, unless};
+use super::{Barred, Decided, Ledger, Made, STRANGER_DELAY_MS, strangers};
+use crate::{Action, EditId, Effect, PublicKey, Reason, Standing, Wait};
 
 impl<L: Ledger> Case<'_, L> {
     pub(super) fn retract(&mut self, post: EditId) -> Ruling<Effect, L> {
@@ -50,9 +50,33 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn revoke_key(&mut self, key: PublicKey) -> Ruling<Effect, L> {
         self.not_yet_logged(Barred::Key(key), Reason::NoChange)?;
         self.bars = Some(Barred::Key(key));
-        let is_known = self.signer.known.member.is_some() || self.returned_ms.is_some();
-        ensure(is_known, Reason::NotMember)?;
+        if !self.is_active()? {
+            let is_stranger = strangers::is_stranger(self.ledger, self.signer, self.rules);
+            ensure(!is_stranger.map_err(Halt::Storage)?, Reason::NotMember)?;
+            // Any bytes pass for a key, and no moderator can stop someone who has gone.
+            if self.rules >= strangers::SINCE_RULES && !self.ledger.has_room_for_stranger() {
+                return Err(Halt::Early(Wait::Busy, STRANGER_DELAY_MS.into()));
+            }
+        }
         Ok(Effect::RevokeKey { key })
+    }
+
+    /// Stops a key that is marked as revoked, as an entry of this group would.
+    ///
+    /// A sealed group goes by its own log alone: what the key saved before its revocation may be on
+    /// its way back.
+    pub(super) fn not_marked(&mut self, action: &Action) -> Ruling<(), L> {
+        if !self.signer.is_revoked || matches!(action, Action::Recall { .. }) {
+            return Ok(());
+        }
+        if self.ledger.head() == 0 {
+            return Err(Halt::Waiting(None));
+        }
+        if (self.core()?.seal.as_ref()).is_some_and(|it| it.ended.is_none()) {
+            return Ok(());
+        }
+        let tombstone = self.tombstone(Barred::Key(self.signer.key))?;
+        Err((Reason::KeyRevoked.by(tombstone.and_then(|it| it.cause))).into())
     }
 
     fn not_yet_logged(&mut self, barred: Barred, otherwise: Reason) -> Ruling<(), L> {

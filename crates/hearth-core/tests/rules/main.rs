@@ -11,6 +11,7 @@ mod reactions;
 mod resetting;
 mod returning;
 mod returning_late;
+mod revoking;
 mod sealing;
 mod stage;
 mod waiting;

@@ -1,18 +1,29 @@
 //! Keeping a revoked device out of every group of its member's, those joined later too.
 //!
-//! A group knows only of the revocations in its own log. So each brings the root key's signature
-//! along, with which any of the member's servers can repeat it in another group.
+//! The host shuts a device out of every group once one has saved its revocation. A group's readers,
+//! and a backup, know only of those in its own log. So each brings the root key's signature along,
+//! with which any of the member's servers repeats it in every group that the member has a place in.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
 
-use hearth_core::{Action, Device, GroupId, PublicKey, Signature};
+use hearth_core::{Action, Device, Did, GroupId, PublicKey, Reason, Signature, Verdict};
 
 use crate::Error;
 use crate::api::{Outbox, RevokeDevice};
 use crate::home::Home;
 use crate::members::Member;
+use crate::store::edits::{Fate, Stored};
+use crate::store::groups::Membership;
 use crate::store::{edits, members};
 use crate::writes::{Prepared, writing};
+
+/// How often the server looks for a group that lacks a revocation.
+const SPREAD_PERIOD: Duration = Duration::from_secs(1);
+
+/// All that decides which revocations a member's groups are owed.
+type Situation = (Vec<(PublicKey, Option<Signature>)>, Vec<Membership>);
 
 /// The revocations that some groups lack.
 #[derive(Default)]
@@ -33,12 +44,15 @@ impl Home {
         let sig = Device::revocation(&root.key, key);
         let _turn = member.turn.lock().await;
         let memberships = self.link.lock().memberships(&did);
-        let done = self.revocations_made(member).await?;
+        let mut made = self.revocations_made(member).await?;
+        let done = reached(&made, &memberships);
+        made.retain(|it| it.fate == Fate::Pending && revoked_by(it) == Some(key));
+        let mut edits = self.states(&made).edits;
         let groups = memberships.iter().map(|membership| membership.group);
         let prepared = groups
             .filter(|group| !done.contains(&(*group, key)))
             .map(|group| self.revocation(&root, group, key, sig));
-        let edits = self.accept(prepared.collect::<Result<_, _>>()?).await?;
+        edits.extend(self.accept(prepared.collect::<Result<_, _>>()?).await?);
         let note = move |db: &_| members::note_revocation(db, &did, key, Some(sig));
         self.db.write(note).await?;
         Ok(Outbox { edits })
@@ -59,17 +73,45 @@ impl Home {
         })
     }
 
-    /// Repeats revocations in the groups that the server which made them did not know of.
-    pub(crate) async fn spread_revocations(&self, member: &Member) -> Result<(), Error> {
+    /// Spreads revocations for ever, however this server comes to learn of one, or of a group.
+    pub(crate) async fn keep_spreading_revocations(self: Arc<Self>) {
+        let mut settled = HashMap::new();
+        loop {
+            if let Err(error) = self.spread_all(&mut settled).await {
+                tracing::error!("a revocation could not be repeated: {error}");
+            }
+            tokio::time::sleep(SPREAD_PERIOD).await;
+        }
+    }
+
+    /// One round. `settled` has each member's situation when nothing was last owed or pending.
+    async fn spread_all(&self, settled: &mut HashMap<Did, Situation>) -> Result<(), Error> {
+        for did in self.db.read(members::with_revoked_devices).await? {
+            let Some(member) = self.members.read().get(did.as_str()).cloned() else {
+                continue;
+            };
+            let revoked = self.db.read(move |db| members::revoked(db, &did)).await?;
+            let situation = (revoked, self.link.lock().memberships(&did));
+            if settled.get(&did) != Some(&situation) && self.spread_revocations(&member).await? {
+                settled.insert(did, situation);
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats revocations in the groups that lack them. Returns whether all have their verdicts.
+    pub(crate) async fn spread_revocations(&self, member: &Member) -> Result<bool, Error> {
         let _turn = member.turn.lock().await;
         let memberships = self.link.lock().memberships(&member.did);
         let joined = memberships.iter().filter(|it| it.standing.is_some());
         let groups: Vec<_> = joined.map(|it| it.group).collect();
+        let made = self.revocations_made(member).await?;
         let Owed { edits, .. } = self.owed(member, &groups).await?;
+        let is_settled = edits.is_empty() && made.iter().all(|it| it.fate != Fate::Pending);
         if !edits.is_empty() {
             self.accept(edits).await?;
         }
-        Ok(())
+        Ok(is_settled)
     }
 
     async fn owed(&self, member: &Member, groups: &[GroupId]) -> Result<Owed, Error> {
@@ -79,10 +121,11 @@ impl Home {
         if revoked.is_empty() || revoked.iter().any(|(key, _)| *key == this) {
             return Ok(owed);
         }
-        let (root, done) = (
+        let (root, made) = (
             self.root(member, None),
             self.revocations_made(member).await?,
         );
+        let done = reached(&made, &self.link.lock().memberships(&did));
         for (key, sig) in revoked {
             let sig = sig.or_else(|| Some(Device::revocation(&root.as_ref().ok()?.key(), key)));
             for &group in groups.iter().filter(|it| !done.contains(&(**it, key))) {
@@ -109,20 +152,35 @@ impl Home {
         self.prepare(signer, Some(group), writing(Action::RevokeKey { key, sig }))
     }
 
-    /// Those that hold or are on their way. One holds even if it was rejected for want of membership.
-    async fn revocations_made(
-        &self,
-        member: &Member,
-    ) -> Result<HashSet<(GroupId, PublicKey)>, Error> {
+    /// Those that hold or are on their way.
+    async fn revocations_made(&self, member: &Member) -> Result<Vec<Stored>, Error> {
         let did = member.did;
-        let all = self.db.read(move |db| edits::revocations(db, &did)).await?;
-        let held = all
-            .iter()
-            .filter(|it| !it.is_refused() && !it.is_disowned());
-        let named = held.filter_map(|stored| match stored.edit.action {
-            Action::RevokeKey { key, .. } => Some((stored.group, key)),
-            _ => None,
-        });
-        Ok(named.collect())
+        let mut all = self.db.read(move |db| edits::revocations(db, &did)).await?;
+        all.retain(|it| !it.is_refused() && !it.is_disowned());
+        Ok(all)
     }
+}
+
+fn revoked_by(stored: &Stored) -> Option<PublicKey> {
+    match stored.edit.action {
+        Action::RevokeKey { key, .. } => Some(key),
+        _ => None,
+    }
+}
+
+/// The groups and keys for which nothing more is to be sent.
+///
+/// A revocation that was rejected for want of membership holds in its group, but is in no log. It
+/// may only have overtaken the join, so it is sent once more when the member has a place there.
+fn reached(made: &[Stored], memberships: &[Membership]) -> HashSet<(GroupId, PublicKey)> {
+    let placed = memberships.iter().filter(|it| it.standing.is_some());
+    let placed = HashSet::<_>::from_iter(placed.map(|it| it.group));
+    let mut tried = HashSet::new();
+    let counts = |stored: &Stored| {
+        let named = (stored.group, revoked_by(stored)?);
+        let was_early = placed.contains(&stored.group)
+            && matches!(stored.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::NotMember);
+        (!(was_early && tried.insert(named))).then_some(named)
+    };
+    made.iter().filter_map(counts).collect()
 }

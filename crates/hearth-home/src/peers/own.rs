@@ -3,21 +3,22 @@
 
 use std::io;
 
+use futures_util::{StreamExt, stream};
 use hearth_client::View;
 use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, Site, TlsLine};
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{Action, Blob, GroupId, Invalid, PublicKey, Seq, Standing, limits};
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::site::Resident;
 use crate::Error;
 use crate::api::KnownDevice;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
-use crate::store::groups::Membership;
 use crate::store::{members, settings};
 use crate::views::CONFIRM_PATIENCE;
 
+/// The groups that are asked at once whether a device is revoked.
+const GROUPS_AT_ONCE: usize = 64;
 /// The retractions that a revoked device can put before its member.
 const OFFERS: usize = 10_000;
 /// The devices and groups of a member's that one server learns from another.
@@ -77,19 +78,31 @@ impl Resident {
         }
         session.sync_own(self).await?;
         let spread = self.home.spread_revocations(&self.member).await;
-        Ok(spread.map_err(io::Error::from)?)
+        Ok(spread.map(drop).map_err(io::Error::from)?)
     }
 
-    /// A revocation goes to all of a member's groups, so any one of them knows of one that this
-    /// server missed: the member is in it, but not by that key.
-    async fn host_says_revoked(&self, Peer { did, key }: Peer) -> io::Result<bool> {
-        let memberships = self.home.link.lock().memberships(&did);
-        let joined = memberships
-            .iter()
-            .filter(|it| it.standing == Some(Standing::Active));
-        let Some(&Membership { group, .. }) = joined.choose(&mut rand::rng()) else {
-            return Ok(false);
-        };
+    /// Whether any of the member's groups has a revocation that this server missed. It may have
+    /// reached only one of them.
+    async fn host_says_revoked(&self, peer: Peer) -> io::Result<bool> {
+        let Peer { did, key } = peer;
+        let mut joined = self.home.link.lock().memberships(&did);
+        joined.retain(|it| it.standing == Some(Standing::Active));
+        let revoked = stream::iter(joined)
+            .map(|it| self.group_says_revoked(it.group, peer))
+            .buffer_unordered(GROUPS_AT_ONCE)
+            .any(std::future::ready)
+            .await;
+        if revoked {
+            self.home
+                .db
+                .write(move |db| members::note_device(db, &did, &KnownDevice::revoked(key)))
+                .await?;
+        }
+        Ok(revoked)
+    }
+
+    /// Whether the member is in the group, but not by that key.
+    async fn group_says_revoked(&self, group: GroupId, Peer { did, key }: Peer) -> bool {
         let standing = async |key| {
             let reply = self
                 .call(GetMembers {
@@ -106,17 +119,10 @@ impl Resident {
                 .map(|it| (it.seq, it.members.into_iter().next()))
         };
         let Some((seq, None)) = standing(Some(key)).await else {
-            return Ok(false);
+            return false;
         };
         let member = standing(None).await.and_then(|(_, member)| member);
-        let revoked = member.is_some_and(|it| it.standing == Standing::Active && it.since <= seq);
-        if revoked {
-            self.home
-                .db
-                .write(move |db| members::note_device(db, &did, &KnownDevice::revoked(key)))
-                .await?;
-        }
-        Ok(revoked)
+        member.is_some_and(|it| it.standing == Standing::Active && it.since <= seq)
     }
 
     async fn account(&self, known: &[KnownDevice]) -> Result<Account, Error> {

@@ -113,6 +113,12 @@ pub(crate) fn revoked(
     })
 }
 
+/// The members who have revoked a device.
+pub(crate) fn with_revoked_devices(db: &Connection) -> Result<Vec<Did>, Error> {
+    let sql = "SELECT DISTINCT member FROM devices WHERE revoked";
+    rows(db, sql, [], |row| did(row, "member"))
+}
+
 /// Whether a member's device is known to be revoked.
 pub(crate) fn is_revoked(db: &Connection, member: &Did, key: PublicKey) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM devices WHERE member = ? AND key = ? AND revoked";

@@ -161,6 +161,42 @@ fn stranger(group: GroupId, created_us: u64) -> Blob {
 }
 
 #[test]
+fn a_former_members_revocations_use_the_strangers_allowance() {
+    let node = Node::with(&Model::new(1));
+    let [owner, leaver] = [1, 2].map(|seed| Device::root(SecretKey::from_seed(&[seed; 32])));
+    let run = |device: &Device, group, action| {
+        let edit = Edit {
+            created_us: 1,
+            nonce: Nonce([0; 8]),
+            after: None,
+            action,
+        };
+        device.seal(group, [device.draft(group, &edit).unwrap()].iter())
+    };
+    let profile = hearth_core::Profile {
+        name: "Makers".into(),
+        about: String::new(),
+        public: true,
+        open: true,
+    };
+    let host = owner.key.public();
+    let founding = run(&owner, None, Action::Found { host, profile });
+    let group = Some(Run::open(&founding).unwrap().group);
+    let revoke = |seed| Action::RevokeKey {
+        key: SecretKey::from_seed(&[seed; 32]).public(),
+        sig: None,
+    };
+    let join = Action::Join { invitation: None };
+    let actions = [join, revoke(3), Action::Leave {}, revoke(4), revoke(5)];
+    let runs = actions.map(|action| run(&leaver, group, action));
+    let runs = [&founding].into_iter().chain(&runs).map(|run| &run[..]);
+    let applied = node.apply(9, Command::encode(0, 1, true, runs));
+    let answers = applied.answers.concat();
+    assert_eq!(answers[..5], [1, 2, 3, 4, 5].map(Answer::Saved));
+    assert!(matches!(answers[5], Answer::Retry(retry) if retry.why == Wait::Busy));
+}
+
+#[test]
 fn strangers_past_their_allowance_are_told_to_retry_and_get_no_verdict() {
     let model = Model::new(1);
     let (node, group) = (Node::with(&model), *model.groups.keys().next().unwrap());

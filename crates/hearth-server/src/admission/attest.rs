@@ -1,6 +1,7 @@
 //! Admission's part in surviving a loss: the proof that goes out with verdicts, and the grounds on
 //! which an edit comes back.
 
+use hearth_core::format::admitted::mark_revoked;
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
 use hearth_core::{Action, Answer, Attested, EditId, Invalid, OpenRun, Verdict};
@@ -27,6 +28,15 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
         return Err(busy());
     }
     check_hosts_words(node, open)?;
+    weigh_grounds(node, ticket, open)?;
+    // It is not refused here: its edits may have verdicts already, or be returning with proof.
+    if node.revocations.has(&open.run.author, open.run.key) {
+        ticket.submission.run = mark_revoked(&ticket.submission.run);
+    }
+    Ok(())
+}
+
+fn weigh_grounds(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
     let Some(grounds) = ticket.submission.grounds.take() else {
         let edits = open.edits.iter();
         let edits = edits.map(|(id, edit)| (*id, edit.action.content().is_some()));

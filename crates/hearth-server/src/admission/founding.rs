@@ -131,6 +131,12 @@ impl<'a> Foundings<'a> {
                 "{author} may not found groups here; ask the operator to add it to `founders`"
             )));
         }
-        Ok(open.verify()?)
+        open.verify()?;
+        // One that comes with grounds may have been saved before the revocation, and then lost.
+        if ticket.submission.grounds.is_none() && self.node.revocations.has(&author, open.run.key) {
+            return Err(ProblemCode::Forbidden
+                .because("this device's key was revoked; found the group on another device"));
+        }
+        Ok(())
     }
 }

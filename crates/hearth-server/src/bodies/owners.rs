@@ -67,6 +67,7 @@ impl Bodies {
     pub(super) async fn vet(self: Arc<Self>, mut vet: Vet) -> Vec<(Did, PublicKey)> {
         let judge = move |this: &Self| {
             let group = this.node.machine().group(vet.shard, vet.group).ok()?;
+            (vet.devices).retain(|(did, key)| !this.node.revocations.has(did, *key));
             (vet.devices).retain(|(did, key)| group.is_revoked(did, *key).is_ok_and(|it| !it));
             this.node.route(vet.shard).answers.then_some(vet.devices)
         };

@@ -188,6 +188,10 @@ impl Follower {
                     Ok(admitted) => admitted,
                     Err(Doubt(exclusion)) => return Ok(Step::Check(exclusion)),
                 };
+                // A revocation in another group leaves no entry in this one.
+                if !buffer.exclusions().is_public() && self.is_revoked() {
+                    return Ok(Step::Check(None));
+                }
                 self.checked = admitted.until();
                 if self.last_cleared < Some(buffer.exclusions().newest()) {
                     self.last_cleared = Some(self.checked);
@@ -206,6 +210,10 @@ impl Follower {
             }
             rung.await;
         }
+    }
+
+    fn is_revoked(&self) -> bool {
+        (self.pass.as_ref()).is_some_and(|pass| self.caller.is_revoked(pass))
     }
 
     /// The number as of which the reader may read. A relay may read everything, and its crowd must not

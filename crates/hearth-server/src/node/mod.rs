@@ -28,6 +28,7 @@ mod mesh;
 mod peers;
 mod pressure;
 pub(crate) mod proposal;
+mod revocations;
 mod strangers;
 mod threads;
 pub(crate) mod upgrade;
@@ -108,6 +109,8 @@ pub struct Node {
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,
     pub(crate) orders: Arc<Orders>,
+    /// The devices that are revoked in any group.
+    pub(crate) revocations: Arc<revocations::Revocations>,
     routes: watch::Sender<Routes>,
     directory: watch::Sender<directory::Directory>,
     /// The first error that the node cannot go on after.

@@ -18,6 +18,7 @@ use super::apply::{self, Applier};
 use super::driver::{self, Driver, Input};
 use super::herald::Herald;
 use super::mesh::{Dialer, Mesh, Newcomers};
+use super::revocations::{self, Revocations};
 use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, Pressure, audit, directory};
 use crate::backup::Restored;
@@ -81,6 +82,12 @@ impl Opened {
 
         let (host, catalog) = (credentials.keyring.host, consensus.catalog().clone());
         let orders = Orders::open(&config.credentials, host, credentials.cluster(), catalog);
+        let revocations = Revocations::open(&folder.path).with_context(|| {
+            format!(
+                "cannot read the revoked devices in {}",
+                folder.path.display()
+            )
+        })?;
         let node = Arc::new(Node {
             peers: Arc::new(Peers::new(credentials.id, Handle::current())),
             credentials,
@@ -91,6 +98,7 @@ impl Opened {
             clock: Default::default(),
             inputs: sender,
             orders: Arc::new(orders),
+            revocations: Arc::new(revocations),
             routes: Default::default(),
             directory: Default::default(),
             failure: Default::default(),
@@ -114,7 +122,7 @@ impl Opened {
     pub(crate) fn start(
         self,
         config: &Config,
-        observers: Vec<Arc<dyn Observer>>,
+        mut observers: Vec<Arc<dyn Observer>>,
         reads: Arc<dyn crate::api::Service>,
         newcomers: Newcomers,
     ) -> Result<Threads> {
@@ -125,6 +133,8 @@ impl Opened {
             inputs,
             ..
         } = self;
+        // It comes first, so that whoever is told of a revocation finds it in force.
+        observers.insert(0, revocations::start(&node));
         *herald.observers.write() = observers.iter().map(Arc::downgrade).collect();
         let mut threads = Threads {
             node: node.clone(),

@@ -148,6 +148,11 @@ impl Caller {
         Ok(asker)
     }
 
+    /// Whether the pass is of a revoked device, which may read only what anyone may.
+    pub(crate) fn is_revoked(&self, pass: &Pass) -> bool {
+        self.reads.passes.is_of_revoked_device(pass)
+    }
+
     /// Notes that the connection relies on a pass, even one that is yet to be checked.
     pub(super) fn note_pass(&self) {
         self.has_pass.store(self.origin == Origin::Client, Relaxed);
@@ -199,10 +204,17 @@ impl Caller {
         }
         self.check_route(&group)?;
         let needs_access = call.needs_access();
+        let is_revoked = matches!(&asker, Asker::Member(pass) if self.is_revoked(pass));
+        let asker = if is_revoked { Asker::Anyone } else { asker };
         // Its reply does not show that the asker may read the group.
         let is_own = super::access::is_own(&call, &asker);
         count!("view_calls", is_view.into());
-        let mut reply = self.reads.source.call(call, &asker, line).await?;
+        let reply = self.reads.source.call(call, &asker, line).await;
+        let mut reply = reply.map_err(|problem| match problem.error {
+            ProblemCode::AuthRequired if is_revoked => ProblemCode::Forbidden
+                .because("this device's key is revoked, so it reads only what anyone may; use another device"),
+            _ => problem,
+        })?;
         // A relay that has just started hears of revocations only now.
         self.check_credentials()?;
         if !asked.is_recent() {

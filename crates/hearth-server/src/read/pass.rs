@@ -152,6 +152,15 @@ impl Passes {
         self.with_revoked(|keys| keys.contains(relay))
     }
 
+    /// Whether a member's pass is by a device that is revoked in any group. A relay leaves that to
+    /// the node that it asks.
+    pub(crate) fn is_of_revoked_device(&self, pass: &Pass) -> bool {
+        match &self.orders {
+            Orders::Node(node) => node.revocations.has(&pass.author, pass.key),
+            Orders::Relay(_) => false,
+        }
+    }
+
     fn with_revoked<T>(&self, read: impl FnOnce(&BTreeSet<PublicKey>) -> T) -> T {
         match &self.orders {
             Orders::Node(node) => read(&node.catalog().orders().revoked),

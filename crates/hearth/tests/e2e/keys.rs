@@ -1,5 +1,7 @@
 //! Root keys, devices and the local credential.
 
+mod revoking;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -16,6 +18,13 @@ pub(crate) fn add_device(old: &Cli, new: &Cli) -> String {
         .text("grant");
     assert_eq!(new.ok(&["device", "accept", &grant]).text("did"), old.did());
     key
+}
+
+/// Whether a revocation of this member's is saved in `group`'s own log.
+fn has_revoked(member: &Cli, group: &str) -> bool {
+    let outbox = member.ok(&["outbox"]);
+    let mut edits = outbox["edits"].as_array().unwrap().iter();
+    edits.any(|it| it["action"] == "revokeKey" && it["group"] == group && it["status"] == "saved")
 }
 
 #[test]
@@ -158,10 +167,11 @@ fn a_revoked_device_is_kept_out_of_later_groups_by_servers_without_the_root_key(
     dev.restart("home-a");
     a.typing(&phrase).ok(&["key", "remove"]);
     a.typing(&phrase).ok(&["device", "revoke", key]);
-    assert!(!is_shut(unknown));
+    assert!(is_shut(unknown));
+    assert_eq!(stolen.rejected(&["join", unknown]), "key_revoked");
     dev.restart("laptop");
     laptop.ok(&["peer", "sync"]);
-    eventually("the revocation follows", || is_shut(unknown));
+    eventually("the revocation follows", || has_revoked(&laptop, unknown));
 
     for server in [&a, &laptop] {
         let (joined, founded) = (&found(&b), &found(server));

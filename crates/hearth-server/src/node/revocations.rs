@@ -1,0 +1,260 @@
+//! The devices that are revoked anywhere on this host.
+//!
+//! A revocation is an entry of one group, but the root key's signature on it holds in all. So a node
+//! lists each one that it applies, and tells the other nodes. It then takes that key for a
+//! stranger's in every read, and marks the key's runs, which the rules reject. No verdict depends on
+//! which replica has heard, and nothing here needs the catalog.
+//!
+//! Only a saved revocation is listed, so strangers add nothing. The list only grows. It is stored
+//! before any checkpoint, so a crash loses none that the write-ahead log would not bring again.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use futures_util::future::join_all;
+use hearth_core::{Did, Effect, PublicKey};
+use hearth_replica::machine::Applied;
+use hearth_replica::{NodeId, ShardId};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+
+use super::{Message, Node, Observer, Request};
+
+/// The file in the data folder. Each line is a DID and a key.
+const FILE: &str = "revoked-devices";
+/// The most that are listed for one member. Any more hold only in the groups that save them.
+const MEMBER_KEYS: usize = 256;
+/// The most in one reply.
+const PART_DEVICES: usize = 2048;
+/// How often a node looks for a peer to ask.
+const TICK: Duration = Duration::from_millis(100);
+/// How often it asks a peer whose link has stayed up. A full link may have dropped a message.
+const ASK_PERIOD: Duration = Duration::from_secs(10);
+
+type Revoked = (Did, PublicKey);
+
+/// One node's list.
+pub(crate) struct Revocations {
+    path: PathBuf,
+    /// Names this process's order of the list.
+    order: u64,
+    list: RwLock<List>,
+    /// Spares most hosts the lock.
+    has_any: AtomicBool,
+    /// How many of the list the file has. It is locked while that is written.
+    stored: Mutex<usize>,
+}
+
+#[derive(Default)]
+struct List {
+    in_order: Vec<Revoked>,
+    by_member: HashMap<Did, Vec<PublicKey>>,
+}
+
+impl Revocations {
+    /// Reads the list in the folder `data`. A torn line is passed over, and comes again.
+    pub(super) fn open(data: &Path) -> io::Result<Self> {
+        let path = data.join(FILE);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        let parse = |line: &str| {
+            let (did, key) = line.split_once(' ')?;
+            Some((did.parse().ok()?, key.parse().ok()?))
+        };
+        let this = Self {
+            path,
+            order: rand::random(),
+            list: Default::default(),
+            has_any: false.into(),
+            stored: 0.into(),
+        };
+        let read = this.add(String::from_utf8_lossy(&bytes).lines().filter_map(parse));
+        *this.stored.lock() = read.len();
+        Ok(this)
+    }
+
+    /// Whether `did` is known to have revoked `key`.
+    pub(crate) fn has(&self, did: &Did, key: PublicKey) -> bool {
+        self.has_any.load(Ordering::Acquire)
+            && (self.list.read().by_member.get(did)).is_some_and(|keys| keys.contains(&key))
+    }
+
+    /// Returns those that are new.
+    fn add(&self, devices: impl IntoIterator<Item = Revoked>) -> Vec<Revoked> {
+        let mut added = Vec::new();
+        for (did, key) in devices {
+            let list = &mut *self.list.write();
+            let keys = list.by_member.entry(did).or_default();
+            if keys.len() < MEMBER_KEYS && !keys.contains(&key) {
+                keys.push(key);
+                list.in_order.push((did, key));
+                added.push((did, key));
+                self.has_any.store(true, Ordering::Release);
+            }
+        }
+        added
+    }
+
+    fn is_stored(&self) -> bool {
+        (self.stored.try_lock()).is_some_and(|stored| *stored == self.list.read().in_order.len())
+    }
+
+    fn store(&self) -> io::Result<()> {
+        let mut stored = self.stored.lock();
+        let new = self.list.read().in_order[*stored..].to_vec();
+        if new.is_empty() {
+            return Ok(());
+        }
+        // Each begins its own line, since the last one may be torn.
+        let lines = String::from_iter(new.iter().map(|(did, key)| format!("\n{did} {key}")));
+        let mut file = (OpenOptions::new().create(true).append(true)).open(&self.path)?;
+        file.write_all(lines.as_bytes())?;
+        file.sync_all()?;
+        crate::files::sync_name(&self.path)?;
+        *stored += new.len();
+        Ok(())
+    }
+
+    /// The next part of the list, and the place after it.
+    fn after(&self, place: Place) -> (Vec<Revoked>, Place) {
+        let (order, list) = (self.order, self.list.read());
+        let skipped = if place.order == order { place.count } else { 0 };
+        let part = list.in_order.iter().skip(skipped).take(PART_DEVICES);
+        let count = skipped + part.len();
+        (part.copied().collect(), Place { order, count })
+    }
+}
+
+/// Revocations that the sender has just applied.
+#[derive(Serialize, Deserialize)]
+struct News(Vec<Revoked>);
+
+impl Message for News {
+    const NAME: &str = "revoked devices";
+}
+
+/// How much of a peer's list a node has. As a request, it asks for more.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Place {
+    order: u64,
+    count: usize,
+}
+
+impl Request for Place {
+    const NAME: &str = "list revoked devices";
+    type Reply = (Vec<Revoked>, Place);
+}
+
+/// Fills the list from what the node applies.
+struct Lister(Arc<Node>);
+
+impl Observer for Lister {
+    fn applied(&self, _: ShardId, applied: &Applied) {
+        let entries = applied.groups.iter().flat_map(|(_, it)| it.entries());
+        let revoked = entries.filter_map(|entry| match entry.effect {
+            Effect::RevokeKey { key } => Some((entry.author, key)),
+            _ => None,
+        });
+        let (node, added) = (&self.0, self.0.revocations.add(revoked));
+        if !added.is_empty() {
+            node.peers.send_to_all(node.peers.linked(), &News(added));
+        }
+    }
+
+    fn before_flush(&self, _: ShardId) -> io::Result<()> {
+        self.0.revocations.store()
+    }
+}
+
+/// Has the node share its list, and gives the observer that fills it.
+pub(super) fn start(node: &Arc<Node>) -> Arc<dyn Observer> {
+    let list = node.revocations.clone();
+    (node.peers).on_message(move |_, News(devices)| drop(list.add(devices)));
+    let list = node.revocations.clone();
+    (node.peers).on_request(move |_, place| std::future::ready(list.after(place)));
+    tokio::spawn(keep_asking(node.clone()));
+    Arc::new(Lister(node.clone()))
+}
+
+/// Asks each peer for what this node has missed, as soon as any link opens, and now and then.
+async fn keep_asking(node: Arc<Node>) {
+    let mut asked = HashMap::<NodeId, (Place, u64, Instant)>::default();
+    loop {
+        tokio::time::sleep(TICK).await;
+        let (openings, now) = (node.peers.openings(), Instant::now());
+        let due = node.peers.linked().into_iter().filter_map(|peer| {
+            let Some(&(place, opened, then)) = asked.get(&peer) else {
+                return Some((peer, Place::default()));
+            };
+            (opened != openings || now - then > ASK_PERIOD).then_some((peer, place))
+        });
+        let ask = async |(peer, mut place): (NodeId, Place)| loop {
+            let (part, next) = node.peers.ask(peer, &place).await.ok()?;
+            let is_last = part.len() < PART_DEVICES;
+            node.revocations.add(part);
+            place = next;
+            if is_last {
+                return Some((peer, (place, openings, now)));
+            }
+        };
+        let answered = join_all(due.map(ask)).await;
+        asked.extend(answered.into_iter().flatten());
+        if !node.revocations.is_stored() {
+            // If this fails, so does the next checkpoint, which says why.
+            let list = node.revocations.clone();
+            spawn_blocking(move || list.store()).await.ok();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::SecretKey;
+
+    use super::*;
+
+    fn device(member: u8, number: usize) -> Revoked {
+        let did = Did::of(&SecretKey::from_seed(&[member; 32]).public());
+        (
+            did,
+            PublicKey(hearth_core::Hash::of(&[&number.to_be_bytes()]).0),
+        )
+    }
+
+    #[test]
+    fn the_list_outlasts_a_restart_and_a_torn_line() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, torn, last] = [1, 2, 3].map(|member| device(member, 0));
+        let list = Revocations::open(folder.path()).unwrap();
+        list.add([first, torn]);
+        list.store().unwrap();
+        let bytes = fs::read(&list.path).unwrap();
+        fs::write(&list.path, &bytes[..bytes.len() - 5]).unwrap();
+
+        let list = Revocations::open(folder.path()).unwrap();
+        list.add([last]);
+        list.store().unwrap();
+        let list = Revocations::open(folder.path()).unwrap();
+        assert_eq!(list.after(Place::default()).0, [first, last]);
+    }
+
+    #[test]
+    fn one_members_revocations_are_bounded_and_crowd_out_nobody_elses() {
+        let folder = tempfile::tempdir().unwrap();
+        let list = Revocations::open(folder.path()).unwrap();
+        let added = list.add((0..2 * MEMBER_KEYS).map(|number| device(1, number)));
+        assert_eq!(added.len(), MEMBER_KEYS);
+        let (did, key) = device(2, 0);
+        assert!(!list.has(&did, key));
+        list.add([(did, key)]);
+        assert!(list.has(&did, key));
+    }
+}

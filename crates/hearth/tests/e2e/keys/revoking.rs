@@ -1,0 +1,87 @@
+//! A revoked device is out of every group on the host.
+
+use super::{add_device, has_revoked};
+use crate::harness::{Cli, Dev, Fields, eventually};
+
+const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+
+fn found_private(owner: &Cli) -> String {
+    let args = ["group", "create", "Back room", "--open"];
+    owner.ok(&args).text("group")
+}
+
+fn is_shut(device: &Cli, group: &str) -> bool {
+    let read = device.run(&["read", group]);
+    read.code == 1 && read.err.contains("revoked")
+}
+
+#[test]
+fn a_revoked_device_joins_and_founds_nothing_even_after_every_node_is_killed() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let stolen = dev.add_home("stolen");
+    let key = &add_device(&a, &stolen);
+    a.ok(&["device", "revoke", key]);
+    dev.kill("home-a");
+
+    assert_eq!(
+        stolen.rejected(&["join", &found_private(&b)]),
+        "key_revoked"
+    );
+    NODES.iter().for_each(|node| dev.kill(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    let public = &b.found_with(&[]);
+    assert_eq!(stolen.rejected(&["join", public]), "key_revoked");
+    let founded = stolen.run(&["group", "create", "Den"]);
+    assert_ne!(founded.code, 0);
+    assert!(format!("{}{}", founded.out, founded.err).contains("revoked"));
+}
+
+#[test]
+fn a_revoked_device_stops_following_a_group_that_the_revocation_never_reaches() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let stolen = dev.add_home("stolen");
+    let key = &add_device(&a, &stolen);
+    let group = &found_private(&b);
+    stolen.ok(&["join", group]);
+    b.post(group, "before the theft");
+    assert_eq!(stolen.texts(group), ["before the theft"]);
+
+    a.ok(&["device", "revoke", key]);
+    b.post(group, "after the theft");
+    eventually("its feed ends", || {
+        dev.files_holding("stolen", "before the theft").is_empty() && is_shut(&stolen, group)
+    });
+    assert!(dev.files_holding("stolen", "after the theft").is_empty());
+    assert!(!has_revoked(&a, group));
+}
+
+#[test]
+fn a_revocation_reaches_a_group_that_is_found_afterwards() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &found_private(&b);
+    a.ok(&["join", group]);
+    let phrase = a.ok(&["key", "phrase"]).text("phrase");
+    let key = &a.ok(&["whoami"]).text("device");
+
+    let new = dev.add_home("new").typing(&phrase);
+    new.ok(&["account", "recover"]);
+    new.ok(&["device", "revoke", key]);
+    new.fresh(&["read", group]);
+    eventually("it is repeated there", || has_revoked(&new, group));
+    eventually("the device is out", || is_shut(&a, group));
+}
+
+#[test]
+fn revoking_again_is_pending_for_as_long_as_the_first_is() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let key = &add_device(&a, &dev.add_home("stolen"));
+    dev.go_offline("home-a");
+    let revoke = || a.expect(4, &["--wait=0", "device", "revoke", key]);
+    let first = revoke().column("edits", "id");
+    assert_eq!(revoke().column("edits", "id"), first);
+}
