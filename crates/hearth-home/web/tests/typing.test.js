@@ -6,7 +6,7 @@ import { dev, together } from "./harness/scene.js";
 
 test("the rest of a revision is no shortcut when its post is hidden", async () => {
   const { group, birch } = await together();
-  const { uri } = (await dev.b.run("post", group, "general", "Call me.")).edits[0];
+  const { uri } = await dev.b.run("post", group, "general", "Call me.");
   await birch.post("Call me.").locator(".text").click();
   await birch.page.keyboard.press("e");
   await birch.dialog.locator("textarea").waitFor();

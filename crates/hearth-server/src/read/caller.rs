@@ -205,6 +205,9 @@ impl Caller {
         self.check_route(&group)?;
         let needs_access = call.needs_access();
         let is_revoked = matches!(&asker, Asker::Member(pass) if self.is_revoked(pass));
+        if is_revoked && matches!(call, Call::GetOwnPosts(_)) {
+            return Err(super::access::unknown_group(false));
+        }
         let asker = if is_revoked { Asker::Anyone } else { asker };
         // Its reply does not show that the asker may read the group.
         let is_own = super::access::is_own(&call, &asker);
