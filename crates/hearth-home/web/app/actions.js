@@ -127,7 +127,7 @@ async function act(source) {
  */
 async function carryOut(requests, dialog) {
   const [{ part: source, does }, isIdle] = [requests[0], whileIdle()];
-  /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: (isTaken: boolean) => void })[]} */
+  /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: ReturnType<typeof handOver> })[]} */
   const made = [];
   try {
     for (const { part, input, does } of requests) {
@@ -157,7 +157,7 @@ async function carryOut(requests, dialog) {
   } finally {
     const forgets = "changes" in does || "then" in does;
     for (const it of made) {
-      it.release(!it.refusal && (dialog !== null || (forgets && !isRejected(it))));
+      it.release(!it.refusal && (dialog !== null || (forgets && !isRejected(it))), isRejected(it));
     }
   }
 }

@@ -9,6 +9,8 @@ import { all } from "./dom.js";
 const sent = new WeakMap();
 /** The changed fields whose value on the server someone else has changed too. @type {WeakSet<Field>} */
 const overtaken = new WeakSet();
+/** Each change that was rejected. The page may still show it as pending. @type {WeakMap<Field, string>} */
+const rejected = new WeakMap();
 
 /** @param {ParentNode} within */
 export function fieldsOf(within) {
@@ -36,16 +38,18 @@ export function isOvertaken(field) {
 /**
  * Notes that the server is being given these fields' values.
  * @param {Field[]} fields
- * @returns {(isTaken: boolean) => void} What to call once it has taken them, or has not.
+ * @returns {(isTaken: boolean, isRejected: boolean) => void} What to call once it has taken them, or has not.
  */
 export function handOver(fields) {
   const values = fields.map(held);
   for (const field of fields.filter(isUnsaved))
     sent.set(field, { from: served(field), to: held(field) });
-  return (isTaken) => {
+  return (isTaken, isRejected) => {
     for (const [at, field] of fields.entries()) {
       if (sent.get(field)?.to !== values[at]) continue;
       sent.delete(field);
+      if (isRejected) rejected.set(field, values[at]);
+      else rejected.delete(field);
       if (isTaken && held(field) === values[at]) restore(field);
     }
   };
@@ -76,14 +80,18 @@ export function keepingChange(field, redraw) {
   const [before, value] = [served(field), held(field)];
   const chosen = field instanceof HTMLSelectElement ? field.selectedOptions[0] : undefined;
   // A list with no value from the server is a question, and its answer is the member's alone.
-  const isOwn = value !== before || (chosen && !field.querySelector("[selected]"));
+  const isOwn =
+    value !== before ||
+    value === rejected.get(field) ||
+    (chosen && !field.querySelector("[selected]"));
   redraw();
   // The server shows a pending change as its own value, but may yet reject it.
   const { from, to } = sent.get(field) ?? {};
   if (value !== to && (!isOwn || value === served(field))) return restore(field);
   if (chosen && chosen.parentNode !== field) field.append(chosen);
   hold(field, value);
-  const isNews = ![before, from, to].includes(served(field));
+  const isTakenBack = before === rejected.get(field);
+  const isNews = !isTakenBack && ![before, from, to].includes(served(field));
   if (isNews && (!chosen || field.querySelector("[selected]"))) overtaken.add(field);
 }
 
