@@ -8,6 +8,8 @@ box was shut, which it does not say of a channel or a post that no longer exists
 **The fix:** when a page takes away the field that has the cursor, letters and Enter do nothing until the member clicks, or presses Tab or
 Escape. A draft goes to the tray whenever its box goes while the member stays, or its channel leaves the list.
 
+Faster calls also brought out a race: a rejection that outran the page emptied its field. The field now remembers what was rejected.
+
 **Tests:** `web/tests/typing.test.js`.
 
 **It costs** the letters that are typed before the member notices.

@@ -11,7 +11,7 @@ command, so the rules reject the edit alike on every replica, and an earlier ver
 for a group that lacks a revocation, and sends one again that overtook its join. Before a sync it asks all of the member's groups about the
 other device, and not one at random.
 
-**Tests:** `e2e/keys/revoking.rs`, `rules/revoking.rs`, and stricter assertions in `e2e/keys.rs`. The last change has no test of its own.
+**Tests:** `e2e/keys/revoking.rs`, `rules/revoking.rs`, `server/revoked.rs`, and stricter assertions in `e2e/keys.rs`. The last change has no test of its own.
 
 **It costs** a look at each applied entry, a look-up for each run, call and private frame once any device is revoked, and a request between each
 pair of nodes every ten seconds. A sync between a member's servers makes one call for each group.

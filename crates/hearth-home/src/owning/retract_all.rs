@@ -18,7 +18,7 @@ use crate::api::{DecideRetractions, EditState, Outbox, RetractAll, Retracting};
 use crate::home::Home;
 use crate::link::Note;
 use crate::members::Member;
-use crate::store::edits::{self, Fate};
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::{groups, records, settings};
 use crate::writes::writing;
 
@@ -197,11 +197,20 @@ impl Home {
             .read(move |db| edits::disowned_retractions(db, &did))
             .await?;
         let only = only.map(HashSet::<_>::from_iter);
+        let is_meant = |it: &Stored| only.as_ref().is_none_or(|only| only.contains(&it.id()));
+        // Those that were signed again earlier are not done until they have their verdicts.
+        let unsaved = move |db: &_| edits::unsaved_retractions(db, &did);
+        let (disowned, mut under_way): (Vec<_>, Vec<_>) =
+            (self.db.read(unsaved).await?.into_iter()).partition(Stored::is_disowned);
+        let meant = disowned.iter().filter(|it| sign && is_meant(it));
+        let meant = HashSet::<_>::from_iter(meant.map(|it| (it.group, it.uri())));
+        under_way.retain(|it| meant.contains(&(it.group, it.uri())));
+        let mut edits = self.states(&under_way).edits;
         let again = offered
             .into_iter()
-            .filter(|it| only.as_ref().is_none_or(|only| only.contains(&it.id())))
+            .filter(is_meant)
             .map(|it| self.prepare(&member.device, Some(it.group), writing(it.edit.action)));
-        let edits = self.accept(again.collect::<Result<_, _>>()?).await?;
+        edits.extend(self.accept(again.collect::<Result<_, _>>()?).await?);
         Ok(Outbox { edits })
     }
 }

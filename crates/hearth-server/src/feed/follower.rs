@@ -189,7 +189,8 @@ impl Follower {
                     Err(Doubt(exclusion)) => return Ok(Step::Check(exclusion)),
                 };
                 // A revocation in another group leaves no entry in this one.
-                if !buffer.exclusions().is_public() && self.is_revoked() {
+                let has_news = self.cursor < buffer.head();
+                if has_news && !buffer.exclusions().is_public() && self.is_revoked() {
                     return Ok(Step::Check(None));
                 }
                 self.checked = admitted.until();

@@ -2,14 +2,16 @@
 
 use hearth_core::wire::call::{GetBodies, GetGroup, Method};
 use hearth_core::wire::{ClientMessage, Pass, Problem, ProblemCode, Request, ServerMessage};
-use hearth_core::{Action, GroupId};
+use hearth_core::{Action, GroupId, Reason, Rejection, Verdict};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::access::{Paths, two_devices};
 use crate::bodies::{TEXT, hold, no_want, post, supply, want};
 use crate::reader::{Reader, after, connect};
-use crate::support::{Client, eventually};
+use crate::support::{Client, Member, eventually};
 
 #[tokio::test]
 async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
@@ -45,6 +47,93 @@ async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
             no_want(thief).await;
         }
     }
+}
+
+impl Paths {
+    /// A member of the group, by their root key and by a device.
+    async fn join_with_device(&mut self) -> [Member; 2] {
+        let (devices, join) = (two_devices(), Action::Join { invitation: None });
+        self.writer.act(&devices[0], self.group, join).await;
+        devices
+    }
+
+    /// Has `kept` revoke `lost` in a group of their own.
+    async fn revoke_elsewhere(&mut self, [kept, lost]: &[Member; 2]) {
+        let (own, key) = (self.writer.found(kept).await, lost.device.key.public());
+        (self
+            .writer
+            .act(kept, own, Action::RevokeKey { key, sig: None }))
+        .await;
+    }
+
+    async fn until_refused(&self, address: std::net::SocketAddr, lost: &Member) {
+        let is_refused = async || {
+            let mut client = connect(address).await;
+            let pass = client.pass(&lost.device);
+            let tried = client.try_pass(self.group.id, &pass).await;
+            (tried == Err(ProblemCode::Forbidden)).then_some(())
+        };
+        eventually("the device is refused", is_refused).await;
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_in_one_group_holds_in_another_on_every_path() {
+    let mut paths = Paths::private().await;
+    let devices = paths.join_with_device().await;
+    paths.revoke_elsewhere(&devices).await;
+    for address in paths.addresses {
+        paths.until_refused(address, &devices[1]).await;
+    }
+    for address in &paths.addresses[..2] {
+        let run = devices[1].posts(paths.group, 1);
+        let verdicts = connect(*address).await.decide(&run).await;
+        assert_eq!(
+            verdicts,
+            [Verdict::Rejected(Rejection {
+                reason: Reason::KeyRevoked,
+                cause: None
+            })]
+        );
+    }
+}
+
+/// Only nodes hear of it, and a relay judges a follower again only at an entry of the group's.
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn a_revocation_in_another_group_ends_a_feed_that_is_open_at_a_relay() {
+    let mut paths = Paths::private().await;
+    let (devices, relay) = (paths.join_with_device().await, paths.addresses[2]);
+    let mut reader = Reader::as_member(relay, after(paths.group, 0), &devices[1]).await;
+    reader.reach(1).await;
+    paths.revoke_elsewhere(&devices).await;
+    paths.until_refused(relay, &devices[1]).await;
+    let (_, seq) = paths.writer.post(&paths.owner, paths.group, TEXT).await;
+    reader.reach(seq).await;
+    panic!("known issue: the revoked device was sent a later post");
+}
+
+/// To a node and to a client, whoever passes bytes on is the same as the operator's own proxy.
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn whoever_keeps_a_revoked_relays_address_carries_no_private_post() {
+    let mut paths = Paths::private().await;
+    let order = Order::RevokeRelay(paths.cluster.operator().key.public());
+    let (_, seq) = paths.writer.post(&paths.owner, paths.group, TEXT).await;
+    let (admin, node) = (paths.cluster.admin_client(1), paths.addresses[0]);
+    admin.post::<Value>("/orders", &order).unwrap();
+    let has_heard = async || (!connect(node).await.hello.revoked.is_empty()).then_some(());
+    eventually("the node has heard", has_heard).await;
+
+    let stand_in = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = stand_in.local_addr().unwrap();
+    tokio::spawn(async move {
+        let mut near = stand_in.accept().await?.0;
+        copy_bidirectional(&mut near, &mut TcpStream::connect(node).await?).await
+    });
+    let mut reader = Reader::as_member(address, after(paths.group, 0), &paths.owner).await;
+    reader.reach(seq).await;
+    panic!("known issue: a private group's log went through the stand-in");
 }
 
 impl Client {

@@ -76,6 +76,27 @@ fn a_revocation_reaches_a_group_that_is_found_afterwards() {
 }
 
 #[test]
+fn signing_retractions_again_is_pending_for_as_long_as_they_are() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let uri = &a.post(group, "on second thoughts");
+    let laptop = dev.add_paired(&a, "laptop");
+    laptop.fresh(&["read", group]);
+    dev.go_offline("laptop");
+    a.ok(&["device", "revoke", &laptop.ok(&["whoami"]).text("device")]);
+    laptop.queue(&["retract", uri]);
+    eventually("it is offered", || {
+        laptop.run(&["peer", "sync"]);
+        !(a.ok(&["device", "retractions"]).column("edits", "id")).is_empty()
+    });
+    dev.go_offline("home-a");
+    let sign = || a.expect(4, &["--wait=0", "device", "retractions", "--sign"]);
+    let first = sign().column("edits", "id");
+    assert_eq!(sign().column("edits", "id"), first);
+}
+
+#[test]
 fn revoking_again_is_pending_for_as_long_as_the_first_is() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
