@@ -48,6 +48,9 @@ pub(super) struct Place {
     /// The channel, role or own edit that it is about.
     #[serde(skip_serializing)]
     pub(super) object: Option<EditId>,
+    /// The posts of which the tab holds an unsaved revision, each as `GROUP.POST`, between commas.
+    #[serde(skip_serializing)]
+    pub(super) kept: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ import { fixture } from "./dom.js";
 import { expectPage, place } from "./place.js";
 import { token } from "./session.js";
 import { connect, connection, hangUp, SIGNED_OUT } from "./socket.js";
+import { keptRevisions } from "./strays.js";
 
 /**
  * @typedef {object} Answer
@@ -51,7 +52,7 @@ function question(afresh) {
   if (!socket) return;
   clearTimeout(pause);
   [asks, askedMs] = [asks + 1, Date.now()];
-  const where = `${place()}&wide=${wide.matches}`;
+  const where = `${place()}&wide=${wide.matches}&kept=${keptRevisions()}`;
   const watching = document.visibilityState === "visible";
   open.set(asks, expectPage());
   socket.send(JSON.stringify({ ask: asks, token: token(), place: where, watching, afresh }));

@@ -17,10 +17,19 @@ export function handleStrays() {
   confirmLeavingIf(() => [...typed.values()].some(isUnsaved));
 }
 
+/** The most revisions that the server is asked about, which keeps a question within its limit. */
+const KEPT = 100;
+
+/** Names the posts whose revisions are kept here, so that the server can say which are retracted. */
+export function keptRevisions() {
+  const revisions = [...typed].filter(([, field]) => field.dataset.group).slice(-KEPT);
+  return revisions.map(([post, field]) => `${field.dataset.group}.${post}`).join();
+}
+
 export function showStrays() {
   const rows = [];
   for (const [key, field] of [...typed].filter(([, field]) => !field.isConnected)) {
-    const isRetracted = one(`[id$="-${key}"] .placeholder:is(.retracted, .pending)`);
+    const isRetracted = one(`[data-retracted="${key}"], [id$="-${key}"] .placeholder:is(.retracted, .pending)`);
     const [again] = all(`[data-keep="${key}"]`).filter(isField);
     const Discard = () => {
       typed.delete(key);

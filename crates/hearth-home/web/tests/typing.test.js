@@ -18,6 +18,17 @@ test("the rest of a revision is no shortcut when its post is hidden", async () =
   await birch.page.locator("#tray").getByText("Call me. Or").waitFor();
 });
 
+test("an unsaved revision leaves the tray when its post is retracted out of sight", async () => {
+  const { group, birch } = await together();
+  const { uri } = await dev.b.run("post", group, "general", "my old address");
+  await birch.use("my old address", "Revise");
+  await birch.dialog.locator("textarea").pressSequentially("!");
+  await birch.go("page=outbox");
+  await birch.page.locator("#tray").getByText("my old address").waitFor();
+  await dev.b.run("retract", uri);
+  await birch.loses("my old address");
+});
+
 test("a draft moves to the tray when its channel is rejected", async () => {
   const { group, birch } = await together();
   await dev.a.run("role", "create", group, "mod", "--permissions", "channels");

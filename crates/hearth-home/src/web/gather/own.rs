@@ -12,8 +12,7 @@ use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
 use crate::home::now_us;
 use crate::store::edits::{self, Stored};
-use crate::store::searching;
-use crate::store::web;
+use crate::store::{records, searching, web};
 use crate::views::intents::intent;
 use crate::views::{place_in, text_of};
 
@@ -39,6 +38,28 @@ pub(in crate::web) struct OwnEdit {
 }
 
 impl Look<'_> {
+    /// Those of the posts that the tab keeps a revision of which are retracted, so it must drop that.
+    pub(in crate::web) async fn retracted_of_kept(&self) -> Result<Vec<EditId>, Error> {
+        let owner = self.me.did;
+        let parse = |kept: &str| {
+            let (group, post) = kept.split_once('.')?;
+            let post = post.parse().ok()?;
+            Some((group.parse().ok()?, PostUri { owner, post }))
+        };
+        let kept: Vec<(GroupId, _)> = self.place.kept.split(',').filter_map(parse).collect();
+        if kept.is_empty() {
+            return Ok(Vec::new());
+        }
+        let find = move |db: &Connection| {
+            let mut retracted = Vec::new();
+            for (group, uri) in kept {
+                retracted.extend(records::is_retracted(db, group, &uri)?.then_some(uri.post));
+            }
+            Ok(retracted)
+        };
+        self.home.db.read(find).await
+    }
+
     /// The newest edits that are pending, or rejected and not yet dealt with.
     pub(in crate::web) async fn unsaved(
         &self,

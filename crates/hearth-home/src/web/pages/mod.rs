@@ -89,6 +89,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     }
     let menu = menu::menu(look, &place, &groups, group.as_ref()).await?;
     let dialog = dialogs::dialog(look, group.as_ref()).await?;
+    let retracted = look.retracted_of_kept().await?;
     let body = html! {
         (menu.markup)
         main.pane #main {
@@ -104,6 +105,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
         }
         (pane.beside)
         (dialog)
+        @for post in retracted { span hidden data-retracted=(post) {} }
     };
     let mentions = (menu.mentions > 0).then(|| format!("({}) ", menu.mentions));
     let within = group.as_ref().map_or("Hearth", |it| &it.core.profile.name);

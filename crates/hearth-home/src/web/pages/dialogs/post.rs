@@ -70,7 +70,7 @@ async fn revise(group: &Group<'_>, shown: &Shown) -> Result<Option<Content>, Err
     let newer = group.unshown_version(shown).await?;
     let fields = html! {
         // A parser drops a line break that follows the tag.
-        textarea name="change/revise/text" required data-enter data-keep=(post.post) data-about="A revision" dir="auto" aria-label="Text" {
+        textarea name="change/revise/text" required data-enter data-keep=(post.post) data-group=(group.id) data-about="A revision" dir="auto" aria-label="Text" {
             "\n" (newer.as_deref().unwrap_or(in_view))
         }
         (submit("Save"))
