@@ -29,7 +29,9 @@ export function keptRevisions() {
 export function showStrays() {
   const rows = [];
   for (const [key, field] of [...typed].filter(([, field]) => !field.isConnected)) {
-    const isRetracted = one(`[data-retracted="${key}"], [id$="-${key}"] .placeholder:is(.retracted, .pending)`);
+    const isRetracted = one(
+      `[data-retracted="${key}"], [id$="-${key}"] .placeholder:is(.retracted, .pending)`,
+    );
     const [again] = all(`[data-keep="${key}"]`).filter(isField);
     const Discard = () => {
       typed.delete(key);

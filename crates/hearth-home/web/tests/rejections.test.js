@@ -53,7 +53,9 @@ test("a post and a draft of a closed channel go to another, with their files", a
     assert.equal(readFileSync(await (await saving).path(), "utf8"), `in ${name}`);
   }
   await birch.press("Send there");
-  await Promise.all([ash.press("side"), birch.press("side")]);
+  // The link's name may have gained a count of unread posts by now.
+  for (const { page } of [ash, birch])
+    await page.locator("#side .channel", { hasText: "side" }).click();
   await ash.post("too late").getByText("plan.txt").waitFor();
   await birch.page.getByText("Move here").click();
   await birch.say("the draft");
