@@ -13,6 +13,7 @@ mod history;
 mod log;
 mod model;
 mod nodes;
+mod races;
 mod readers;
 mod record;
 mod rejections;

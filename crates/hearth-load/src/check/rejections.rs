@@ -9,6 +9,7 @@ use hearth_core::{Action, Class, Entry, Reason, Rejection, Seq, Verdict};
 use super::fates::{Fate, Fates};
 use super::history::Part;
 use super::model::{Model, Request};
+use super::races::Races;
 use super::report::{Findings, Property};
 use super::timeline::Timeline;
 
@@ -30,6 +31,7 @@ impl Rejections {
     /// Finds the rejections, and tells the model of those that bar something all the same.
     pub(super) fn new(
         fates: &Fates,
+        races: &Races,
         timeline: &Timeline,
         part: &mut Part,
         model: &mut Model,
@@ -56,7 +58,7 @@ impl Rejections {
             let mut first = timeline.at_least(fate.sent_us);
             first = first.max(rejection.cause.unwrap_or(0));
             if waits(&request.edit.action, rejection.reason)
-                && let Some(after) = request.edit.after
+                && let Some(after) = races.binding_after(&request, fates, part)?
             {
                 match fates.get(&after).map(Fate::verdict) {
                     Some(Some(Verdict::Saved(seq))) => first = first.max(seq),

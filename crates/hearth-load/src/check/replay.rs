@@ -7,6 +7,7 @@ use super::fates::{Fates, NEVER};
 use super::history::Part;
 use super::log::Log;
 use super::model::{Model, Request};
+use super::races::Races;
 use super::readers::Readers;
 use super::record::{Event, Print};
 use super::rejections::Rejections;
@@ -57,8 +58,10 @@ impl Group {
         let outages = conditions.certain_outages(self.id);
         let timeline = Timeline::new(&self.fates, conditions.clock_error_us);
         let mut model = Model::default();
+        let races = Races::find(&self.fates, part)?;
         let mut rejections = Rejections::new(
             &self.fates,
+            &races,
             &timeline,
             part,
             &mut model,
@@ -79,7 +82,7 @@ impl Group {
                     .is_some_and(|it| it.offset().is_some());
                 is_modelled &= is_known || !conditions.unsettled;
                 let model_so_far = is_modelled.then_some(&mut model);
-                self.replay(&entry, model_so_far, &timeline, part, findings)?;
+                self.replay(&entry, model_so_far, &races, &timeline, part, findings)?;
             } else if is_modelled && !model.apply_reset(&entry, before_ms) {
                 findings.add(
                     Property::Rules,
@@ -115,6 +118,7 @@ impl Group {
         &mut self,
         entry: &Entry,
         model: Option<&mut Model>,
+        races: &Races,
         timeline: &Timeline,
         part: &mut Part,
         findings: &mut Findings,
@@ -154,7 +158,8 @@ impl Group {
         if request.author != Print::of(&entry.author) {
             add(Property::Rules, "names another author");
         }
-        for awaited in request.awaited() {
+        let after = races.binding_after(&request, &self.fates, part)?;
+        for awaited in request.targets().chain(after) {
             let decided = self.fates.get(&awaited).is_some_and(|other| {
                 // An edit whose author gave up on it may have a rejection that nobody fetched.
                 other.logged || !matches!(other.verdict(), Some(Verdict::Saved(_)))

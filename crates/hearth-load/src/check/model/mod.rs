@@ -44,8 +44,11 @@ impl Request {
 
     /// The edits that must have verdicts before this one is saved.
     pub(super) fn awaited(&self) -> impl Iterator<Item = EditId> {
-        let after = self.edit.after.filter(|_| !self.withdraws());
-        self.targets().chain(after)
+        self.targets().chain(self.after())
+    }
+
+    pub(super) fn after(&self) -> Option<EditId> {
+        self.edit.after.filter(|_| !self.withdraws())
     }
 
     /// Whether it takes back something of the author's, which anyone may do at any time.
@@ -57,7 +60,7 @@ impl Request {
     }
 
     /// The edits that this one builds on.
-    fn targets(&self) -> impl Iterator<Item = EditId> {
+    pub(super) fn targets(&self) -> impl Iterator<Item = EditId> {
         use Action::*;
         let (first, second) = match self.edit.action {
             SetProfile { replaces, .. } => (Some(replaces), None),

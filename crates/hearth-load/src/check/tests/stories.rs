@@ -266,6 +266,34 @@ fn an_edit_that_overtakes_its_after_is_caught() {
 }
 
 #[test]
+fn only_an_after_that_named_someone_elses_unanswered_edit_may_be_overtaken() {
+    for (is_own, is_early) in [(false, true), (false, false), (true, true)] {
+        let (mut story, alice) = (story(), member(1));
+        let world = &mut story.world;
+        let own = world.write(&alice, post(story.channel, b"own"));
+        let reaction = Action::React {
+            post: if is_own { own } else { story.posts[1] },
+            emoji: "+".into(),
+            on: true,
+        };
+        let first = world.draft(&alice, reaction, None, 1);
+        // The host decides it as one with no `after`.
+        let second = world.draft(&alice, post(story.channel, b"freed"), None, 2);
+        let chained = world.draft(&alice, post(story.channel, b"freed"), Some(first.id), 2);
+        world.submit(&alice, &[&second, &first]);
+        let (group, key, id) = (world.group, alice.key.public(), second.id);
+        let first_us = if is_early { 0 } else { world.now_us };
+        for (draft, at_us) in [(first, first_us), (Draft { id, ..chained }, world.now_us)] {
+            (world.records).push(Record::sent(group, &alice.author, &key, &draft, at_us));
+        }
+        match is_early && !is_own {
+            true => assert!(story.report().holds(), "{}", story.report()),
+            false => story.breaks_only(Property::Order),
+        }
+    }
+}
+
+#[test]
 fn an_edit_with_no_verdict_is_caught_unless_it_was_dropped() {
     let mut story = story();
     story.forget_answer(story.rejected);
