@@ -97,7 +97,13 @@ fn apply(machine: &Machine, index: u64) {
             token: None,
         },
     );
-    perform(machine, Task::Checkpoint { index: index + 1 });
+    perform(
+        machine,
+        Task::Checkpoint {
+            index: index + 1,
+            epoch: 1,
+        },
+    );
 }
 
 /// A snapshot holds every kind of row and block, so this covers the state's files too.

@@ -6,9 +6,8 @@
 - **Cause:** Copying was best effort. It ran only for shards that had moved, was noted in memory, ignored its own failures, took a silent peer for an empty one,
   and went by the rule for readers.
 - **Fix:** A shard owes its cache unless a file says that it is filled. The file is made only after every other replica has lent what it has and the bodies are
-  synced. A lender says "try later" when it cannot tell. Replicas keep whatever is only held back. A replica that moves away stays in the placement until then.
-- **Test:** `server/inheriting.rs`, and `a_replica_that_moves_away_stays_until_its_successor_is_filled_or_it_dies`.
-- **Cost:** A move takes two changes of the catalog, and the shard has an even number of voters in between, so a move within a zone needs that zone. The whole
-  log is gone through, where it was the last million entries. A folder from an earlier release is gone through once.
-- **What failed:** Keeping the old replica as a learner would spare the extra voter, but a learner may not answer, and its leader would have to know of the
-  caches. It was not built.
+  synced. A lender says "try later" when it cannot tell. Replicas keep whatever is only held back. A replica that moves away stays in the shard until then.
+- **Test:** `server/inheriting.rs`, and `a_replica_that_moves_away_lends_until_its_successor_is_filled_or_it_dies`.
+- **Cost:** A move takes two changes of the catalog. The whole log is gone through, where it was the last million entries. A folder from an earlier release is gone through once.
+- **What failed:** The first version kept the old replica as a voter, ignored free space and gave up at an unreadable block. See [move-needs-one-zone](move-needs-one-zone.md),
+  [refill-never-ends](refill-never-ends.md), [lost-block-blocks-remove](lost-block-blocks-remove.md) and [shrink-drops-bodies](shrink-drops-bodies.md).

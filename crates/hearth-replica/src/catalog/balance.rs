@@ -5,15 +5,15 @@
 //! are *evened out*. Each such move narrows a gap between two nodes, so the moves come to an end.
 //! They begin only once a gap passes a margin, so small changes of load cause none.
 //!
-//! A working replica that is moved away stays on as a *lender*, until the others have copied its
-//! cached bodies. It is the last node of a placement that has an even number of them.
+//! A working replica that is moved away stays on as a *lender*, with no vote, until the others have
+//! copied its cached bodies.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hearth_store::ShardId;
 
-use super::{Catalog, Duty, NodeId, Placement};
+use super::{Catalog, Change, Duty, NodeId, Placement};
 
 /// The most shards that a node is copying at once.
 const ARRIVALS: usize = 4;
@@ -64,8 +64,8 @@ pub struct Outlook {
     pub is_moving: bool,
 }
 
-/// The placements to change now. Call it again once they are in the catalog.
-pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<(ShardId, Placement)> {
+/// The moves to make now. Call it again once they are in the catalog.
+pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
     let mut board = Board::new(catalog, outlook);
     for (shard, progress) in &outlook.shards {
         board.repair(*shard, progress);
@@ -76,15 +76,11 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<(ShardId, Placement)
             while board.moves.len() < LEADS && board.even_leaders().is_some() {}
         }
     }
-    let next = |(shard, old): (&ShardId, &Placement)| {
-        let mut nodes = board
-            .moves
-            .get(shard)
-            .map_or(board.placed(*shard), |it| it)
-            .to_vec();
-        nodes.extend(board.lender(*shard, &nodes));
-        let version = old.version + 1;
-        (nodes != old.nodes).then_some((*shard, Placement { version, nodes }))
+    let next = |(&shard, old): (&ShardId, &Placement)| {
+        let nodes = board.moves.get(&shard).unwrap_or(&old.nodes).clone();
+        let (version, lenders) = (old.version + 1, board.lenders(shard, &nodes));
+        let is_news = nodes != old.nodes || lenders != catalog.lenders(shard);
+        is_news.then_some(Change::Move(shard, Placement { version, nodes }, lenders))
     };
     catalog.placements.iter().filter_map(next).collect()
 }
@@ -99,6 +95,7 @@ pub fn is_at_rest(
         let preferred = placement.nodes[0];
         let could_lead = outlook.nodes.get(&preferred) == Some(&Health::Up);
         outlook.shards.get(shard).is_some_and(|it| it.settled)
+            && catalog.lenders(*shard).is_empty()
             && (!could_lead || leader_of(*shard) == Some(preferred))
     };
     let later = Outlook {
@@ -147,8 +144,8 @@ impl<'a> Board<'a> {
             shares: BTreeMap::new(),
             moves: BTreeMap::new(),
         };
-        for shard in catalog.placements.keys() {
-            board.count(*shard, board.placed(*shard), true);
+        for (shard, placement) in &catalog.placements {
+            board.count(*shard, &placement.nodes, true);
         }
         board
     }
@@ -179,38 +176,30 @@ impl<'a> Board<'a> {
         self.moves.insert(shard, nodes);
     }
 
-    /// A shard's nodes, without its lender.
     fn placed(&self, shard: ShardId) -> &'a [NodeId] {
-        let nodes = &self.catalog.placements[&shard].nodes;
-        &nodes[..nodes.len() - usize::from(nodes.len().is_multiple_of(2))]
+        &self.catalog.placements[&shard].nodes
     }
 
     /// Whether a shard is free to begin another move.
     fn is_settled(&self, shard: ShardId) -> bool {
-        self.outlook.shards[&shard].settled
-            && *self.placed(shard) == self.catalog.placements[&shard].nodes
+        self.outlook.shards[&shard].settled && self.catalog.lenders(shard).is_empty()
     }
 
-    /// The node that must stay beside `nodes`, which are to hold `shard` from now on.
-    fn lender(&self, shard: ShardId, nodes: &[NodeId]) -> Option<NodeId> {
-        let mut leaving = self.catalog.placements[&shard].nodes.iter().copied();
+    /// The nodes that must stay beside `nodes`, which are to hold `shard` from now on.
+    fn lenders(&self, shard: ShardId, nodes: &[NodeId]) -> Vec<NodeId> {
+        let (placed, mut lenders) = (self.placed(shard), self.catalog.lenders(shard).to_vec());
         let Some(progress) = self.outlook.shards.get(&shard) else {
-            return leaving.find(|node| !nodes.contains(node));
+            return lenders;
         };
         // A node that is restarting cannot say whether it has copied everything.
-        let is_filled = |node: &NodeId| {
-            let is_restarting = self.is_away_for(*node, 0) && !self.is_away_for(*node, CALL_OFF_S);
-            progress.voters.contains(node) && !is_restarting
-        };
-        if shard == ShardId::CATALOG || progress.settled && nodes.iter().all(is_filled) {
-            return None;
+        let is_gone = |node: NodeId| self.is_away_for(node, CALL_OFF_S) || self.is_dead(node);
+        let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
+        if progress.settled && !placed.iter().any(is_restarting) {
+            lenders.clear();
         }
-        leaving.rfind(|node| {
-            !nodes.contains(node)
-                && progress.voters.contains(node)
-                && !self.is_away_for(*node, CALL_OFF_S)
-                && !self.is_dead(*node)
-        })
+        lenders.extend(placed.iter().filter(|it| progress.voters.contains(it)));
+        lenders.retain(|it| shard != ShardId::CATALOG && !nodes.contains(it) && !is_gone(*it));
+        lenders
     }
 
     fn share(&self, node: NodeId) -> Share {
@@ -264,8 +253,7 @@ impl<'a> Board<'a> {
     }
 
     fn repaired(&self, shard: ShardId, progress: &Progress) -> Option<Vec<NodeId>> {
-        self.catalog.placements.get(&shard)?;
-        let mut nodes = self.placed(shard).to_vec();
+        let mut nodes = self.catalog.placements.get(&shard)?.nodes.clone();
         let (wanted, voters) = (self.catalog.policy.replicas, &progress.voters);
         while nodes.len() > wanted {
             let worst = nodes.iter().copied().max_by_key(|node| {
@@ -312,15 +300,12 @@ impl<'a> Board<'a> {
     /// Whether nothing is failing over, surging, or waiting for a repair.
     fn is_calm(&self) -> bool {
         let is_in_doubt = |node| self.is_away_for(node, 0) && !self.is_dead(node);
-        let is_sound = |shard: &ShardId| {
-            let nodes = self.placed(*shard);
+        let is_sound = |(shard, placement): (&ShardId, &Placement)| {
             self.outlook.shards.contains_key(shard)
-                && nodes.len() == self.catalog.policy.replicas
-                && !nodes
-                    .iter()
-                    .any(|it| self.must_leave(*it) || is_in_doubt(*it))
+                && placement.nodes.len() == self.catalog.policy.replicas
+                && !(placement.nodes.iter()).any(|it| self.must_leave(*it) || is_in_doubt(*it))
         };
-        !self.outlook.surge && self.catalog.placements.keys().all(is_sound)
+        !self.outlook.surge && self.catalog.placements.iter().all(is_sound)
     }
 
     /// The shards that have no change under way, with their weights and nodes.

@@ -74,6 +74,8 @@ pub enum Change {
     Regrouped(u64),
     /// Gives these shards no more groups, unless that would leave none.
     GiveUp(Vec<ShardId>),
+    /// The same as `Place`, and sets the shard's [lenders](Catalog::lenders).
+    Move(ShardId, Placement, Vec<NodeId>),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -99,6 +101,7 @@ pub struct Catalog {
     recovered: BTreeMap<ShardId, u64>,
     is_regrouping: bool,
     given_up: BTreeSet<ShardId>,
+    lenders: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
 impl Catalog {
@@ -130,6 +133,12 @@ impl Catalog {
     /// Where each shard should be, the catalog's own included.
     pub fn placements(&self) -> &BTreeMap<ShardId, Placement> {
         &self.placements
+    }
+
+    /// The nodes that a shard has moved from, and that keep it without a vote until its cached bodies
+    /// have been copied.
+    pub fn lenders(&self, shard: ShardId) -> &[NodeId] {
+        self.lenders.get(&shard).map_or(&[], Vec::as_slice)
     }
 
     /// Every group's shard.
@@ -170,6 +179,18 @@ impl Catalog {
         self.groups.get(group).copied()
     }
 
+    fn could_place(&self, shard: ShardId, new: &Placement) -> bool {
+        self.placements.get(&shard).is_some_and(|old| {
+            let may_hold = |node: &&NodeId| {
+                old.nodes.contains(node) || self.duty(**node) == Some(Duty::Serving)
+            };
+            let holders: BTreeSet<_> = new.nodes.iter().filter(may_hold).collect();
+            new.version == old.version + 1
+                && holders.len() == new.nodes.len()
+                && is_replicas(holders.len())
+        })
+    }
+
     /// Whether making `change` would alter this catalog.
     pub fn lacks(&self, change: &Change) -> bool {
         match change {
@@ -179,17 +200,12 @@ impl Catalog {
             Change::Amend(revision, amendment) => {
                 *revision == self.revision && self.check(amendment).is_ok()
             }
-            Change::Place(shard, new) => self.placements.get(shard).is_some_and(|old| {
-                let may_hold = |node: &&NodeId| {
-                    old.nodes.contains(node) || self.duty(**node) == Some(Duty::Serving)
-                };
-                let holders: BTreeSet<_> = new.nodes.iter().filter(may_hold).collect();
-                // A move keeps the old replica on for a while, in the last place.
-                let has_lender = new.nodes.last().is_some_and(|it| old.nodes.contains(it));
-                new.version == old.version + 1
-                    && holders.len() == new.nodes.len()
-                    && (is_replicas(holders.len()) || has_lender && is_replicas(holders.len() - 1))
-            }),
+            Change::Place(shard, new) => self.could_place(*shard, new),
+            Change::Move(shard, new, lenders) => {
+                self.could_place(*shard, new)
+                    && (lenders.iter())
+                        .all(|it| self.nodes.contains_key(it) && !new.nodes.contains(it))
+            }
             Change::HaltGroup(group, epoch) => *epoch == self.epoch && !self.halted.contains(group),
             Change::StartEpoch(epoch) => *epoch > self.epoch,
             Change::Inherit(heritage) => self.can_inherit(heritage),
@@ -238,6 +254,11 @@ impl Catalog {
             }
             Change::Amend(_, amendment) => self.amend(amendment),
             Change::Place(shard, placement) => drop(self.placements.insert(shard, placement)),
+            Change::Move(shard, placement, lenders) => {
+                self.placements.insert(shard, placement);
+                self.lenders.insert(shard, lenders);
+                self.lenders.retain(|_, lenders| !lenders.is_empty());
+            }
             Change::HaltGroup(group, _) => drop(self.halted.insert(group)),
             Change::StartEpoch(epoch) => (self.epoch, self.halted) = (epoch, BTreeSet::new()),
             Change::Inherit(heritage) => self.inherit(heritage),

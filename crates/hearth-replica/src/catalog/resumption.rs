@@ -70,6 +70,8 @@ impl Catalog {
             self.duties.insert(node, Duty::Removed);
             self.nodes.remove(&node);
         }
+        // A new epoch empties every cache, so there is nothing left to lend.
+        self.lenders.clear();
         for (shard, mut new) in resumption.placements {
             if let Some(old) = self.placements.get_mut(&shard).filter(|old| **old != new) {
                 new.version = new.version.max(old.version + 1);

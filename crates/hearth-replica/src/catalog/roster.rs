@@ -146,7 +146,8 @@ impl Catalog {
                 refuse_if(others.count() < needed, Objection::TooFew(needed))
             }
             Amendment::Assign(node, Duty::Removed) => {
-                let is_placed = self.placements.values().any(|it| it.nodes.contains(&node));
+                let is_placed = self.placements.values().any(|it| it.nodes.contains(&node))
+                    || self.lenders.values().any(|it| it.contains(&node));
                 let is_leaving = self.duty(node) == Some(Duty::Leaving);
                 refuse_if(is_placed || !is_leaving, Objection::InUse(node))
             }

@@ -98,5 +98,7 @@ pub(super) fn wanted_nodes(
         let others = catalog.nodes().keys();
         nodes.extend(others.filter(|node| !placement.nodes.contains(node)));
     }
+    let lenders = catalog.lenders(shard).iter();
+    nodes.extend(lenders.filter(|node| !placement.nodes.contains(node)));
     nodes
 }

@@ -3,6 +3,9 @@
 //! A shard is owed its bodies unless a file says that it has had them. So a restart, an empty disk
 //! and a lost folder all leave the debt standing. The file is made only once the bodies are synced,
 //! and is removed, durably, before they are discarded.
+//!
+//! A replica that was away lacks the bodies of that time. So each also owes a shard's bodies once for
+//! every placement that has lenders, whose caches are about to go.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,6 +25,8 @@ pub(super) struct Debts {
 #[derive(Clone, Copy, Default)]
 struct Account {
     is_paid: bool,
+    /// The version of the last placement whose lenders were asked.
+    lent_at: Option<u64>,
     /// How often the cache was discarded since the start.
     discards: u64,
 }
@@ -31,6 +36,7 @@ struct Account {
 pub(super) struct Debt {
     pub(super) shard: ShardId,
     discards: u64,
+    lent_at: Option<u64>,
 }
 
 impl Debts {
@@ -39,16 +45,21 @@ impl Debts {
         let marked = (names.iter()).filter_map(|name| name.strip_prefix(MARK)?.parse().ok());
         let paid = Account {
             is_paid: true,
-            discards: 0,
+            ..Account::default()
         };
         let shards = Mutex::new(marked.map(|shard| (ShardId(shard), paid)).collect());
         Ok(Self { disk, shards })
     }
 
-    pub(super) fn of(&self, shard: ShardId) -> Option<Debt> {
-        let account = self.shards.lock().get(&shard).copied();
-        let Account { is_paid, discards } = account.unwrap_or_default();
-        (!is_paid).then_some(Debt { shard, discards })
+    /// `lent_at` is the version of the shard's placement, if that has lenders.
+    pub(super) fn of(&self, shard: ShardId, lent_at: Option<u64>) -> Option<Debt> {
+        let account = self.shards.lock().get(&shard).copied().unwrap_or_default();
+        let discards = account.discards;
+        (!account.is_paid || account.lent_at < lent_at).then_some(Debt {
+            shard,
+            discards,
+            lent_at,
+        })
     }
 
     /// Call it before a shard's cache is discarded.
@@ -71,6 +82,7 @@ impl Debts {
         let mut shards = self.shards.lock();
         let account = shards.entry(debt.shard).or_default();
         if account.discards == debt.discards {
+            account.lent_at = debt.lent_at;
             self.disk.create(&format!("{MARK}{}", debt.shard))?;
             account.is_paid = true;
         }

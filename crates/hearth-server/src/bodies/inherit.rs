@@ -13,7 +13,7 @@ use foldhash::{HashMap, HashSet};
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::Body;
 use hearth_core::{GroupId, Seq};
-use hearth_replica::catalog::Duty;
+use hearth_replica::catalog::{Duty, Placement};
 use hearth_replica::{NodeId, ShardId};
 use tokio::time::sleep;
 
@@ -37,12 +37,22 @@ const TRIES: u32 = 5;
 const AWAY_WAIT: Duration = Duration::from_secs(10);
 const UNREADY_WAIT: Duration = Duration::from_secs(120);
 
+/// Copying stops at this much free space, which is more than the log's own reserve, and goes on
+/// again at twice as much.
+const ROOM_BYTES: u64 = 320 << 20;
+/// How long until entries that could not be read are tried again.
+const UNREADABLE_WAIT: Duration = Duration::from_secs(600);
+
 /// What is left of a debt once all has been copied that could be.
 #[derive(Clone)]
 pub(super) struct Arrears {
     debt: Debt,
     /// The replicas that did not lend, each with a group to ask about and the time since when.
     lenders: BTreeMap<NodeId, (GroupId, Instant)>,
+    /// Whether the rest did not fit on the disk.
+    lacks_room: bool,
+    /// When some entries could not be read.
+    unreadable: Option<Instant>,
 }
 
 impl Bodies {
@@ -73,8 +83,23 @@ impl Bodies {
                 placement.nodes.contains(&self.node.id()) || self.node.route(**shard).answers;
             is_here && **shard != ShardId::CATALOG
         });
-        here.filter_map(|(shard, _)| self.debts.of(*shard))
-            .collect()
+        let debt = |(shard, placement): (&ShardId, &Placement)| {
+            let is_lent = !catalog.lenders(*shard).is_empty();
+            self.debts.of(*shard, is_lent.then_some(placement.version))
+        };
+        here.filter_map(debt).collect()
+    }
+
+    /// The other nodes that may have a shard's bodies.
+    fn lenders(&self, shard: ShardId) -> Vec<NodeId> {
+        let mut nodes = self.node.replicas(shard);
+        nodes.extend(self.node.catalog().lenders(shard));
+        nodes.retain(|node| *node != self.node.id());
+        nodes
+    }
+
+    fn has_room(&self, least_bytes: u64) -> bool {
+        (self.node.data().free_bytes()).is_ok_and(|free| free >= least_bytes)
     }
 
     fn arrears_of(&self, debt: Debt) -> Option<Arrears> {
@@ -104,12 +129,21 @@ impl Bodies {
         }
     }
 
-    /// Whether a replica that did not lend can do so now, or all those have left the shard.
+    /// Whether something that kept the last copying from being whole may have passed.
     async fn is_worth_copying(&self, debt: Debt) -> bool {
-        let Some(Arrears { mut lenders, .. }) = self.arrears_of(debt) else {
+        let Some(Arrears {
+            mut lenders,
+            lacks_room,
+            unreadable,
+            ..
+        }) = self.arrears_of(debt)
+        else {
             return true;
         };
-        let replicas = self.node.replicas(debt.shard);
+        if lacks_room {
+            return self.has_room(2 * ROOM_BYTES);
+        }
+        let replicas = self.lenders(debt.shard);
         lenders.retain(|node, _| replicas.contains(node));
         for (node, (group, _)) in &lenders {
             let (origin, wanted) = (self.origin(debt.shard, *group), Vec::new());
@@ -121,13 +155,18 @@ impl Bodies {
                 return true;
             }
         }
-        lenders.is_empty()
+        unreadable.map_or(lenders.is_empty(), |at| at.elapsed() > UNREADABLE_WAIT)
     }
 
     /// Goes through all of a shard's groups once. After `None` it must be done again.
     async fn inherit(self: &Arc<Self>, debt: Debt) -> Option<()> {
         let (shard, lenders) = (debt.shard, BTreeMap::new());
-        let mut arrears = Arrears { debt, lenders };
+        let mut arrears = Arrears {
+            debt,
+            lenders,
+            lacks_room: false,
+            unreadable: None,
+        };
         // Whatever is saved after this comes with its body.
         self.confirm(shard).await?;
         self.node.confirm(ShardId::CATALOG).await.ok()?;
@@ -144,8 +183,13 @@ impl Bodies {
                 }
                 Ok(())
             });
-            is_whole.then_some(())?;
-            match arrears.lenders.is_empty() {
+            arrears.lacks_room |= !is_whole && !this.has_room(ROOM_BYTES);
+            (is_whole || arrears.lacks_room).then_some(())?;
+            if arrears.lacks_room || arrears.unreadable.is_some() {
+                tracing::warn!(%shard, arrears.lacks_room, "not all of a shard's cached bodies could be copied to this node");
+            }
+            match arrears.lenders.is_empty() && !arrears.lacks_room && arrears.unreadable.is_none()
+            {
                 true => this.debts.pay(debt).ok()?,
                 false => drop(this.arrears.lock().insert(shard, arrears)),
             }
@@ -156,22 +200,27 @@ impl Bodies {
 
     async fn inherit_group(self: &Arc<Self>, origin: Origin, arrears: &mut Arrears) -> Option<()> {
         let Origin { shard, group, .. } = origin;
-        let reader = move |this: &Self| this.node.machine().group(shard, group).ok();
-        let head = self.read_patiently(move |this| reader(this)?.head().ok());
-        let (mut after, head): (Seq, _) = (0, head.await?);
-        while after < head {
-            let listed = move |this: &Self| {
-                let (_, log) = reader(this)?.log(after, LISTED).ok()?;
-                let posts = log.entries().iter().filter_map(|entry| entry.content());
-                let posts: Vec<_> = posts.map(|(post, _)| post).collect();
-                let kept = this.door(shard, group).ok()?.kept(&posts)?;
-                Some((
-                    log.entries().last()?.seq,
-                    Vec::from_iter(kept.into_iter().flatten()),
-                ))
+        let head = move |this: &Self| this.node.machine().group(shard, group).ok()?.head().ok();
+        let Some(head) = self.read_patiently(head).await else {
+            return self.pass_over(shard, arrears);
+        };
+        // After a failure, the entries up to `careful` are listed one by one.
+        let (mut after, mut careful) = (0, 0);
+        while after < head && !arrears.lacks_room {
+            let count = if after < careful { 1 } else { LISTED };
+            let list = move |this: &Self| this.list(origin, after, count);
+            let listed = patiently(|| async { self.read(Line::Relays, list).await.ok() }).await?;
+            let Some((last, records)) = listed else {
+                match count {
+                    1 => {
+                        self.pass_over(shard, arrears)?;
+                        after += 1;
+                    }
+                    _ => careful = after + LISTED as Seq,
+                }
+                continue;
             };
-            let records;
-            (after, records) = self.read_patiently(listed).await?;
+            after = last;
             let mut parts = Vec::new();
             for some in batches(records) {
                 let records = self.copy(origin, some, arrears).await?;
@@ -182,6 +231,27 @@ impl Bodies {
             }
         }
         Some(())
+    }
+
+    /// The records that may be kept of up to `count` entries after `after`, and the last one's number.
+    fn list(&self, origin: Origin, after: Seq, count: usize) -> Option<(Seq, Vec<Shown>)> {
+        let Origin { shard, group, .. } = origin;
+        let (_, log) = (self.node.machine().group(shard, group).ok()?)
+            .log(after, count)
+            .ok()?;
+        let posts = log.entries().iter().filter_map(|entry| entry.content());
+        let posts: Vec<_> = posts.map(|(post, _)| post).collect();
+        let kept = self.door(shard, group).ok()?.kept(&posts)?;
+        Some((
+            log.entries().last()?.seq,
+            kept.into_iter().flatten().collect(),
+        ))
+    }
+
+    /// Goes on without what cannot be read, unless the whole replica is in doubt.
+    fn pass_over(&self, shard: ShardId, arrears: &mut Arrears) -> Option<()> {
+        arrears.unreadable = Some(Instant::now());
+        self.node.route(shard).answers.then_some(())
     }
 
     /// Caches those of some records, or of some parts, that other replicas have. Returns all that
@@ -197,9 +267,13 @@ impl Bodies {
         let had: HashSet<_> = here.iter().map(|(shown, _)| shown.reference).collect();
         wanted.retain(|shown| !had.contains(&shown.reference));
         let mut unasked = Vec::new();
-        for peer in self.node.replicas(origin.shard) {
-            if peer == self.node.id() || wanted.is_empty() || arrears.lenders.contains_key(&peer) {
+        for peer in self.lenders(origin.shard) {
+            if wanted.is_empty() || arrears.lenders.contains_key(&peer) {
                 continue;
+            }
+            if !self.has_room(ROOM_BYTES) {
+                arrears.lacks_room = true;
+                break;
             }
             let Some(bodies) = self.borrow_patiently(peer, origin, &wanted).await else {
                 unasked.push((peer, (origin.group, Instant::now())));

@@ -1,11 +1,16 @@
 //! Lending cached bodies to a replica that is filling its own cache.
+//!
+//! This alone does not pass the door, since a lender has no vote and may not answer from its state.
+//! No reader gets what is lent. The borrower keeps it only if its own confirmed state allows that.
 
 use std::sync::Arc;
 
+use hearth_core::Blob;
 use hearth_core::wire::call::Body;
 use serde::{Deserialize, Serialize};
 
-use super::{Bodies, Origin, Shown};
+use super::{Bodies, Origin, Shown, parts};
+use crate::door::REQUEST_BYTES;
 use crate::node::Request;
 use crate::read::Line;
 
@@ -24,30 +29,34 @@ impl Request for Borrow {
 
 impl Bodies {
     pub(super) async fn lend(self: Arc<Self>, borrow: Borrow) -> Option<Vec<Body>> {
-        let lend = move |this: &Self| {
-            if this
-                .shelves(borrow.origin.shard)
-                .ok()?
-                .iter()
-                .all(|it| it.is_empty())
-            {
-                return Some(Vec::new());
-            }
-            let held = this.held(borrow.origin, &borrow.wanted)?;
-            Some(held.into_iter().map(|(_, body)| body).collect())
-        };
-        self.read(Line::Relays, lend).await.ok()?
+        let lend = move |this: &Self| this.held(borrow.origin, &borrow.wanted);
+        let held = self.read(Line::Relays, lend).await.ok()??;
+        Some(held.into_iter().map(|(_, body)| body).collect())
     }
 
     /// Those of `wanted` that are cached here, unless that cannot be told now.
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
-        let is_sure = || {
-            self.is_in(origin.epoch)
-                && self.is_caught_up(origin.shard)
-                && self.is_indexed(origin.shard)
+        let size_bytes: usize = wanted.iter().map(|it| it.size as usize).sum();
+        let is_sure = || self.is_in(origin.epoch) && self.is_indexed(origin.shard);
+        (size_bytes <= REQUEST_BYTES && is_sure()).then_some(())?;
+        let [records, files] = self.shelves(origin.shard).ok()?;
+        let find = |shown: &Shown| {
+            let uri = shown.reference.uri;
+            let bytes = match shown.part {
+                None => records.get(&uri.post),
+                Some(place) => files.get(&parts::part_id(&uri.post, place)),
+            };
+            let (bytes, uncached) = (Blob(bytes.filter(|it| shown.matches(it))?), false);
+            Some((
+                *shown,
+                shown.label(Body {
+                    uri,
+                    bytes,
+                    uncached,
+                }),
+            ))
         };
-        is_sure().then_some(())?;
-        let held = self.door(origin.shard, origin.group).ok()?.lend(wanted)?;
+        let held = wanted.iter().filter_map(find).collect();
         is_sure().then_some(held)
     }
 }

@@ -107,7 +107,9 @@ fn member(census: &Census, node: NodeId) -> Member {
     let (catalog, outlook) = (&census.catalog, &census.outlook);
     let votes = |shard| (outlook.shards.get(shard)).is_some_and(|it| it.voters.contains(&node));
     let held = catalog.placements().iter();
-    let held = held.filter(|(shard, placement)| placement.nodes.contains(&node) || votes(*shard));
+    let held = held.filter(|(shard, placement)| {
+        placement.nodes.contains(&node) || votes(*shard) || catalog.lenders(**shard).contains(&node)
+    });
     let loads = held.clone().filter_map(|it| outlook.loads.get(it.0));
     Member {
         node,

@@ -31,6 +31,8 @@ pub(super) struct Answer {
     led: Vec<Led>,
     /// The shards whose bodies it is still copying.
     unfilled: BTreeSet<ShardId>,
+    /// How many moves it had heard of before it looked for those.
+    moves: u64,
     loads: Vec<(ShardId, u64)>,
     surge: bool,
     last_invited: NodeId,
@@ -71,6 +73,7 @@ impl Steward {
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             led: led.collect(),
+            moves: moves_in(&node.catalog()),
             unfilled: self.bodies.unfilled(),
             loads,
             surge,
@@ -86,7 +89,16 @@ impl Steward {
         };
         let answers = join_all(catalog.nodes().keys().map(ask)).await;
         let answered = answers.iter().filter_map(|(_, answer)| answer.as_ref());
-        let unfilled: Vec<_> = answered.flat_map(|it| it.unfilled.clone()).collect();
+        let mut unfilled: Vec<_> = answered.flat_map(|it| it.unfilled.clone()).collect();
+        // A node that has yet to hear of a move does not know what it is to copy.
+        let is_behind = |(node, answer): &(NodeId, Option<Answer>)| {
+            (answer.as_ref()?.moves < moves_in(&catalog)).then_some(*node)
+        };
+        let behind = Vec::from_iter(answers.iter().filter_map(is_behind));
+        for (shard, placement) in catalog.placements() {
+            let is_unsure = placement.nodes.iter().any(|it| behind.contains(it));
+            unfilled.extend((is_unsure && !catalog.lenders(*shard).is_empty()).then_some(*shard));
+        }
         let mut census = Census {
             outlook: Outlook::default(),
             leaders: BTreeMap::new(),
@@ -105,6 +117,10 @@ impl Steward {
         }
         census
     }
+}
+
+fn moves_in(catalog: &Catalog) -> u64 {
+    catalog.placements().values().map(|it| it.version).sum()
 }
 
 impl Census {

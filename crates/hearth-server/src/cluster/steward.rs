@@ -90,11 +90,12 @@ impl Steward {
         let mut census = self.census().await;
         census.outlook.is_moving = is_moving;
         let catalog = &census.catalog;
-        let mut changes = Vec::new();
-        for (shard, placement) in balance(catalog, &census.outlook) {
-            let from = &catalog.placements()[&shard].nodes;
-            tracing::info!(%shard, ?from, to = ?placement.nodes, "moving a shard");
-            changes.push(Change::Place(shard, placement));
+        let mut changes = balance(catalog, &census.outlook);
+        for change in &changes {
+            if let Change::Move(shard, placement, lenders) = change {
+                let (from, to) = (&catalog.placements()[shard].nodes, &placement.nodes);
+                tracing::info!(%shard, ?from, ?to, ?lenders, "moving a shard");
+            }
         }
         // A node that no placement names goes on voting until its shards have settled.
         if changes.is_empty() && census.settled() == catalog.placements().len() {

@@ -19,7 +19,7 @@ async fn flushed() -> (Cluster, Group) {
     (cluster, group)
 }
 
-fn only_file(folder: &Path, extension: &str) -> PathBuf {
+pub(crate) fn only_file(folder: &Path, extension: &str) -> PathBuf {
     let paths = fs::read_dir(folder)
         .unwrap()
         .map(|item| item.unwrap().path());

@@ -1,6 +1,8 @@
 //! A new or rebuilt replica gets the cached bodies, with their owners offline.
 
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
 
 use hearth_core::wire::PostStatus;
 use hearth_core::{Action, Content};
@@ -9,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, until_copies};
 use crate::calls::newest;
+use crate::damage::only_file;
 use crate::support::{Cluster, Member, eventually};
 
 impl Cluster {
@@ -87,6 +90,27 @@ async fn a_debt_outlasts_a_restart_and_the_absence_of_the_only_replica_that_can_
 }
 
 #[tokio::test]
+async fn the_one_replica_that_stays_first_copies_what_it_missed_while_it_was_away() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    cluster.until_at_rest(1).await;
+    cluster.stop(3);
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 2).await;
+    cluster.start_node(3);
+    cluster.ready().await;
+    cluster.until_at_rest(1).await;
+    let alone = json!({"replicas": 1});
+    let admin = cluster.admin_client(3);
+    // Node 3 is the one that stays, whichever the shrinking keeps at first.
+    admin.post::<Value>("/cluster/policy", &alone).unwrap();
+    cluster.drain(1);
+    cluster.drain(2);
+    cluster.until_drained(1).await;
+    cluster.until_drained(2).await;
+    assert_eq!(cluster.copies_on(3, TEXT), 1);
+}
+
+#[tokio::test]
 async fn a_revision_that_is_replayed_keeps_its_text_and_a_first_fresh_read_finds_it() {
     let mut cluster = Cluster::start(1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
@@ -148,4 +172,67 @@ async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_b
     cluster.drain(1);
     cluster.until_drained(1).await;
     assert_eq!(cluster.copies_on(new, TEXT), POSTS);
+}
+
+#[tokio::test]
+async fn a_block_that_no_node_has_keeps_no_other_body_from_moving() {
+    let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    client.fill(&owner, group, 20).await;
+    let (_, seq) = client.post(&owner, group, TEXT).await;
+    cluster.until_checkpoint(1, group, seq).await;
+    until_copies(&cluster, TEXT, 1).await;
+    let file = only_file(&cluster.configs[&1].data.join("state"), "blocks");
+    let is_flushed = async || (fs::metadata(&file).unwrap().len() > 100_000).then_some(());
+    eventually("the log is in its file", is_flushed).await;
+    cluster.stop(1);
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[50_000] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    cluster.start_node(1);
+    cluster.ready().await;
+
+    let new = cluster.join(&cluster.token()).await.unwrap();
+    cluster.start_node(new);
+    cluster.drain(1);
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(new, TEXT), 1);
+}
+
+/// A small disk in memory, which only root can make.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(&self, options: &str) -> bool {
+        let mut mount = Command::new("mount");
+        mount
+            .args(["-t", "tmpfs", "-o", options, "none"])
+            .arg(&self.0);
+        mount.status().is_ok_and(|status| status.success())
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        Command::new("umount").arg("-l").arg(&self.0).status().ok();
+    }
+}
+
+#[tokio::test]
+async fn copying_leaves_the_log_its_room_and_goes_on_once_there_is_more() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let disk = SmallDisk(cluster.configs[&3].data.clone());
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    cluster.stop(3);
+    if !disk.mount("mode=700,size=315m") {
+        return eprintln!("skipped: this user may not mount a small disk");
+    }
+    cluster.start_node(3);
+    cluster.ready().await;
+    cluster.until_at_rest(3).await;
+    assert_eq!(cluster.copies_on(3, TEXT), 0);
+    assert!(disk.mount("remount,size=900m"));
+    until_copies(&cluster, TEXT, 3).await;
 }

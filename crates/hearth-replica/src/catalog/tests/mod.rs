@@ -93,11 +93,7 @@ fn a_placement_needs_the_next_version_and_an_odd_number_of_known_nodes() {
     };
     assert!(is_taken(1, &[4, 2, 3]));
     assert!(!is_taken(0, &[4, 2, 3]) && !is_taken(2, &[4, 2, 3]));
-    assert!(
-        is_taken(1, &[4, 2]),
-        "an old replica may stay on as a lender"
-    );
-    assert!(!is_taken(1, &[2, 4]) && !is_taken(1, &[4, 4, 3]) && !is_taken(1, &[9, 2, 3]));
+    assert!(!is_taken(1, &[4, 2]) && !is_taken(1, &[4, 4, 3]) && !is_taken(1, &[9, 2, 3]));
 }
 
 #[test]

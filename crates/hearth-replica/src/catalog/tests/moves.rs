@@ -36,12 +36,14 @@ impl World {
     fn start_moves(&mut self) -> Option<usize> {
         let moves = balance(&self.catalog, &self.outlook);
         let mut copies = (!moves.is_empty()).then_some(0)?;
-        for (shard, placement) in moves {
-            let progress = self.outlook.shards.get_mut(&shard).unwrap();
+        for change in moves {
+            let Change::Move(shard, placement, _) = &change else {
+                panic!("{change:?}")
+            };
+            let progress = self.outlook.shards.get_mut(shard).unwrap();
             let nodes = placement.nodes.iter();
             copies += nodes.filter(|it| !progress.voters.contains(it)).count();
             progress.settled = false;
-            let change = Change::Place(shard, placement);
             assert!(self.catalog.lacks(&change), "{change:?}");
             self.catalog.apply(change);
         }
@@ -147,25 +149,24 @@ fn a_node_copies_only_a_few_shards_at_once() {
 }
 
 #[test]
-fn a_replica_that_moves_away_stays_until_its_successor_is_filled_or_it_dies() {
+fn a_replica_that_moves_away_lends_until_its_successor_is_filled_or_it_dies() {
     for (replicas, dies) in [(1, false), (3, false), (3, true)] {
         let (mut world, old) = (World::new(&vec![""; replicas], replicas), NodeId(1));
         world.join("");
         amend(&mut world.catalog, Amendment::Assign(old, Duty::Draining)).unwrap();
         world.start_moves().unwrap();
-        let nodes = |world: &World| world.catalog.placements()[&ShardId(0)].nodes.clone();
-        let (voters, settled) = (nodes(&world), false);
-        assert_eq!((voters.len(), voters.last()), (replicas + 1, Some(&old)));
-        (world.outlook.shards).insert(ShardId(0), Progress { voters, settled });
+        let (shard, settled) = (ShardId(0), false);
+        let voters = world.catalog.placements()[&shard].nodes.clone();
+        assert!(voters.len() == replicas && !voters.contains(&old));
+        (world.outlook.shards).insert(shard, Progress { voters, settled });
         world.start_moves();
-        assert!(nodes(&world).contains(&old));
+        assert_eq!(world.catalog.lenders(shard), [old]);
         match dies {
             true => drop(world.outlook.nodes.insert(old, Health::Away(10))),
             false => world.finish_moves(),
         }
         world.start_moves();
-        assert_eq!(nodes(&world).len(), replicas);
-        assert!(!nodes(&world).contains(&old));
+        assert_eq!(world.catalog.lenders(shard), []);
     }
 }
 
