@@ -68,9 +68,9 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
                 && threads.is_some_and(|threads| !threads.is_empty())
         };
         // A node has no threads while it is down, and any node may be the leader that is killed.
-        let (early, late) = seconds.split_at(6);
-        assert!(early.iter().any(is_gauged), "{name}");
-        assert!(late.iter().any(is_gauged), "{name}, after its restarts");
+        let up = [0, 3, 6, 7, 8].map(|second| is_gauged(&seconds[second]));
+        assert!(up.iter().filter(|it| **it).count() >= 3, "{name}: {up:?}");
+        assert!(up[2..].contains(&true), "{name}, after its restarts");
         assert!(
             number(&first["work"]["processes"][name]["gbit_s"]) > 0.0,
             "{name}"
