@@ -123,6 +123,7 @@ impl Machine {
         let new = Replica::new(id, new(&self.shard(id))?);
         *self.replica(id).lock() = new;
         worker.exports.retain(|&(exported, _), _| exported != id);
+        worker.discards.remove(&id);
         worker.merges.remove(&id);
         worker.scrub.take_if(|(scrubbed, _)| *scrubbed == id);
         for flush in worker.flushes.remove(&id).unwrap_or_default() {

@@ -95,7 +95,7 @@ fn a_damaged_block_is_neither_served_nor_exported() {
 }
 
 #[test]
-fn a_snapshot_erases_only_a_sound_copy_that_is_no_further_on() {
+fn a_snapshot_erases_only_a_sound_copy_that_is_the_start_of_its_history() {
     let (mut model, behind) = flushed();
     model.grow(1);
     let ahead = Node::with(&model);
@@ -106,8 +106,26 @@ fn a_snapshot_erases_only_a_sound_copy_that_is_no_further_on() {
     };
     assert_eq!(set_aside(&ahead, flushed().1), 0);
     assert_eq!(set_aside(&behind, Node::with(&model)), 1);
+    let mut other = Model::new(2);
+    other.grow(2);
+    assert_eq!(set_aside(&ahead, Node::with(&other)), 1);
     flip(&*file(&behind, ".blocks"), 100);
     assert_eq!(set_aside(&ahead, behind), 1);
+}
+
+#[test]
+fn a_removal_that_waited_for_room_spares_the_snapshot_that_came_meanwhile() {
+    let ((mut model, sound), (_, node)) = (flushed(), flushed());
+    node.set_free_bytes(0);
+    let task = Task::SetAside {
+        log: "items".into(),
+    };
+    node.machine.run(SHARD, task).unwrap();
+    assert_eq!(node.reports(), []);
+    node.set_free_bytes(1 << 30);
+    copy(&sound, &node, usize::MAX).unwrap();
+    node.machine.upkeep().unwrap();
+    model.check(&node.machine);
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Import {
 
     /// Puts an [ended](Import::end) snapshot in the place of `old`, durably and in one step. After
     /// [`Error::Damaged`] or a full disk, `old` stands. It is erased only if both are sound and it is
-    /// no further on, and is set aside otherwise.
+    /// the start of the snapshot's history, and is set aside otherwise.
     pub fn finish(self, store: &Store, index: u64, old: &Shard) -> Result<Shard, Error> {
         let (space, disk) = (store.new_space(self.shard), &*self.disk);
         let log = self.parts.first().ok_or(REFUSED)?;
@@ -105,7 +105,7 @@ impl Import {
             let is_superseded = old.damage().or(old.flaw()).or(*space.flaw.lock()).is_none()
                 && old.head().index <= index;
             old.condemn("it is being replaced");
-            if is_superseded {
+            if is_superseded && goes_on_from(&log.file, old)? {
                 old.space.erase()?;
             }
             folder::set_aside(disk, self.shard, |number| number != space.number)
@@ -159,6 +159,21 @@ impl Import {
             name.shard == self.shard && name.kind() == folder::PART && !is_listed
         })
     }
+}
+
+/// Whether `log` has the bytes that `old`'s log ends with, in the same place. Histories that have
+/// parted never join again.
+fn goes_on_from(log: &BlockFile, old: &Shard) -> io::Result<bool> {
+    const COMPARED_BYTES: u64 = 64 << 10;
+    let Ok(own) = old.space.log() else {
+        return Ok(true);
+    };
+    let end = old.log_bytes().saturating_sub(COMPARED_BYTES)..old.log_bytes();
+    let goes_on = own.read_as_it_is(end.clone())? == log.read_as_it_is(end)?;
+    if !goes_on {
+        tracing::error!(shard = %old.space.shard, "a snapshot differs from what this node had stored");
+    }
+    Ok(goes_on)
 }
 
 /// The first position that `parts` lack, and the place of its part.
