@@ -193,8 +193,13 @@ impl Consensus {
         std::mem::take(&mut self.host.output)
     }
 
-    fn on_job_done(&mut self, done: wal::Done) {
+    fn on_job_done(&mut self, mut done: wal::Done) {
         let host = &mut self.host;
+        for item in std::mem::take(&mut done.unreadable) {
+            if let Some(replica) = self.replicas.get_mut(&item.shard) {
+                replica.on_unreadable(host, item);
+            }
+        }
         let loaded = host.writer.finish(done, host.now_ms);
         host.peers.release(|job| host.writer.is_synced(job));
         self.record

@@ -96,9 +96,10 @@ fn a_damaged_block_is_neither_served_nor_exported() {
 
 #[test]
 fn a_snapshot_erases_only_a_sound_copy_that_is_the_start_of_its_history() {
-    let (mut model, behind) = flushed();
+    let ((mut model, behind), (_, mut ahead)) = (flushed(), flushed());
     model.grow(1);
-    let ahead = Node::with(&model);
+    ahead.catch_up(&model);
+    ahead.flush().unwrap();
     let set_aside = |from: &Node, to: Node| {
         (0..100).for_each(|_| to.machine.upkeep().unwrap());
         copy(from, &to, usize::MAX).unwrap();

@@ -110,7 +110,10 @@ fn a_crash_during_an_import_leaves_the_old_state_or_the_new() {
 fn a_transfer_that_breaks_goes_on_after_a_restart_from_another_peer_and_a_later_checkpoint() {
     let (mut model, mut first) = ahead(1);
     let (_, mut second) = ahead(1);
-    let mut node = lagging();
+    // It stopped at the peers' first checkpoint, so its copy is the start of theirs, and is erased.
+    let mut earlier = Model::new(1);
+    earlier.grow(4);
+    let mut node = Node::with(&earlier);
     assert_eq!(copy(&first, &node, 5), None);
     model.grow(1);
     for peer in [&mut first, &mut second] {

@@ -228,3 +228,40 @@ fn a_leader_with_no_state_and_a_laggard_let_in_the_copy_that_has_it() {
     assert!(write(&mut cluster, B) > index);
     converge(&mut cluster);
 }
+
+#[test]
+fn a_leader_that_cannot_read_an_old_item_sends_a_snapshot_instead() {
+    let mut cluster = cluster(3);
+    cluster.kill(C);
+    write_many(&mut cluster, A, 100);
+    cluster.wait(1_000);
+    let mut segments = cluster.disk(A).paths();
+    segments.retain(|path| path.ends_with(".wal"));
+    let file = cluster.disk(A).open(&segments[1]).unwrap();
+    file.write_at(4_000, &[0; 2_000]).unwrap();
+    converge(&mut cluster);
+    assert_eq!((cluster.life(A), cluster.summary().snapshots), (1, 1));
+}
+
+#[test]
+fn a_crash_in_a_snapshot_and_a_start_without_the_state_cost_no_vote() {
+    for changes in 0..60 {
+        let mut cluster = Cluster::new(Settings::small(3), changes);
+        cluster.wait(200);
+        cluster.kill(C);
+        write_many(&mut cluster, A, 400);
+        cluster.start(C);
+        cluster.fail_disk_after(C, changes);
+        cluster.wait(1_000);
+        cluster.isolate(C);
+        cluster.unmount(C, "state");
+        cluster.start(C);
+        // Its vote for a new leader makes it save what it knows.
+        cluster.kill(A);
+        cluster.mend_cuts();
+        cluster.wait_until("B leads", |cluster| leader(cluster, B, SHARD) == Some(B));
+        cluster.mount(C, "state", true);
+        assert!(status(&cluster, C).votes, "after {changes} changes");
+        converge(&mut cluster);
+    }
+}

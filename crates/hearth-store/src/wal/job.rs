@@ -94,12 +94,25 @@ pub struct Done {
     pub refused: Option<Job>,
     /// The answer to each load. Indexes that the log does not hold give no items.
     pub loaded: Vec<Items>,
+    /// The damaged items that loads or a reclaim met. Those loads have no answer.
+    pub unreadable: Vec<Unreadable>,
     /// The size of all segments.
     pub size_bytes: u64,
     /// The space left on the disk.
     pub free_bytes: u64,
     /// Each shard's last index in the oldest segment, or `None` while that is the only one.
     pub oldest: Option<Vec<(ShardId, u64)>>,
+}
+
+/// An item that was synced, and is no longer what it was.
+#[derive(Clone, Debug)]
+pub struct Unreadable {
+    /// Whose it is.
+    pub shard: ShardId,
+    /// Its index.
+    pub index: u64,
+    /// Where it lies, for the operator.
+    pub what: String,
 }
 
 /// How far the files found at start-up can be trusted.

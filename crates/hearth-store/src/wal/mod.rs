@@ -26,7 +26,9 @@ use std::sync::Arc;
 
 use contents::Place;
 use frame::Frame;
-pub use job::{Change, Condition, Done, Error, Item, Items, Job, Load, Recovered, Stub};
+pub use job::{
+    Change, Condition, Done, Error, Item, Items, Job, Load, Recovered, Stub, Unreadable,
+};
 use recovery::Files;
 use trace::Tracer;
 pub use trace::{TRACE_NAME, Trace};
@@ -125,14 +127,15 @@ impl Wal {
         let mut done = Done::default();
         let written = job.changes.is_empty() || self.write(&job.changes)?;
         if job.reclaim {
-            self.reclaim()?;
+            self.reclaim(&mut done.unreadable)?;
         }
         if written {
             if let (Some(tracer), Some(trace)) = (&mut self.tracer, job.trace) {
                 tracer.write(trace);
             }
             for load in job.loads {
-                done.loaded.push(self.load(load)?);
+                let loaded = self.load_sound(load, &mut done.unreadable)?;
+                done.loaded.extend(loaded);
             }
         } else {
             done.refused = Some(job);
@@ -148,13 +151,37 @@ impl Wal {
 
     /// Reads items back.
     pub fn load(&self, load: Load) -> Result<Items, Error> {
+        self.try_load(load).map_err(|(_, error)| error)
+    }
+
+    /// The same, but an item that is damaged is noted in `unreadable`, and is no error.
+    fn load_sound(
+        &self,
+        load: Load,
+        unreadable: &mut Vec<Unreadable>,
+    ) -> Result<Option<Items>, Error> {
+        match self.try_load(load) {
+            Ok(items) => return Ok(Some(items)),
+            Err((index, Error::Damaged(what))) => unreadable.push(Unreadable {
+                shard: load.shard,
+                index,
+                what,
+            }),
+            Err((_, error)) => return Err(error),
+        }
+        Ok(None)
+    }
+
+    /// An error comes with the index of its item.
+    fn try_load(&self, load: Load) -> Result<Items, (u64, Error)> {
         let mut items = Vec::new();
         if let Some(log) = self.files.contents.logs.get(&load.shard)
             && let Some(skipped) = load.first_index.checked_sub(log.first_index)
         {
             let mut size_bytes = 0;
             for place in log.places.iter().skip(skipped as usize) {
-                items.push(self.read(place)?);
+                let index = load.first_index + items.len() as u64;
+                items.push(self.read(place).map_err(|error| (index, error))?);
                 size_bytes += size_of::<Item>() + place.stub.size_bytes as usize;
                 if size_bytes >= load.max_bytes {
                     break;
@@ -172,8 +199,11 @@ impl Wal {
         let segment =
             &self.files.segments[(place.segment - self.files.mark.first_segment) as usize];
         let mut data = vec![0; place.stub.size_bytes as usize];
-        segment.file.read_at(place.offset.into(), &mut data)?;
-        if crc32fast::hash(&data) != place.crc {
+        let is_read = match segment.file.read_at(place.offset.into(), &mut data) {
+            Err(error) if crate::file::is_unreadable(&error) => false,
+            read => read.map(|()| true)?,
+        };
+        if !is_read || crc32fast::hash(&data) != place.crc {
             let (name, offset) = (Segment::name(segment.number), place.offset);
             let what = format!("the file {name} is wrong after byte {offset}");
             return Err(Error::Damaged(what));
@@ -279,7 +309,7 @@ impl Wal {
 
     /// Gives up the oldest segment, unless that takes rewriting much. A shard that cannot be
     /// compacted is rewritten at last, once it is a small part of the whole.
-    fn reclaim(&mut self) -> Result<(), Error> {
+    fn reclaim(&mut self, unreadable: &mut Vec<Unreadable>) -> Result<(), Error> {
         if self.files.segments.len() < 2 {
             return Ok(());
         }
@@ -300,8 +330,13 @@ impl Wal {
                 max_bytes: usize::MAX,
             });
         }
-        let rewrite = |load| self.load(load).map(Change::Append);
-        let rewrites: Vec<_> = loads.into_iter().map(rewrite).collect::<Result<_, _>>()?;
+        let mut rewrites = Vec::new();
+        for load in loads {
+            match self.load_sound(load, unreadable)? {
+                Some(items) => rewrites.push(Change::Append(items)),
+                None => return Ok(()),
+            }
+        }
         if !rewrites.is_empty() && !self.write(&rewrites)? {
             return Ok(());
         }
@@ -313,7 +348,7 @@ impl Wal {
             true => self.spares.push(oldest),
             false => self.disk.remove(&Segment::name(oldest))?,
         }
-        recovery::remove_set_aside(&*self.disk)
+        Ok(())
     }
 }
 

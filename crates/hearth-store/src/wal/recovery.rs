@@ -17,6 +17,7 @@ use super::frame::Frame;
 use super::mark::{self, Mark};
 use super::{Error, Segment, fitted};
 use crate::disk::{Disk, File};
+use crate::file::is_unreadable;
 
 const SET_ASIDE_PREFIX: &str = "damaged-";
 
@@ -139,7 +140,11 @@ fn replay(
     let (name, mark) = (Segment::name(number), files.mark);
     let file = disk.open(&name)?;
     let mut bytes = vec![0; file.size_bytes()? as usize];
-    file.read_at(0, &mut bytes)?;
+    file.read_at(0, &mut bytes)
+        .map_err(|error| match is_unreadable(&error) {
+            true => Error::Damaged(format!("the file {name} cannot be read: {error}")),
+            false => error.into(),
+        })?;
     let damaged_at = |offset| Error::Damaged(format!("the file {name} is wrong at byte {offset}"));
 
     let (mut last_start, mut end) = (0, 0);
@@ -185,26 +190,22 @@ fn replay(
     Ok(())
 }
 
-/// Renames a damaged log's files, so that an operator can still look at them. The mark goes
+/// Renames a damaged log's files, and only the operator removes them. The mark goes
 /// first: segments without it are damage again, should this be cut short.
 pub(super) fn set_aside(disk: &dyn Disk) -> Result<(), Error> {
     let names = disk.list()?;
     let marks = names.iter().filter(|name| *name == mark::NAME);
     let segments = names.iter().filter(|n| Segment::number_of(n).is_some());
-    for name in marks.chain(segments) {
-        disk.rename(name, &format!("{SET_ASIDE_PREFIX}{name}"))?;
-        disk.sync()?;
-    }
-    Ok(())
-}
-
-/// Removes the files that [`set_aside`] kept.
-pub(super) fn remove_set_aside(disk: &dyn Disk) -> Result<(), Error> {
-    for name in disk.list()? {
-        let was = name.strip_prefix(SET_ASIDE_PREFIX);
-        if was.is_some_and(|was| was == mark::NAME || Segment::number_of(was).is_some()) {
-            disk.remove(&name)?;
+    let (files, mut prefix) = (marks.chain(segments), SET_ASIDE_PREFIX.to_string());
+    for number in 2.. {
+        if !(files.clone()).any(|name| names.contains(&format!("{prefix}{name}"))) {
+            break;
         }
+        prefix = format!("{SET_ASIDE_PREFIX}{number}-");
+    }
+    for name in files {
+        disk.rename(name, &format!("{prefix}{name}"))?;
+        disk.sync()?;
     }
     Ok(())
 }

@@ -158,6 +158,37 @@ fn every_missing_file_is_reported_and_the_rest_are_kept_aside() {
 }
 
 #[test]
+fn logs_that_were_set_aside_outlast_later_damage_and_later_writes() {
+    let disk = written_disk();
+    let set_aside = || {
+        let paths = disk.paths().into_iter();
+        paths.filter(|name| name.starts_with("damaged-")).count()
+    };
+    let mut kept = 0;
+    for _ in 0..3 {
+        disk.remove(mark::NAME).unwrap();
+        kept += disk.paths().len() - set_aside();
+        let (mut wal, _) = Wal::open(Arc::new(disk.clone()), 100, 1).unwrap();
+        for _ in 0..5 {
+            let job = Job {
+                changes: vec![Change::Put(1, vec![1; 100].into())],
+                reclaim: true,
+                ..Job::default()
+            };
+            wal.run(job).unwrap();
+        }
+        assert_eq!(set_aside(), kept);
+    }
+}
+
+#[test]
+fn a_sector_that_cannot_be_read_is_reported_as_damage() {
+    let disk = written_disk();
+    disk.spoil_sector(&disk.paths()[0], 10);
+    assert!(is_reported(&disk));
+}
+
+#[test]
 fn harm_to_the_mark_never_costs_an_item_silently() {
     let disk = written_disk();
     for offset in (0..50).chain(4_090..4_140) {

@@ -11,7 +11,7 @@
 //!   forgotten nothing, so the replica goes on voting and acknowledging meanwhile.
 //! - A committed log that is contradicted within an epoch is kept, and the shard halts on every node.
 
-use hearth_store::wal::Items;
+use hearth_store::wal::{self, Items, Unreadable};
 
 use super::{Replica, Saved};
 use crate::NodeId;
@@ -188,6 +188,24 @@ impl Replica {
             host.output.events.push(Event::Failed(failure));
         } else if self.custody == Custody::Whole {
             self.stop_serving(host, Custody::Stateless);
+        }
+    }
+
+    /// Acts on an item that the write-ahead log has lost. Once the machine has had it, a checkpoint
+    /// will stand for it, and a follower that lacks it gets a snapshot.
+    pub(in crate::consensus) fn on_unreadable(&mut self, host: &mut Host, item: Unreadable) {
+        if self.custody != Custody::Whole || item.index > self.feed.given_index {
+            let failure = Failure::Log(wal::Error::Damaged(item.what));
+            host.output.events.push(Event::Failed(failure));
+        } else if item.index > self.unreadable_index {
+            tracing::error!(shard = %self.shard, "the write-ahead log is damaged ({}); a checkpoint will stand for that part", item.what);
+            self.unreadable_index = item.index;
+        }
+    }
+
+    pub(super) fn drop_unreadable(&mut self, host: &mut Host) {
+        if self.unreadable_index > self.log().base().index {
+            self.compact(host, self.unreadable_index);
         }
     }
 

@@ -261,7 +261,8 @@ impl Replica {
 
     /// The followers whose next item is on disk only, and that have nothing else on its way.
     fn followers_fed_from_disk(&self, host: &Host) -> Vec<(ReplicaId, u64)> {
-        let on_disk = self.log().base().index + 1..self.log().first_cached();
+        let on_disk =
+            self.log().base().index.max(self.unreadable_index) + 1..self.log().first_cached();
         let waits =
             |p: &Progress| on_disk.contains(&p.next_idx) && !p.is_paused() && p.ins.count() == 0;
         let waiting = self

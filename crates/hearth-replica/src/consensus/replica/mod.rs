@@ -63,6 +63,8 @@ pub(super) struct Replica {
     is_flawed: bool,
     /// Whether it went on alone from an old disk. It is set aside under any sound leader.
     may_be_forked: bool,
+    /// The last item that the write-ahead log could not read. The log is compacted past it.
+    unreadable_index: u64,
     /// Whether its state is fit to answer reads from.
     caught_up: bool,
     /// The term and vote that were last queued for the disk.
@@ -127,6 +129,7 @@ impl Replica {
             custody: Custody::Whole,
             is_flawed: false,
             may_be_forked: false,
+            unreadable_index: 0,
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
             saved_commit: saved.commit,
@@ -278,6 +281,7 @@ impl Replica {
         self.feed
             .watch_lag(self.raft.raft_log.committed, host.now_ms);
         self.watch_halt(host);
+        self.drop_unreadable(host);
         self.watch_leader(host);
         self.beat_as_leader(host);
         self.beat_reads(host);

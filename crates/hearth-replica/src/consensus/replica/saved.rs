@@ -40,6 +40,12 @@ impl Saved {
 
 impl Replica {
     pub(super) fn save(&mut self, host: &mut Host) {
+        let incoming = self.fetch.as_ref().and_then(|fetch| fetch.incoming());
+        let earlier = self
+            .feed
+            .incoming
+            .as_ref()
+            .filter(|(id, _)| *id == self.id());
         let saved = Saved {
             id: self.id(),
             former: self.former.clone(),
@@ -47,7 +53,7 @@ impl Replica {
             vote: self.raft.vote,
             commit: self.raft.raft_log.committed,
             base: self.log().base().clone(),
-            incoming: self.fetch.as_ref().and_then(|f| f.incoming().cloned()),
+            incoming: incoming.or(earlier.map(|(_, at)| at)).cloned(),
         };
         self.write_job = host.writer.put(self.shard.0.into(), &saved);
         self.saved_vote = (saved.term, saved.vote);
@@ -85,7 +91,16 @@ impl Replica {
         if !stubs.is_empty() && first_index != saved.base.index + 1 {
             return Ok(None);
         }
-        let snapshot = saved.incoming.take().filter(|at| at.task_index == flushed);
+        let is_lacking = |at: &Position| {
+            let place = at.index.checked_sub(saved.base.index + 1);
+            place.is_some_and(|place| {
+                stubs
+                    .get(place as usize)
+                    .is_none_or(|it| it.term != at.term)
+            })
+        };
+        let mut incoming = saved.incoming.take().filter(is_lacking);
+        let snapshot = incoming.take_if(|at| at.task_index == flushed);
         let was_installing = snapshot.is_some();
         if let Some(position) = snapshot {
             saved.base = position;
@@ -137,6 +152,7 @@ impl Replica {
         log.append(saved.commit + 1, &tail);
         let mut replica = Self::new(host, shard, &saved, log, flushed);
         replica.custody = custody;
+        replica.feed.incoming = incoming.map(|at| (saved.id, at));
         if custody != Custody::Whole {
             if (replica.log().memberships().next_back()).is_some_and(|(_, m)| m.rests_on(host.node))
             {
