@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
 use raft::StateRole;
+use rand::Rng;
 
 use super::{Replica, Saved};
 use crate::NodeId;
@@ -40,6 +41,9 @@ pub(super) struct Survey {
 struct Round {
     number: u64,
     since_ms: u64,
+    /// How much longer it lasts. Two replicas that ask different nodes may each find itself the most
+    /// advanced, and would split every vote if they stayed in step.
+    extra_ms: u64,
     /// The term in which votes are asked for, in the second round.
     term: Option<u64>,
     claims: BTreeMap<NodeId, Claim>,
@@ -143,7 +147,7 @@ impl Replica {
         let limit_ms = SURVEY_MS + 4 * host.writer.took_ms;
         self.survey
             .round
-            .take_if(|round| host.now_ms - round.since_ms >= limit_ms);
+            .take_if(|round| host.now_ms - round.since_ms >= limit_ms + round.extra_ms);
         if self.vacant_ms(host) >= SURVEY_MS && !self.survey.is_open() && host.vouched {
             let nodes = self.voting_nodes();
             if nodes.contains(&host.node) && nodes.iter().all(|node| host.is_present(*node)) {
@@ -165,6 +169,7 @@ impl Replica {
         self.survey.round = Some(Round {
             number: round,
             since_ms: host.now_ms,
+            extra_ms: term.map_or(0, |_| host.rng.random_range(0..SURVEY_MS)),
             term,
             claims: BTreeMap::new(),
         });
