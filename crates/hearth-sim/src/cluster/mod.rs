@@ -85,6 +85,8 @@ pub struct Cluster<M> {
     oracle: Oracle,
     /// Takes in every packet, so that two runs can be compared.
     digest: DefaultHasher,
+    /// The last epoch that the operator has chosen.
+    noted_epoch: u64,
     packets: u64,
     jobs: u64,
 }
@@ -118,6 +120,7 @@ impl<M: Machine> Cluster<M> {
             network: Network::new(),
             oracle: Oracle::default(),
             digest: DefaultHasher::new(),
+            noted_epoch: 0,
             packets: 0,
             jobs: 0,
         };

@@ -16,9 +16,13 @@ impl<M: Machine> Cluster<M> {
         recovered.expect("there is enough to go on from");
     }
 
-    /// Has the operator recover through `id`. Only what none of the nodes that it reaches has applied
-    /// may then be lost, or what those that are left over from an earlier epoch have.
-    pub fn recover(&mut self, id: NodeId, without: &BTreeSet<NodeId>) -> Result<(), Obstacle> {
+    /// Plans a recovery through `id`, and gives the nodes that it reaches. Only what none of those has
+    /// applied may then be lost, or what those that are left over from an earlier epoch have.
+    pub fn plan_recovery(
+        &mut self,
+        id: NodeId,
+        without: &BTreeSet<NodeId>,
+    ) -> Result<(Recovery, Vec<NodeId>), Obstacle> {
         let nodes = Vec::from_iter(self.ids().into_iter().filter(|it| self.reaches(id, *it)));
         let take_stock = |this: &mut Self| -> Option<BTreeMap<_, _>> {
             let of = |node: &NodeId| Some((*node, this.consensus(*node)?.inventory()?));
@@ -26,21 +30,35 @@ impl<M: Machine> Cluster<M> {
         };
         self.wait_until("all say what they hold", |it| take_stock(it).is_some());
         let stock = take_stock(self).expect("they just did");
-        let epoch = stock.values().map(Inventory::last_epoch).max().unwrap_or(0) + 1;
+        let epoch =
+            (stock.values().map(Inventory::last_epoch)).fold(self.noted_epoch, u64::max) + 1;
+        self.noted_epoch = epoch;
         let recovery = Recovery::plan(epoch as u32, &stock, &BTreeSet::new(), without)?;
 
         let head = |shard| {
-            let applied = |node: &NodeId| {
-                let status = self.view(*node)?.status().remove(&shard);
-                Some((status.map_or(0, |it| it.epoch), self.applied(*node, shard)))
+            let views = || {
+                nodes
+                    .iter()
+                    .filter_map(|node| Some((*node, self.view(*node)?)))
             };
-            let applied = nodes.iter().filter_map(applied).filter(|it| it.1 > 0);
+            let epochs = views().map(|(_, it)| it.catalog().recovered_in(shard));
+            let recovered_in = epochs.max().unwrap_or(0);
+            let applied = views().map(|(node, view)| {
+                let epoch = view.status().get(&shard).map_or(0, |it| it.epoch);
+                (epoch >= recovered_in, self.applied(node, shard))
+            });
+            let applied = applied.filter(|(_, index)| *index > 0);
             applied.max().map_or(0, |(_, index)| index)
         };
         let sources = recovery.sources().into_keys();
         let heads = BTreeMap::from_iter(sources.map(|shard| (shard, head(shard))));
         (self.oracle).forget_after(|shard| heads.get(&shard).copied().unwrap_or(u64::MAX));
+        Ok((recovery, nodes))
+    }
 
+    /// Has the operator recover through `id`.
+    pub fn recover(&mut self, id: NodeId, without: &BTreeSet<NodeId>) -> Result<(), Obstacle> {
+        let (recovery, nodes) = self.plan_recovery(id, without)?;
         for node in &nodes {
             let consensus = self.consensus(*node).expect("it is running");
             assert!(consensus.enter_epoch(&recovery), "node {node} refused");
@@ -50,7 +68,7 @@ impl<M: Machine> Cluster<M> {
             waiting.retain(|node| !this.consensus(*node).is_some_and(|it| it.resume(&recovery)));
             waiting.is_empty()
         });
-        let end = Change::Regrouped(epoch);
+        let end = Change::Regrouped(recovery.epoch());
         self.wait_until("the recovery ends", |this| {
             this.wait(100);
             let consensus = this.consensus(id).expect("it is running");

@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 
 use hearth_core::GroupId;
-use hearth_replica::catalog::Change;
+use hearth_replica::catalog::{Change, Placement};
 use hearth_replica::consensus::Obstacle;
 use hearth_store::disk::MemoryDisk;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
 
 use super::catalog::{change, five_nodes_with_three_replicas, place, start_move};
 use super::custody::write_past_compaction;
@@ -34,7 +37,7 @@ fn replace_a_and_lose_the_others(cluster: &mut Cluster) -> u64 {
     cluster.kill(A);
     let version = cluster.view(B).unwrap().catalog().placements()[&SHARD].version + 1;
     let nodes = vec![D, B, C];
-    let placement = hearth_replica::catalog::Placement { version, nodes };
+    let placement = Placement { version, nodes };
     change(cluster, B, Change::Place(SHARD, placement));
     cluster.wait_until("D has the shard", |it| answers(it, D));
     let index = write_many(cluster, B, 5);
@@ -120,7 +123,7 @@ fn the_catalog_takes_a_placement_that_only_the_shard_remembers() {
     cluster.kill(C);
     let version = cluster.view(A).unwrap().catalog().placements()[&SHARD].version + 1;
     let nodes = vec![B, D, E];
-    let placement = hearth_replica::catalog::Placement { version, nodes };
+    let placement = Placement { version, nodes };
     (cluster.consensus(A).unwrap()).change_catalog(Change::Place(SHARD, placement));
     cluster.wait_until("the shard has moved", |it| answers(it, D) && answers(it, E));
     let index = write(&mut cluster, B);
@@ -191,4 +194,84 @@ fn a_log_with_no_state_passes_its_items_to_a_copy_that_lags() {
     cluster.start_epoch(C);
     assert!(write(&mut cluster, C) > index);
     converge(&mut cluster);
+}
+
+/// Moves, writes and an absence; lost disks; a recovery that a power cut interrupts; a whole one; and
+/// then the old disks. `SEEDS=40..1000` runs others.
+#[test]
+fn random_disasters_and_interrupted_recoveries_keep_one_log() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(random_disaster);
+}
+
+fn random_disaster(seed: u64) {
+    println!("seed {seed}");
+    let mut rng = StdRng::seed_from_u64(seed);
+    let settings = Settings {
+        replicas: *[3, 3, 5].choose(&mut rng).unwrap(),
+        ..Settings::small(rng.random_range(5..=7))
+    };
+    let (replicas, mut cluster) = (settings.replicas, Cluster::new(settings, seed));
+    let cluster = &mut cluster;
+    for _ in 0..2 {
+        let mut ids = cluster.ids();
+        ids.shuffle(&mut rng);
+        let (away, edge) = (ids[0], ids[1]);
+        write_many(cluster, edge, rng.random_range(1..20));
+        cluster.cut_power(away);
+        for _ in 0..rng.random_range(0..4) {
+            let shard = *[SHARD, ShardId::CATALOG].choose(&mut rng).unwrap();
+            let version = cluster.view(edge).unwrap().catalog().placements()[&shard].version + 1;
+            let nodes = Vec::from_iter(ids.choose_multiple(&mut rng, replicas).copied());
+            let change = Change::Place(shard, Placement { version, nodes });
+            cluster.consensus(edge).unwrap().change_catalog(change);
+            cluster.wait(rng.random_range(0..400));
+            write_many(cluster, edge, *[1, 5, 250].choose(&mut rng).unwrap());
+        }
+
+        // One voter of the shard keeps its disk.
+        cluster.wait_until("it has a leader", |it| {
+            leader(it, edge, SHARD)
+                .is_some_and(|id| id != away && leader(it, id, SHARD) == Some(id))
+        });
+        let voters = status(cluster, leader(cluster, edge, SHARD).unwrap()).voters;
+        let keeper = *voters.choose(&mut rng).unwrap();
+        ids.iter().for_each(|id| cluster.cut_power(*id));
+        ids.shuffle(&mut rng);
+        let victims = ids.iter().filter(|id| **id != keeper);
+        let victims = Vec::from_iter(victims.take(rng.random_range(2..ids.len())).copied());
+        let old = Vec::from_iter(victims.iter().map(|id| lose_disks(cluster, [*id])));
+        cluster.heal();
+        cluster.wait(4_000);
+
+        if rng.random() {
+            let (recovery, mut nodes) = cluster.plan_recovery(ids[0], &BTreeSet::new()).unwrap();
+            let has_all = rng.random_bool(0.7);
+            nodes.retain(|_| has_all || rng.random());
+            for id in &nodes {
+                assert!(cluster.consensus(*id).unwrap().enter_epoch(&recovery));
+            }
+            for _ in 0..rng.random_range(0..40) {
+                if let Some(id) = nodes.choose(&mut rng).filter(|_| has_all) {
+                    cluster.consensus(*id).unwrap().resume(&recovery);
+                }
+                cluster.wait(rng.random_range(0..4));
+            }
+            ids.iter()
+                .filter(|_| rng.random())
+                .for_each(|id| cluster.cut_power(*id));
+            cluster.heal();
+            cluster.wait(4_000);
+        }
+        cluster.start_epoch(ids[0]);
+        write_many(cluster, ids[1], rng.random_range(1..20));
+        converge(cluster);
+        for (id, [disk]) in victims.into_iter().zip(old) {
+            cluster.swap_disk(id, disk);
+            cluster.start(id);
+            write(cluster, keeper);
+            converge(cluster);
+        }
+    }
 }
