@@ -50,6 +50,7 @@ impl Catalog {
             nodes: self.nodes.clone(),
             duties: self.duties.clone(),
             placements: self.placements.clone(),
+            halted: self.halted.clone(),
             group_counts: self.group_counts.clone(),
             recovered: self.recovered.clone(),
             ..Self::default()

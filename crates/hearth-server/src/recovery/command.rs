@@ -43,12 +43,19 @@ impl RecoverArgs {
         let path = format!("/epoch?epoch={epoch}&without={without}");
         let Report {
             epoch,
+            has_new_catalog,
             lost,
             late,
             unreadable,
         } = client.post(&path, &key)?;
         println!("Epoch {epoch} has begun.");
         record.end_trials(&client)?;
+        if has_new_catalog {
+            println!(
+                "No node had the catalog, so it lists only the groups that the disks still hold. A \
+                 backup may have more. Set the policy, the zones and the URLs again."
+            );
+        }
         for part in unreadable {
             println!("This cannot be read in {part}.");
         }

@@ -42,8 +42,11 @@ pub(crate) struct Terms {
 
 /// How a recovery ended.
 #[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(crate) struct Report {
     epoch: u32,
+    /// Whether no copy of the catalog was left.
+    has_new_catalog: bool,
     /// The shards of which no running node has a copy.
     lost: Vec<String>,
     /// Those that did not resume in time.
@@ -172,6 +175,7 @@ fn advice(obstacle: Obstacle) -> String {
 /// Has the shards resume, and then lists their groups in the catalog.
 async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Report, Problem> {
     let (epoch, lost) = (recovery.epoch(), recovery.lost.clone());
+    let has_new_catalog = recovery.has_new_catalog();
     let (deadline, request) = (Instant::now() + RESUME_WAIT, Resume(recovery));
     let resume_on = |peer: &NodeId| {
         let (peer, request) = (*peer, &request);
@@ -207,6 +211,7 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     Ok(Report {
         epoch: epoch as u32,
         lost: names(&lost - node.catalog().given_up()),
+        has_new_catalog,
         late: names(late),
         unreadable: unreadable.into_iter().flatten().flatten().collect(),
     })

@@ -90,6 +90,40 @@ fn two_of_three_nodes_go_on_without_the_third_but_one_alone_does_not() {
 }
 
 #[test]
+fn after_a_proved_loss_no_majority_is_taken_for_whole() {
+    let mut cluster = cluster(3);
+    write(&mut cluster, A);
+    cluster.kill(C);
+    write(&mut cluster, A);
+    change(&mut cluster, A, Change::HaltGroup(GroupId([7; 20]), 1));
+    let refusal = cluster.recover(A, &BTreeSet::new());
+    assert_eq!(refusal, Err(Obstacle::Away([C].into())));
+    cluster.start_epoch(A);
+    write(&mut cluster, A);
+    converge(&mut cluster);
+    assert_eq!(status(&cluster, C).epoch, 2);
+}
+
+#[test]
+fn a_replica_with_a_full_disk_does_not_hold_up_a_recovered_shard() {
+    let mut cluster = cluster(3);
+    let index = write(&mut cluster, A);
+    cluster.wait(500);
+    lose_disks(&mut cluster, [B, C]);
+    cluster.set_free_bytes(C, Some(20_000));
+    cluster.wait(4_000);
+    let (recovery, nodes) = cluster.plan_recovery(A, &BTreeSet::new()).unwrap();
+    for id in nodes {
+        assert!(cluster.consensus(id).unwrap().enter_epoch(&recovery));
+    }
+    cluster.wait_until("A has resumed", |it| {
+        it.consensus(A).unwrap().resume(&recovery)
+    });
+    assert!(write(&mut cluster, A) > index);
+    converge(&mut cluster);
+}
+
+#[test]
 fn the_catalog_goes_on_from_a_node_that_only_followed_it() {
     let mut cluster = five_nodes_with_three_replicas();
     place(&mut cluster, ShardId::CATALOG, [1, 2, 3]);

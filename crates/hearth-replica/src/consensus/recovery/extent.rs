@@ -25,7 +25,7 @@ impl Extent {
         }
     }
 
-    /// State with no log. Its term is not known, so it gets one that no committed item has.
+    /// State with no log. Its term is not known, so it gets one that no leader has had.
     pub(in crate::consensus) fn of_checkpoint(epoch: u64, index: u64) -> Self {
         Self {
             runs: vec![(index, first_of(epoch))],

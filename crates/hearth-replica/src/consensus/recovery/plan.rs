@@ -27,10 +27,18 @@ pub struct Recovery {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::consensus) struct Source {
     pub(in crate::consensus) node: NodeId,
-    pub(in crate::consensus) extent: Extent,
-    /// Whether the shard has had two logs in one epoch. Equal terms then prove nothing.
-    pub(in crate::consensus) is_forked: bool,
+    pub(super) extent: Extent,
+    /// Whether the shard may have had two logs in one epoch, which can share their terms.
+    is_forked: bool,
     pub(super) placement: Placement,
+}
+
+impl Source {
+    /// Whether `copy` is a part of this one, and so can go on with it.
+    pub(in crate::consensus) fn includes(&self, copy: &Holding) -> bool {
+        let is_twin = !copy.is_contradicted && copy.extent.end() == self.extent.end();
+        self.extent.holds(&copy.extent) && (is_twin || !self.is_forked)
+    }
 }
 
 /// Why no recovery can be planned.
@@ -81,6 +89,11 @@ impl Recovery {
         self.resumption.epoch
     }
 
+    /// Whether no copy of the catalog was left, so that it is made anew.
+    pub fn has_new_catalog(&self) -> bool {
+        self.founding.is_some()
+    }
+
     /// The shards that go on from one copy, each with the node that has it.
     pub fn sources(&self) -> BTreeMap<ShardId, NodeId> {
         let sources = self.sources.iter();
@@ -129,7 +142,10 @@ impl Stock<'_> {
                     placement.nodes.pop();
                     placement.version += 1;
                 }
-                sources.insert(shard, self.source(shard, best, placement.clone())?);
+                sources.insert(
+                    shard,
+                    self.source(self.may_be_forked(shard, &catalog), best, placement.clone())?,
+                );
             }
             if placement != *listed {
                 resumption.placements.insert(shard, placement);
@@ -147,7 +163,7 @@ impl Stock<'_> {
     /// A shard that has never had a group needs no `best` copy, and begins again with an empty one.
     fn source(
         &self,
-        shard: ShardId,
+        is_forked: bool,
         best: Option<(NodeId, &Holding)>,
         placement: Placement,
     ) -> Result<Source, Obstacle> {
@@ -158,7 +174,7 @@ impl Stock<'_> {
         Ok(Source {
             node: best.map_or(*running[0], |(node, _)| node),
             extent: best.map_or(Extent::empty(), |(_, it)| it.extent.clone()),
-            is_forked: self.copies(shard).any(|(_, it)| it.is_contradicted),
+            is_forked,
             placement,
         })
     }

@@ -49,6 +49,15 @@ impl Stock<'_> {
             .map(|(node, _)| node)
     }
 
+    /// Whether a shard may have had two logs in one epoch. After a proved loss any may have, and a
+    /// majority that looks whole may be one that has gone back in time.
+    pub(super) fn may_be_forked(&self, shard: ShardId, catalog: &Catalog) -> bool {
+        let is_current = |it: &Holding| epoch_of(it.term) >= catalog.recovered_in(shard);
+        let is_halted = |it: &Catalog| it.epoch() >= catalog.epoch() && it.is_halted();
+        self.0.values().any(|it| is_halted(&it.catalog))
+            || (self.copies(shard)).any(|(_, it)| it.is_contradicted && is_current(it))
+    }
+
     /// Whether the voters that the best copy names still have a majority, and can go on by
     /// themselves. Nothing can have been committed without one of those, so nothing is lost.
     pub(super) fn is_sound(&self, shard: ShardId, best: &Holding, catalog: &Catalog) -> bool {
@@ -60,7 +69,7 @@ impl Stock<'_> {
         let can_go_on = |members: &Members| {
             members.has_majority(is_live) && live().any(|it| it.has_state && members.votes(it.id))
         };
-        !live().any(|it| it.is_contradicted)
+        !self.may_be_forked(shard, catalog)
             && best.members.last().is_some_and(|it| it.is_formed)
             && best.members.iter().all(can_go_on)
     }

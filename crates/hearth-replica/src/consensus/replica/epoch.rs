@@ -104,7 +104,7 @@ impl Replica {
         epoch: u64,
         source: &Source,
     ) {
-        let is_part = |it: Holding| !source.is_forked && source.extent.holds(&it.extent);
+        let is_part = |it: Holding| source.includes(&it);
         let has_log = matches!(self.custody, Custody::Whole | Custody::Stateless);
         if source.node == host.node
             || has_log && self.fetch.is_none() && self.holding().is_some_and(is_part)

@@ -14,6 +14,7 @@ use crate::catalog::Placement;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, kind};
 use crate::consensus::members::{Members, ReplicaId, wanted_nodes};
+use crate::consensus::packet::Fitness;
 use crate::consensus::writer::encode;
 
 impl Replica {
@@ -74,7 +75,7 @@ impl Replica {
     }
 
     /// Whether a recovery has left one voter to gather the others. It does not wait for a minority
-    /// that is away, or that may need a snapshot which it cannot give.
+    /// that is away or unfit, or that may need a snapshot which it cannot give.
     fn is_gathering(&self) -> bool {
         !self.members.is_formed && self.epoch() > 0
     }
@@ -113,7 +114,8 @@ impl Replica {
         let candidates = || learners.iter().filter(is_ready).chain(&now.voters);
         let voter_on = |node: &_| candidates().find(|id| id.node() == *node).copied();
         let is_awaited = |node: &&NodeId| {
-            let can_catch_up = host.is_present(**node) && self.ailment().is_none();
+            let is_fit = host.peers.fitness(**node, host.now_ms) > Fitness::Unfit;
+            let can_catch_up = is_fit && self.ailment().is_none();
             !self.is_gathering() || can_catch_up || voter_on(node).is_some()
         };
         let awaited = placement.nodes.iter().filter(is_awaited);
