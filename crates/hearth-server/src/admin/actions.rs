@@ -106,7 +106,10 @@ pub(super) async fn signing_key(
         .and_then(Result::ok)
         .ok_or_else(no_majority)?;
     let spread = signing::spread(&node, &file, node.catalog().nodes().keys().copied()).await;
-    Ok(Json(spread.map_err(Problem::from)?))
+    let spread = spread.map_err(Problem::from)?;
+    let replicated = timeout(CATALOG_WAIT, orders::until_replicated(&node)).await;
+    replicated.map_err(|_| no_majority())?;
+    Ok(Json(spread))
 }
 
 /// Returns what was put into the catalog.

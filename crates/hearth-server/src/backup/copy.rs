@@ -66,14 +66,38 @@ pub(super) fn work(folder: &Folder, jobs: &Mutex<Receiver<Job>>, news: &Sender<N
     let next = || jobs.lock().recv();
     while let Ok(mut job) = next() {
         let copied = job.run(folder);
+        // Only a failure on this side leaves a node that is worth telling.
+        if copied
+            .as_ref()
+            .is_err_and(|it| it.is::<hearth_store::Error>())
+        {
+            job.abandon();
+        }
         job.stamp(folder, copied.as_ref().ok().map(|it| &it.copy));
         news.send(News::Copied(job.into(), copied)).ok();
     }
 }
 
 impl Job {
+    fn snapshot_name(&self) -> u32 {
+        self.follower ^ u32::from(self.shard.0)
+    }
+
+    /// Lets the source drop the files that it keeps for this job.
+    fn abandon(&self) {
+        let next = Next {
+            name: self.snapshot_name(),
+            is_abandoned: true,
+            ..Next::default()
+        };
+        (self
+            .client
+            .ask::<Option<Piece>>("/backup/chunk", &(self.source, next)))
+        .ok();
+    }
+
     fn run(&self, folder: &Folder) -> Result<Copied> {
-        let name = self.follower ^ u32::from(self.shard.0);
+        let name = self.snapshot_name();
         let mut portion = Portion::new(CHUNK_SIZES);
         let mut fetch = |position| {
             let asked = Instant::now();
@@ -82,6 +106,7 @@ impl Job {
                 begin: (position == 0).then_some(self.shard),
                 position: Some(position),
                 size_bytes: Some(portion.size()),
+                is_abandoned: false,
             };
             let piece: Option<Piece> = self.client.ask("/backup/chunk", &(self.source, next))?;
             if position > 0 {

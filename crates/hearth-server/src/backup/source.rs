@@ -58,7 +58,7 @@ impl Request for Heads {
 }
 
 /// Asks for the next chunk of a snapshot.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Next {
     /// The asker's random name for the snapshot. A new one takes the place of any of that name.
     pub(super) name: u32,
@@ -68,6 +68,9 @@ pub(super) struct Next {
     pub(super) position: Option<u64>,
     /// About how long it should be, if shorter than the longest.
     pub(super) size_bytes: Option<usize>,
+    /// Whether the asker gives the snapshot up, and wants no chunk.
+    #[serde(default)]
+    pub(super) is_abandoned: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,13 +158,12 @@ async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
 
 fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
     let name = next.name;
+    let open = exports.lock().remove(&name);
     let (position, mut export) = match next.begin {
-        Some(shard) => {
-            exports.lock().remove(&name);
-            (0, node.machine().snapshot(shard))
-        }
+        _ if next.is_abandoned => return None,
+        Some(shard) => (0, node.machine().snapshot(shard)),
         None => {
-            let (export, _) = exports.lock().remove(&name)?;
+            let (export, _) = open?;
             (export.position(), export)
         }
     };

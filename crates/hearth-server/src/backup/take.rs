@@ -98,6 +98,7 @@ impl Taking<'_> {
                 begin,
                 position: None,
                 size_bytes: Some(portion.size()),
+                is_abandoned: false,
             };
             let piece = self.node.peers().ask(from, &next).await;
             let Some(piece) = piece.ok().flatten().filter(|it| it.index >= least_index) else {

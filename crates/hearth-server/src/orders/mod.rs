@@ -194,6 +194,16 @@ async fn keep_pressing(node: Arc<Node>) {
     }
 }
 
+/// Waits until the replicated catalog has every order in this node's book. A node that is away
+/// goes by that catalog alone when it is back.
+pub(crate) async fn until_replicated(node: &Node) {
+    let mut catalogs = node.orders.replicated.subscribe();
+    while let Some(part) = node.orders.unreplicated().into_iter().next() {
+        node.change_catalog(Change::Orders(part));
+        timeout(PRESS_PERIOD, catalogs.changed()).await.ok();
+    }
+}
+
 /// Has every node that can be reached obey and store `orders`, if it does so soon.
 pub(crate) async fn spread(node: &Node, orders: Vec<Given>) {
     let (peers, obey) = (node.peers(), Obey(orders));

@@ -202,7 +202,10 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     let lists = join_all(shards.filter(|it| !lost.contains(it)).map(list)).await;
     let mut late = BTreeSet::from_iter(lists.into_iter().flatten());
     let end = || commit(node, Change::Regrouped(epoch));
-    if late.is_empty() && !persist(deadline, end).await {
+    let has_orders = timeout_at(deadline, orders::until_replicated(node))
+        .await
+        .is_ok();
+    if late.is_empty() && !(has_orders && persist(deadline, end).await) {
         late.insert(ShardId::CATALOG);
     }
     let unreadable = join_all(nodes.iter().map(|it| node.peers().ask(*it, &Unreadable))).await;

@@ -101,7 +101,8 @@ fn after_a_proved_loss_no_majority_is_taken_for_whole() {
     cluster.start_epoch(A);
     write(&mut cluster, A);
     converge(&mut cluster);
-    assert_eq!(status(&cluster, C).epoch, 2);
+    let epoch = cluster.view(A).unwrap().catalog().epoch();
+    assert_eq!(status(&cluster, C).epoch, epoch);
 }
 
 #[test]

@@ -404,8 +404,10 @@ fn it_keeps_up_though_the_node_that_it_asks_cannot_reach_some_leaders() {
 fn with_no_room_it_has_no_node_keep_deleted_files() {
     let dev = Dev::start();
     let (a, _) = dev.members();
-    let group = &a.found_with(&[]);
-    (0..20).for_each(|_| drop(a.post(group, "more than it has room for")));
+    let groups = [(); 6].map(|()| a.found_with(&[]));
+    for group in &groups {
+        (0..6).for_each(|_| drop(a.post(group, "more than it has room for")));
+    }
     // A limit on each file's size stands in for a full disk.
     let mut command = Command::new("sh");
     command.args([
@@ -418,16 +420,21 @@ fn with_no_room_it_has_no_node_keep_deleted_files() {
     command.arg("--config").arg(dev.config("node-1"));
     let mut backup = Backup(command.stderr(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(backup.0.stderr.take().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().contains("will be tried again")));
+    for _ in &groups {
+        assert!(lines.any(|line| line.unwrap().contains("will be tried again")));
+    }
 
     let inside = |path: PathBuf| fs::read_dir(path).unwrap().flatten().map(|it| it.path());
-    let layers = NODES.map(|node| {
-        let files = inside(dev.process(node).dir.join("data/state"));
-        Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "layer")))
-    });
-    eventually("the layers that it asked for are merged", || {
-        a.post(group, "one more checkpoint");
-        (layers.iter()).all(|its| its.is_empty() || its.iter().any(|it| !it.exists()))
+    // `hearth dev` has founded a group too, and each has a shard to itself.
+    let shards_in_use = groups.len() + 1;
+    dev.order("node-1", &["policy", "--replicas=1"]);
+    eventually("two of each three copies are deleted", || {
+        let files = NODES.map(|node| inside(dev.process(node).dir.join("data/state")));
+        let files = files.into_iter().flatten();
+        files
+            .filter(|it| it.extension().is_some_and(|it| it == "blocks"))
+            .count()
+            <= shards_in_use
     });
     eventually("the nodes let go of them", || {
         let open = NODES
