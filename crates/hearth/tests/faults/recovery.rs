@@ -168,6 +168,17 @@ impl Story {
         victims
     }
 
+    /// Ends a group's seal for good. Its owner has no personal server that could report.
+    fn waive_seal(&self, asked: usize, group: GroupId) {
+        let operate = |words: &str| self.scene.cluster.operate(asked, words).unwrap_or_default();
+        wait_until("a seal to end", || {
+            let listed = operate(&format!("seals {group}"));
+            let names = (listed.lines()).filter_map(|it| it.strip_prefix("  ")?.split(' ').next());
+            let waive = String::from_iter(names.map(|name| format!(" --waive {name}")));
+            operate(&format!("unseal {group}{waive}")).contains("Nothing is sealed")
+        });
+    }
+
     /// Checks that all nodes become ready and have one log, which begins with `kept`. Gives that log.
     fn check(&mut self, kept: &Logs) -> Logs {
         self.scene
@@ -264,7 +275,7 @@ fn tell(seed: u64) {
     story.check(&longest(&stock, &victims));
 
     // A newcomer joins every group, so each takes writes, and has an entry that no old disk has.
-    story.operate(asked, "unseal --all");
+    side_by_side(&story.groups, |group| story.waive_seal(asked, group.id));
     story.scene.groups = story.groups.clone();
     drop(story.scene.member(&Line::default(), asked));
     let mut kept = story.check(&Logs::new());
