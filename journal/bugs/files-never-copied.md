@@ -4,6 +4,6 @@
 - **Showed as:** After half a minute without a majority a file was never uploaded (files-never-copied). A post that was hidden and shown again stayed blank once its owner was off (unhide-leaves-post-blank).
 - **Cause:** An upload was deleted after five tries, was queued only for a pending edit, and was not queued again when the caches had dropped it.
 - **Fix:** It stays on disk until a host that can confirm its answer has it, or has a later version. Tries grow rarer, down to one in ten minutes. An unhiding queues it again, and so does a saved post that comes from another device.
-- **Test:** `keeping::an_upload_stays_owed_however_long_the_host_has_no_majority`, `keeping::what_a_hiding_took_from_the_caches_is_copied_there_again`, `keeping::the_text_of_a_post_that_was_hidden_is_copied_to_the_caches_again`.
+- **Test:** `keeping::an_upload_stays_owed_however_long_the_host_has_no_majority`, `keeping::what_a_hiding_took_from_the_caches_is_copied_there_again`, `keeping::the_text_of_a_post_that_was_hidden_is_copied_to_the_caches_again`. The last also passes without the fix, but only after a minute, when something that was not traced fetches the text.
 - **Cost:** One more call for each post with files. A newly paired server offers all its member's files, and uploads those that the caches lack.
 - **Also:** A wrong guess was that a ban which hides posts empties the caches too; a test showed that it does not. leaver-files-never-copied needed no change of its own, since the host takes a leaver's own parts.

@@ -33,12 +33,14 @@ impl Home {
             None => self.asked_group(member, &groups, uri).await,
             known => known,
         };
-        found.ok_or_else(|| {
+        let group = found.ok_or_else(|| {
             Error::NotFound(format!(
                 "the post {uri} is in none of your groups that can be read now; check the \
                  address, or name its group with --group"
             ))
-        })
+        })?;
+        self.check_owner(member, group, uri).await?;
+        Ok(group)
     }
 
     /// Refuses a post that is in another group than the one named. An edit that went to the named one
@@ -75,7 +77,46 @@ impl Home {
             None if is_absent && !may_wait => Err(Error::NotFound(format!(
                 "the group {named} has no post {uri}; check the address and the group"
             ))),
-            _ => Ok(found.is_some()),
+            None => Ok(false),
+            Some(_) => self.check_owner(member, named, uri).await.map(|()| true),
+        }
+    }
+
+    /// Refuses an address that names another owner than its post has. An edit names only the post,
+    /// and so would act on that one.
+    async fn check_owner(
+        &self,
+        member: &Member,
+        group: GroupId,
+        uri: PostUri,
+    ) -> Result<(), Error> {
+        let shown = |view: &View| {
+            let at = place_in(view, uri.post)?;
+            Some(view.page(PageKey::timeline(at))?.wrapper(at)?.owner)
+        };
+        let own = self.db.read(move |db| edits::get(db, uri.post)).await?;
+        let mut owner = own.map(|it| it.author).filter(|it| *it == member.did);
+        if owner.is_none() {
+            owner = self
+                .link
+                .lock()
+                .view_for(group, &member.did)
+                .and_then(shown);
+        }
+        if owner.is_none() {
+            let visit = Visit {
+                member,
+                group,
+                confirmed: false,
+            };
+            let entry = timeout(CHECK_PATIENCE, self.entry_of(visit, uri.post)).await;
+            owner = entry.unwrap_or_default().map(|it| it.author);
+        }
+        match owner.filter(|owner| *owner != uri.owner) {
+            None => Ok(()),
+            Some(_) => Err(Error::NotFound(format!(
+                "there is no post {uri}, since another member wrote the one with that id; check the address"
+            ))),
         }
     }
 

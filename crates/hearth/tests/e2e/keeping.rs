@@ -206,6 +206,7 @@ fn the_text_of_a_post_that_was_hidden_is_copied_to_the_caches_again() {
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
     let uri = &a.post(group, "hidden by mistake");
+    until_cached(&dev, "by mistake");
     a.texts(group);
     b.ok(&["hide", uri]);
     (NODES.iter()).for_each(|node| dev.until_erased(node, "by mistake"));
@@ -254,4 +255,47 @@ fn a_sync_that_crawls_does_not_keep_out_another_devices_retraction() {
     eventually("it is erased", || a.records(group).is_empty());
     adding.kill().unwrap();
     adding.wait().unwrap();
+}
+
+#[test]
+fn an_address_with_the_wrong_owner_acts_on_no_post() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let wrong = &b.post(group, "stays").replace(&b.did(), &a.did());
+    let unseen = recovered(&mut dev, &b, "new");
+    for (member, command) in [(&a, "hide"), (&b, "retract"), (&unseen, "retract")] {
+        let refusal = member.fails(&[command, wrong, "--group", group]);
+        assert!(refusal.contains("another member wrote"), "{refusal}");
+    }
+    assert!(
+        b.fails(&["retract", wrong])
+            .contains("another member wrote")
+    );
+    assert_eq!(a.texts(group), ["stays"]);
+}
+
+/// Its tombstone stays, so no sync brings the record.
+#[test]
+#[should_panic = "known issue"]
+fn a_device_that_obeyed_a_revoked_one_gets_its_record_back() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let uri = &a.post(group, "mine");
+    let [phone, stolen] = ["phone", "stolen"].map(|name| dev.add_paired(&a, name));
+    let (key, homes) = (&stolen.ok(&["whoami"]).text("device"), ["phone", "stolen"]);
+    homes.iter().for_each(|name| dev.kill(name));
+    a.ok(&["device", "revoke", key]);
+    dev.kill("home-a");
+    homes.iter().for_each(|name| dev.restart_offline(name));
+    let retraction = stolen.queue(&["retract", uri]);
+    stolen.meet_once(&phone);
+    dev.kill("stolen");
+    dev.go_online("phone");
+    assert_eq!(phone.verdict(&retraction)["reason"], "key_revoked");
+    dev.restart("home-a");
+    phone.ok(&["peer", "sync"]);
+    assert_eq!(a.records(group), ["mine"]);
+    assert_eq!(phone.records(group), ["mine"], "known issue");
 }

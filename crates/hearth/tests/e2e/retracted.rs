@@ -93,8 +93,9 @@ fn a_text_is_shown_again_once_its_retraction_proves_to_be_a_revoked_devices() {
     assert_eq!(phone.edit(&retraction)["reason"], "key_revoked");
 }
 
-#[test]
-fn a_reader_who_saw_a_retraction_shows_no_text_after_the_host_has_lost_it() {
+/// The host loses a retraction, and only a device that missed it returns. Gives the group, and a
+/// reader who saw the retraction.
+fn after_a_lost_retraction() -> (Dev, String, Cli) {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
@@ -108,8 +109,26 @@ fn a_reader_who_saw_a_retraction_shows_no_text_after_the_host_has_lost_it() {
     dev.lose_all_since_the_backup();
     dev.restart("laptop");
     dev.until_noticed("laptop");
-    laptop.texts(group);
+    eventually("the laptop has returned", || laptop.texts(group) == [TEXT]);
+    (dev, group.clone(), b)
+}
 
+/// No reader can show the host a retraction that is not their own.
+#[test]
+#[should_panic = "known issue"]
+fn a_newcomer_is_shown_no_text_whose_lost_retraction_another_reader_saw() {
+    let (mut dev, group, witness) = after_a_lost_retraction();
+    witness.texts(&group);
+    let newcomer = dev.add_home("newcomer");
+    eventually("the post is settled", || {
+        newcomer.texts(&group) != ["(unavailable)"]
+    });
+    assert_ne!(newcomer.texts(&group), [TEXT], "known issue");
+}
+
+#[test]
+fn a_reader_who_saw_a_retraction_shows_no_text_after_the_host_has_lost_it() {
+    let (mut dev, ref group, b) = after_a_lost_retraction();
     let newcomer = dev.add_home("newcomer");
     eventually("the host serves it", || newcomer.texts(group) == [TEXT]);
     for _ in 0..2 {
@@ -206,4 +225,22 @@ fn an_import_brings_back_no_rejected_post_that_was_retracted_since() {
     new.ok(&["import-records", &export]);
     dev.until_erased("new", TEXT);
     assert_eq!(new.records(group), ["kept"]);
+}
+
+/// It signs no retraction for a rejected post, so the host has nothing to tell.
+#[test]
+#[should_panic = "known issue"]
+fn an_import_brings_back_no_rejected_post_that_retract_all_erased() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.texts(group);
+    b.ok(&["ban", group, &a.did()]);
+    a.expect(REJECTED, &["post", group, "general", TEXT]);
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    a.ok(&["export-records", &export]);
+    a.ok(&["retract-all", group]);
+    let new = recovered(&mut dev, &a, "new");
+    new.ok(&["import-records", &export]);
+    assert!(new.records(group).is_empty(), "known issue");
 }
