@@ -1,0 +1,96 @@
+#!/usr/bin/env python3
+"""Runs the stories of open bugs, and reports each by name.
+
+Only a story's own finding is its expected failure. A story that passes, or reaches no finding, is
+reported as that. This fails only if the README's known issues and the stories do not match.
+"""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+STORIES = HERE / "stories"
+STORY_LIMIT_S = 300
+CLEAN_UP_S = 20
+
+
+def mismatches() -> set[str]:
+    """The stories that the README does not link to, and its links to stories that are gone."""
+    readme = (HERE.parent / "README.md").read_text()
+    listed = set(re.findall(r"known-issues/stories/([\w-]+)\.py", readme))
+    return listed ^ {story.stem for story in STORIES.glob("*.py")}
+
+
+def environment(hearth: Path, cache: Path) -> dict[str, str]:
+    packages = cache / "known-issues-packages"
+    if not packages.exists():
+        pip = [sys.executable, "-m", "pip", "install", "--quiet", "--disable-pip-version-check"]
+        # Without its packages, a story is reported as not set up.
+        subprocess.run([*pip, "--target", packages, "-r", HERE / "requirements.txt"], check=False)
+    return os.environ | {
+        "HEARTH": str(hearth.resolve()),
+        "PYTHONPATH": f"{STORIES / 'lib'}{os.pathsep}{packages.resolve()}",
+        "PYTHONDONTWRITEBYTECODE": "1",
+    }
+
+
+def tell(story: Path, env: dict[str, str]) -> str:
+    """Runs one story, prints how it ended, and returns the word for that."""
+    with tempfile.TemporaryFile("w+", errors="replace") as output:
+        process = subprocess.Popen(
+            [sys.executable, "-u", story],
+            cwd=HERE.parent,
+            env=env,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(STORY_LIMIT_S)
+        process.send_signal(signal.SIGINT)
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(CLEAN_UP_S)
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+        output.seek(0)
+        last = output.read().strip().rpartition("\n")[2]
+    if process.returncode == 0:
+        word = "passed unexpectedly"
+    elif last.startswith("FAULT: "):
+        word = "expected failure"
+    else:
+        word = "reached no finding"
+    print(f"{word}: {story.stem}: {last.removeprefix('FAULT: ')[:200]}", flush=True)
+    return word
+
+
+def main() -> None:
+    target = HERE.parent / "target"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the stories to run (default: all)")
+    parser.add_argument("--hearth", type=Path, default=target / "debug/hearth")
+    parser.add_argument("--cache", type=Path, default=target / "tmp")
+    parser.add_argument("--jobs", type=int, default=max(2, (os.cpu_count() or 1) // 2))
+    options = parser.parse_args()
+    if names := mismatches():
+        sys.exit(f"the README's known issues and the stories differ in: {', '.join(sorted(names))}")
+    stories = [STORIES / f"{name}.py" for name in options.names] or sorted(STORIES.glob("*.py"))
+    env = environment(options.hearth, options.cache)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        counts = Counter(pool.map(lambda story: tell(story, env), stories))
+    print("known issues:", ", ".join(f"{word}: {count}" for word, count in counts.items()))
+
+
+if __name__ == "__main__":
+    main()
