@@ -22,3 +22,6 @@ that was founded in the present epoch, until its moderators report.
 claims in `missing` would let a banned moderator claim their own ban's id for something else, and meet it.
 
 **Left.** A group whose founder has no attestation at all, as with 0.1.0, is sealed only once some other edit or recall shows that it is old.
+A seal needs a waiver if, all with no proof, someone joined an open group, the owner gave them a role, and the owner then shut the door. The join waits
+for the claimed profile, that for the role, and the role for the join. Letting joins pass would let strangers in, and putting the profile first would
+reject the join. `a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role` shows it, and is expected to fail.

@@ -597,3 +597,38 @@ fn a_claimed_profile_holds_only_the_joins_that_it_would_stop() {
         assert_eq!(is_sealed(host.attempt("eve", JOIN)), !open);
     }
 }
+
+/// A known issue. The join waits for the claimed profile, that for the role, and the role for the join.
+#[test]
+#[should_panic(expected = "the seal needs a waiver")]
+fn a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role() {
+    let mut host = Host::new();
+    let join = host.keep("cy", JOIN).written;
+    let (role, member, on) = (host.moderators, did("cy"), true);
+    let given = host.keep("owner", Action::AssignRole { role, member, on });
+    let replaces = host.core().profile_version.unwrap().id;
+    let profile = Profile {
+        public: false,
+        ..profile(false)
+    };
+    let (now_us, after) = (host.now_ms * 1000, Some(given.written.id));
+    let shut = host.write_at(
+        "owner",
+        now_us,
+        after,
+        Action::SetProfile { replaces, profile },
+    );
+    let [join, given, shut] = [join, given.written, shut].map(|written| Kept {
+        written,
+        attestations: Vec::new(),
+    });
+    host.restore_sealed();
+    host.claim("owner", &shut, Closes::Profile { open: false });
+    host.replay(&given);
+    host.report_moderators();
+    host.report("cy");
+    for lost in [&join, &given, &shut].repeat(3) {
+        host.replay(lost);
+    }
+    assert!(host.seal().is_none(), "the seal needs a waiver");
+}
