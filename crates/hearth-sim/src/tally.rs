@@ -38,11 +38,19 @@ pub struct Tally {
 impl Tally {
     fn store(&self, shard: ShardId, index: u64) -> io::Result<()> {
         let file = self.disk.create("draft")?;
-        file.write_at(0, &[index.to_le_bytes(), (!index).to_le_bytes()].concat())?;
+        file.write_at(
+            0,
+            &[index.to_le_bytes(), check_of(index).to_le_bytes()].concat(),
+        )?;
         file.sync()?;
         self.disk.rename("draft", &shard.0.to_string())?;
         self.disk.sync()
     }
+}
+
+/// It mixes the bits, so that a flip at the same place in both words is caught.
+fn check_of(index: u64) -> u64 {
+    (!index).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
 }
 
 fn chunk_of(index: u64, number: u64) -> Bytes {
@@ -64,7 +72,7 @@ impl Machine for Tally {
             let [index, check] = words.map(u64::from_le_bytes);
             if let Ok(shard) = name.parse()
                 && is_whole
-                && check == !index
+                && check == check_of(index)
             {
                 flushed.insert(ShardId(shard), index);
             }
