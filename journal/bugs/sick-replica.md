@@ -15,3 +15,5 @@ of that shard until the snapshot is whole. A damaged state is never erased for r
 
 **What failed.** Seed 10685 of `commands` showed a new hang from letting a replica lead with no state: with one laggard and one moved folder,
 it could commit nothing, and kept the survey from starting. Such a leader now gives way for 15 s.
+Seed 110599 showed that a survey must then prefer, of two equal logs, the one with state. Seed 112710 showed that a start without `state/` must
+remember a snapshot that may be stored there, also under a new identity. Both are in `tests/seeds.rs`.

@@ -15,6 +15,15 @@ fn consensus_keeps_one_log_under_every_fault() {
     try_seeds::<Commands>(100);
 }
 
+/// In the first, a survey must prefer the copy that has state. In the second, a moved folder must
+/// remember a snapshot whose volume is away. A new kind of fault changes what they draw.
+#[test]
+fn consensus_recovers_under_seeds_that_once_hung() {
+    for seed in [110_599, 112_710] {
+        run::<Commands>(seed);
+    }
+}
+
 #[test]
 fn members_keep_their_promises_under_every_fault() {
     try_seeds::<Edits>(24);

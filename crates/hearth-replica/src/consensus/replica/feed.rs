@@ -6,7 +6,6 @@ use super::{Custody, Replica};
 use crate::consensus::Task;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Position, kind};
-use crate::consensus::members::ReplicaId;
 use crate::consensus::term::epoch_of;
 
 /// What a command counts for in the machine's backlog, beside its bytes.
@@ -22,8 +21,8 @@ pub(super) struct Feed {
     /// The machine has been given every task up to here.
     pub(super) given_index: u64,
     pub(super) flushed_index: u64,
-    /// A snapshot that an earlier run under this identity may have stored, on a volume that is away.
-    pub(super) incoming: Option<(ReplicaId, Position)>,
+    /// A snapshot that an earlier run in this epoch may have stored, on a volume that is away.
+    pub(super) incoming: Option<(u64, Position)>,
     /// The last checkpoint given. The next waits until it is flushed, which bounds frozen state.
     checkpoint_index: u64,
     /// When it was given.

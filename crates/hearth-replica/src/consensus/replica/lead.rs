@@ -141,10 +141,9 @@ impl Replica {
         if !self.is_leading() {
             return;
         }
-        // It can give no snapshot to a voter that lags, and so cannot swap in one that was renewed
-        // and may have state. Only a survey can, and that needs a shard with no leader.
+        // It can give no snapshot to a voter that lags, and so cannot let in a replica that has
+        // state and no vote yet. Only a survey can, and that needs a shard with no leader.
         let gives_way = self.lacks_state()
-            && self.members.all_voters().any(|id| self.is_given_up(id))
             && (self.lead.as_ref()).is_some_and(|lead| lead.stuck_beats >= GIVE_WAY_BEATS);
         let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
         if gives_way || !self.members.has_majority(is_there) {

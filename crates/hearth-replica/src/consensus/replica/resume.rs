@@ -9,6 +9,7 @@
 //! most advanced log. There are never two leaders in a term: the voters are on the same nodes as
 //! before, a node has one live identity, and so any two majorities still share a vote.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
@@ -263,7 +264,12 @@ impl Replica {
         let is_live = |id: ReplicaId| claims.get(&id.node()).is_some_and(|claim| claim.id == id);
         let is_stuck = !self.members.has_majority(is_live)
             || self.vacant_ms(host) >= PATIENCE_MS && !self.members.all_voters().all(is_live);
-        let most_advanced = claims.iter().max_by_key(|(_, claim)| claim.last);
+        let ailment = |node: NodeId| match node == host.node {
+            true => self.ailment(),
+            false => host.ailment(node, self.shard),
+        };
+        let most_advanced =
+            (claims.iter()).max_by_key(|(node, claim)| (claim.last, Reverse(ailment(**node))));
         // Only a recovery can choose between the logs of two epochs.
         let is_alike = |claim: &Claim| claim.term == 0 || epoch_of(claim.term) == self.epoch();
         let is_stuck = is_stuck && self.is_in_epoch(host) && claims.values().all(is_alike);

@@ -45,7 +45,7 @@ impl Replica {
             .feed
             .incoming
             .as_ref()
-            .filter(|(id, _)| *id == self.id());
+            .filter(|(epoch, _)| *epoch == self.epoch());
         let saved = Saved {
             id: self.id(),
             former: self.former.clone(),
@@ -152,7 +152,7 @@ impl Replica {
         log.append(saved.commit + 1, &tail);
         let mut replica = Self::new(host, shard, &saved, log, flushed);
         replica.custody = custody;
-        replica.feed.incoming = incoming.map(|at| (saved.id, at));
+        replica.feed.incoming = incoming.map(|at| (replica.epoch(), at));
         if custody != Custody::Whole {
             if (replica.log().memberships().next_back()).is_some_and(|(_, m)| m.rests_on(host.node))
             {
