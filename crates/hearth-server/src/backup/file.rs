@@ -71,6 +71,7 @@ impl Writer {
 pub(super) struct Reader<R> {
     input: R,
     written: Writer,
+    pub(super) format: u32,
 }
 
 impl<R: BufRead> Reader<R> {
@@ -79,9 +80,14 @@ impl<R: BufRead> Reader<R> {
         input.by_ref().take(32).read_until(b'\n', &mut line)?;
         let number = str::from_utf8(&line).ok();
         let number = number.and_then(|line| line.strip_prefix(TITLE)?.trim().parse().ok());
-        format::check(number.context("it is not a backup")?)?;
+        let format = number.context("it is not a backup")?;
+        format::check(format)?;
         let written = Writer::default();
-        Ok(Self { input, written })
+        Ok(Self {
+            input,
+            written,
+            format,
+        })
     }
 
     /// The next record, which is never [`Record::Failed`].

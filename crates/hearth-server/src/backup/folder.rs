@@ -7,6 +7,7 @@
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
 //! | `orders.json` | The operator's [orders](crate::orders) |
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
+//! | `format-N/` | Another, with the backup as an earlier release left it |
 //!
 //! What the index names is synced before it, and is removed only after another has replaced it.
 
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use super::file::{DAMAGED, Reader, Record, Writer};
 use super::source::CHUNK_BYTES;
 use crate::files;
+use crate::format::FORMAT;
 use crate::orders::book;
 
 const INDEX: &str = "index";
@@ -137,9 +139,19 @@ impl Folder {
         names.iter().try_for_each(|name| disk.remove(name))
     }
 
-    /// Keeps `whole`, which is what the index names, in a folder of its own inside this one.
-    pub(super) fn set_aside(&self, whole: &Whole) -> Result<PathBuf> {
-        let aside = Self(self.0.join(format!("epoch-{}", whole.epoch)));
+    /// Keeps a backup that an earlier release wrote, since it is the way back from an upgrade.
+    pub(super) fn keep_older_format(&self) -> Result<Option<PathBuf>> {
+        let Some(whole) = self.index()?.and_then(|it| it.whole) else {
+            return Ok(None);
+        };
+        let format = Reader::new(BufReader::new(File::open(self.index_path())?))?.format;
+        let keep = || self.set_aside(&whole, &format!("format-{format}"));
+        (format < FORMAT).then(keep).transpose()
+    }
+
+    /// Keeps `whole`, which is what the index names, in the folder `name` inside this one.
+    pub(super) fn set_aside(&self, whole: &Whole, name: &str) -> Result<PathBuf> {
+        let aside = Self(self.0.join(name));
         if aside.index_path().exists() {
             return Ok(aside.0);
         }
@@ -156,7 +168,7 @@ impl Folder {
         )?;
         duplicate(&self.orders(), &aside.orders())?;
         RealDisk::new(&aside.0)?.sync()?;
-        aside.write_index(&self.index()?.context("it has no index")?)?;
+        files::write_private(&aside.index_path(), &fs::read(self.index_path())?)?;
         Ok(aside.0)
     }
 

@@ -67,7 +67,15 @@ pub(super) struct Follower {
 
 impl Follower {
     pub(super) fn open(folder: Folder) -> Result<Self> {
-        let (lock, records) = (folder.lock()?, Records::open(folder.clone())?);
+        let lock = folder.lock()?;
+        if let Some(kept) = folder.keep_older_format()? {
+            tracing::warn!(
+                folder = %kept.display(),
+                "the backup from before the upgrade is kept here, for the earlier program to \
+                 restore; delete it once it is not needed"
+            );
+        }
+        let records = Records::open(folder.clone())?;
         let (whole, at) = (records.whole(), &folder);
         let tracks = whole.into_iter().flat_map(|whole| {
             let shards = (0..whole.shards).map(ShardId);
@@ -310,7 +318,9 @@ impl Follower {
         let tracks = self.tracks.values_mut();
         let has_lost = tracks.fold(false, |any, it| any | std::mem::take(&mut it.has_lost));
         if let Some(old) = old.as_ref().filter(|_| has_lost) {
-            let folder = self.folder.set_aside(old)?;
+            let folder = self
+                .folder
+                .set_aside(old, &format!("epoch-{}", old.epoch))?;
             tracing::warn!(
                 folder = %folder.display(),
                 "the new epoch lacks edits that the backup had, so that backup is kept here; \

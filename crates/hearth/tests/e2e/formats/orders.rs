@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{Expected, NODE, releases_with};
 use crate::following::{Backup, until_caught_up};
-use crate::harness::{Dev, Fields};
+use crate::harness::{Cli, Dev, Fields};
 
 fn releases() -> impl Iterator<Item = (Dev, Expected)> {
     releases_with(".", "backup")
@@ -47,6 +47,7 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         dev.check_orders();
         fs::remove_dir_all(dev.file("backup")).unwrap();
         fs::rename(dev.file("backup-behind"), dev.file("backup")).unwrap();
+        let old_index = fs::read(dev.file("backup/index")).unwrap();
         let follower = Backup::of_nodes(&dev, "", &[NODE]);
         let member = dev.add_reader(&expected.phrase);
         let post = member.ok(&["post", &expected.public, "general", "after the upgrade"]);
@@ -60,6 +61,24 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         dev.start_from_backup("backup", "authority/host.key");
         let verdicts = dev.verdicts(&expected.public, &[post.text("id").into()]);
         assert_eq!(verdicts.len(), 1);
+
+        // What the release wrote is kept as it was, as the way back.
+        assert_eq!(
+            fs::read(dev.file("backup/format-2/index")).unwrap(),
+            old_index
+        );
+        let mut restore = Cli::new(dev.dir()).command(&["cluster", "restore"]);
+        restore
+            .arg(dev.file("backup/format-2"))
+            .arg("--host-key")
+            .arg(dev.file("authority/host.key"));
+        restore.args([
+            "--dir",
+            &dev.file("way-back"),
+            "--node=127.0.0.1:7700,127.0.0.1:7701,127.0.0.1:7702",
+        ]);
+        let restored = restore.output().unwrap();
+        assert!(restored.status.success(), "{restored:?}");
     }
 }
 
