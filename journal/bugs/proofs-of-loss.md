@@ -13,8 +13,7 @@
 
 - **Tests.** `hearth-server/tests/server/proofs.rs` puts the images back in place. So does the checker's `images` disaster.
 - **Cost.** Each `#seen` now costs a read of that frame's entries, on two threads at most. A client that reconnects to a node which is behind it, or has no replica
-  of its group, may have its first runs put off by 50 ms. One proof now stops the whole host until `recover`, also if it comes from a drill that was restored
-  with the same host key.
+  of its group, may have its first runs put off by 50 ms. One proof now stops the whole host until `recover`.
 - **Not chosen.** Holding everybody's writes to the group while a proof is checked. Any reader that is ahead of a follower could then hold up a group, and edits that
   pass meanwhile are no worse than those that came a moment sooner.
 - **Left.** A view's or checkpoint's root is not compared if that takes reading over 65,536 entries. A relay passes a proof on after up to 50 ms, so a backlog through it

@@ -13,7 +13,7 @@
 
 **The trace** is the file `last-run` beside the credentials. It is written after every job, before anything is acknowledged, and synced when a run first votes or
 acknowledges. A folder that lacks its job is old. It also keeps where the node's last four folders were left off, so a real disk that returns still counts
-though its stand-in has taken part in other shards. We had planned to keep the epoch and the peers in it too, but any folder that they would condemn lacks the last job anyway.
+though its stand-in has taken part in other shards. It holds no peers, since any folder that they would condemn lacks the last job anyway.
 
 **Tests.** The simulator's `forgetting.rs` has a story for each row, with three replicas and five. Its seeds now take disks away and bring them back, and lose traces.
 The older stories of forgetting lose the trace, so that they still test the peers.

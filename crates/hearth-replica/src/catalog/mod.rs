@@ -76,6 +76,9 @@ pub enum Change {
     GiveUp(Vec<ShardId>),
     /// The same as `Place`, and sets the shard's [lenders](Catalog::lenders).
     Move(ShardId, Placement, Vec<NodeId>),
+    /// Stops the writes of a group that a restored cluster has gone on with, if the epoch is still
+    /// this one.
+    StopGroup(GroupId, u64),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -102,6 +105,7 @@ pub struct Catalog {
     is_regrouping: bool,
     given_up: BTreeSet<ShardId>,
     lenders: BTreeMap<ShardId, Vec<NodeId>>,
+    stopped: BTreeSet<GroupId>,
 }
 
 impl Catalog {
@@ -157,6 +161,11 @@ impl Catalog {
         &self.halted
     }
 
+    /// The groups that a restored cluster has gone on with, and that take no writes here.
+    pub fn stopped(&self) -> &BTreeSet<GroupId> {
+        &self.stopped
+    }
+
     /// The shards that the operator has given up for lost.
     pub fn given_up(&self) -> &BTreeSet<ShardId> {
         &self.given_up
@@ -207,6 +216,9 @@ impl Catalog {
                         .all(|it| self.nodes.contains_key(it) && !new.nodes.contains(it))
             }
             Change::HaltGroup(group, epoch) => *epoch == self.epoch && !self.halted.contains(group),
+            Change::StopGroup(group, epoch) => {
+                *epoch == self.epoch && !self.stopped.contains(group)
+            }
             Change::StartEpoch(epoch) => *epoch > self.epoch,
             Change::Inherit(heritage) => self.can_inherit(heritage),
             Change::Order(number, _) => *number == self.orders.count + 1,
@@ -260,6 +272,7 @@ impl Catalog {
                 self.lenders.retain(|_, lenders| !lenders.is_empty());
             }
             Change::HaltGroup(group, _) => drop(self.halted.insert(group)),
+            Change::StopGroup(group, _) => drop(self.stopped.insert(group)),
             Change::StartEpoch(epoch) => (self.epoch, self.halted) = (epoch, BTreeSet::new()),
             Change::Inherit(heritage) => self.inherit(heritage),
             Change::Order(_, order) => self.orders.apply(order),

@@ -60,6 +60,7 @@ impl Catalog {
     pub(super) fn resume(&mut self, resumption: Resumption) {
         let epoch = resumption.epoch;
         (self.epoch, self.halted, self.is_regrouping) = (epoch, BTreeSet::new(), true);
+        self.stopped.clear();
         self.revision += 1;
         (self.recovered).extend(resumption.shards.iter().map(|shard| (*shard, epoch)));
         for (node, info) in resumption.joined {

@@ -97,7 +97,7 @@ impl Consensus {
                     );
                 }
                 (self.replicas.values_mut()).for_each(|replica| replica.suspect_fork(host));
-                self.renew_all(true);
+                self.renew_all();
                 return false;
             }
         }
@@ -121,7 +121,7 @@ impl Consensus {
             "node {from} knew this node in another cluster, so this one was founded by mistake, \
              and has stopped; start this node on an empty data folder"
         );
-        self.renew_all(true);
+        self.renew_all();
     }
 
     fn on_peer_gone(&mut self, peer: NodeId) {

@@ -148,11 +148,11 @@ impl Consensus {
         was_copy
     }
 
-    /// Has every replica give up its identity, and begins a run. `lost` says that they are known to
-    /// have forgotten something.
-    pub(super) fn renew_all(&mut self, lost: bool) {
+    /// Has every replica give up its identity, and begins a run, since they have forgotten
+    /// something.
+    pub(super) fn renew_all(&mut self) {
         for (shard, replica) in &mut self.replicas {
-            replica.renew(&mut self.host, lost);
+            replica.renew(&mut self.host, true);
             self.touched.insert(*shard);
         }
         self.begin_run();

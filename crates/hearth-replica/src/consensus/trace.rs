@@ -5,10 +5,15 @@
 //! missing, or went back in time with the folder, shows nothing, and peers are then the only witnesses.
 //!
 //! The trace also keeps where the node's last few folders were left off. One that returns with all
-//! of that is not old, but was only away while another stood in for it.
+//! of that is not old, but was only away while another stood in for it. That ends with the epoch,
+//! and for each shard once the stand-in has a vote there, since a majority of such folders would
+//! then lack what their stand-ins saved.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hearth_core::Hash;
+use hearth_store::ShardId;
 use hearth_store::disk::Disk;
 use hearth_store::wal::{Trace, Wal};
 use rand::Rng;
@@ -29,29 +34,40 @@ struct Stored {
     cluster: u64,
     /// Its job is the trace's progress.
     last: Point,
-    left_off: Vec<Point>,
+    past: Past,
 }
 
-/// What the trace said at the start.
-#[derive(Default)]
+/// What the trace carries on from one start to the next.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Past {
-    /// Whether the node has taken part in a cluster before.
+    /// Whether the node had taken part in a cluster before this start.
+    #[serde(skip)]
     pub(super) had_cluster: bool,
-    /// The end of each of its other folders, oldest first.
+    /// Names the credentials' authority. A restore makes another, and with it another node.
+    authority: Option<Hash>,
+    /// The last epoch that the node has been in.
+    epoch: u64,
+    /// The end of each of its other folders in that epoch, oldest first.
     left_off: Vec<Point>,
+    /// The shards in which it has been given a vote since the first of those.
+    taken: BTreeSet<ShardId>,
 }
 
 impl Consensus {
-    /// Holds the data folder against the trace in `credentials`, and has `wal` keep that up to
-    /// date. It must be called before the first poll.
+    /// Holds the data folder against the trace in `credentials`, which are from `authority`, and
+    /// has `wal` keep that up to date. It must be called before the first poll.
     pub fn consult_trace(
         &mut self,
         wal: &mut Wal,
         credentials: Arc<dyn Disk>,
+        authority: Hash,
     ) -> Result<(), Failure> {
+        self.past.authority = Some(authority);
         let read = |trace: Trace| Some((decode::<Stored>(&trace.bytes)?, trace.progress));
+        let is_ours =
+            |it: &Stored| (it.node, it.past.authority) == (self.host.node, Some(authority));
         let found = wal.keep_trace(credentials).and_then(read);
-        let Some((mut stored, job)) = found.filter(|(it, _)| it.node == self.host.node) else {
+        let Some((stored, job)) = found.filter(|(it, _)| is_ours(it)) else {
             return Ok(());
         };
         if self.record.cluster.is_some_and(|it| it != stored.cluster) {
@@ -60,46 +76,67 @@ impl Consensus {
                 false => Ok(()),
             };
         }
-        let (witness, last) = (&mut self.record.witness, Point { job, ..stored.last });
-        let is_behind = witness.has_forgotten(last);
-        let own_end = stored.left_off.iter().rposition(|end| witness.covers(*end));
-        let own_end = own_end.map(|at| stored.left_off.remove(at));
-        if !witness.covers(last) {
-            stored.left_off.push(last);
-        }
-        if is_behind {
-            let nonce = self.host.rng.random();
-            match own_end {
-                Some(end) => witness.skip(end, last, nonce),
-                None => witness.start_over(last, nonce),
-            }
-            match own_end {
-                _ if self.replicas.is_empty() => {}
-                Some(_) => tracing::warn!(
-                    "this node has run on another data folder meanwhile; catching up before voting"
-                ),
-                None => tracing::error!(
-                    "the data folder is older than this node's last run; catching up before voting"
-                ),
-            }
-            self.renew_all(own_end.is_none());
-        }
-        let excess = stored.left_off.len().saturating_sub(MAX_LEFT_OFF);
         self.past = Past {
             had_cluster: true,
-            left_off: stored.left_off.split_off(excess),
+            ..stored.past
         };
+        let (witness, left_off) = (&mut self.record.witness, &mut self.past.left_off);
+        let last = Point { job, ..stored.last };
+        // Credentials that were put back from a backup may name a run that was dropped for its age.
+        if witness.has_outlived(last) {
+            return Ok(());
+        }
+        let is_behind = witness.has_forgotten(last);
+        let own_end = left_off.iter().rposition(|end| witness.covers(*end));
+        // The original of a copy may come back too.
+        if !witness.covers(last) || self.record.is_copy && own_end.is_none() {
+            left_off.push(last);
+        }
+        let own_end = own_end.filter(|_| is_behind).map(|at| left_off.remove(at));
+        left_off.drain(..left_off.len().saturating_sub(MAX_LEFT_OFF));
+        if !is_behind {
+            return Ok(());
+        }
+        let nonce = self.host.rng.random();
+        match own_end {
+            Some(end) => witness.skip(end, last, nonce),
+            None => witness.start_over(last, nonce),
+        }
+        match own_end {
+            _ if self.replicas.is_empty() => {}
+            Some(_) => tracing::warn!(
+                "this node has run on another data folder meanwhile; catching up before voting"
+            ),
+            None => tracing::error!(
+                "the data folder is older than this node's last run; catching up before voting"
+            ),
+        }
+        for (shard, replica) in &mut self.replicas {
+            let is_lost = own_end.is_none() || self.past.taken.contains(shard);
+            replica.renew(&mut self.host, is_lost);
+        }
+        self.begin_run();
         Ok(())
     }
 
     /// What the trace is to say once the job that is about to start is synced.
-    pub(super) fn trace(&self) -> Option<Trace> {
-        let last = self.record.witness.reach()?;
+    pub(super) fn trace(&mut self) -> Option<Trace> {
+        let (last, cluster) = (self.record.witness.reach()?, self.record.cluster?);
+        let epoch = self.catalog().epoch().max(1);
+        if epoch > self.past.epoch || !self.past.left_off.is_empty() && self.is_ready() {
+            self.past.left_off.clear();
+            self.past.taken.clear();
+        }
+        self.past.epoch = self.past.epoch.max(epoch);
+        if !self.past.left_off.is_empty() {
+            let voting = self.replicas.iter().filter(|(_, it)| it.may_have_vote());
+            self.past.taken.extend(voting.map(|(shard, _)| *shard));
+        }
         let stored = Stored {
             node: self.host.node,
-            cluster: self.record.cluster?,
+            cluster,
             last: Point { job: 0, ..last },
-            left_off: self.past.left_off.clone(),
+            past: self.past.clone(),
         };
         Some(Trace {
             bytes: encode(&stored),

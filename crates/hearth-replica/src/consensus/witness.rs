@@ -242,6 +242,14 @@ impl Witness {
         self.runs.iter().any(reaches)
     }
 
+    /// Whether `point` is in an earlier run, of which this disk keeps no record.
+    pub(super) fn has_outlived(&self, point: Point) -> bool {
+        let is_waived = self.waived.iter().any(|runs| runs.contains(&point.run));
+        point.run < self.present().run
+            && !is_waived
+            && self.runs.iter().all(|it| it.run != point.run)
+    }
+
     /// A run that was dropped for its age counts as forgotten, since nothing shows that it is not.
     pub(super) fn has_forgotten(&self, point: Point) -> bool {
         !self.covers(point) && !self.waived.iter().any(|runs| runs.contains(&point.run))

@@ -37,7 +37,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ("shards_led", "The shards that this node leads", led_by(Some(node.id()))),
         ("shards_leaderless", "The shards that it knows no leader of", led_by(None)),
         ("groups", "The groups in the catalog", catalog.groups().len()),
-        ("groups_halted", "Those that are proved to have lost data, which halts the host", catalog.halted().len()),
+        ("groups_halted", "Those that are proved to have lost data, and take no writes", catalog.halted().union(catalog.stopped()).count()),
         ("groups_suspended", "Those that are suspended", catalog.orders().suspended.len()),
         ("groups_followed", "Those that have a reader here", audiences.len()),
         ("largest_audience", "The most readers of a group, here or on a relay", largest.unwrap_or(0)),

@@ -32,7 +32,7 @@ pub(super) async fn status(
         "node": node.id(),
         "ready": status.ready,
         "epoch": node.epoch(),
-        "halted": Value::from_iter(catalog.halted().iter().map(short_id::of)),
+        "halted": Value::from_iter(catalog.halted().union(catalog.stopped()).map(short_id::of)),
         "suspended": Value::from_iter(catalog.orders().suspended.iter().map(short_id::of)),
         "givenUp": Value::from_iter(catalog.given_up().iter().map(ShardId::to_string)),
         "purged": catalog.orders().purged.len(),

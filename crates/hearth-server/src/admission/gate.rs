@@ -250,7 +250,7 @@ impl<'a> Gate<'a> {
 
     /// Gives the ticket back, unless it had better stay in its outbox for now.
     fn screen(&mut self, ticket: Ticket, catalog: &Catalog) -> Option<Ticket> {
-        let outcome = if catalog.is_halted() {
+        let outcome = if catalog.is_halted() || catalog.stopped().contains(&ticket.group) {
             retry(Wait::NoMajority, HALTED_RETRY_MS)
         } else if let Some(age) = ticket.sender.doubts.age(&ticket.group) {
             let why = if age < DOUBT_PATIENCE {

@@ -76,6 +76,16 @@ impl Proof {
             && epoch >= node.epoch()
             && self.seen.serial() >= node.signing_key().warrant().serial
             && !node.catalog().halted().contains(&group)
+            && (!self.is_of_a_restore(node)
+                || matches!(self.statement, Statement::Frame(_))
+                    && !node.catalog().stopped().contains(&group))
+    }
+
+    /// A restore makes both a later epoch and a later key. It may be only a rehearsal, which shows
+    /// no loss here. So it stops just the group, and only once a reader has followed that there.
+    fn is_of_a_restore(&self, node: &Node) -> bool {
+        self.statement.reach().1 > node.epoch()
+            && self.seen.serial() > node.signing_key().warrant().serial
     }
 }
 
@@ -171,14 +181,24 @@ impl Lookout {
         if !proof.could_be_news(node) {
             return Some(());
         }
-        tracing::error!(
-            %group,
-            "DATA WAS LOST: a client holds entry {last} of epoch {epoch}, which this group lacks. \
-             The host has halted. Run `hearth cluster recover`, with the newest data folders that are left."
-        );
-        node.change_catalog(Change::HaltGroup(group, own_epoch.into()));
+        let change = if proof.is_of_a_restore(node) {
+            tracing::error!(
+                %group,
+                "DATA WAS LOST, or a restored cluster has gone on with this group: a client holds \
+                 entry {last} of epoch {epoch}. Its writes have stopped until `hearth cluster recover`."
+            );
+            Change::StopGroup(group, own_epoch.into())
+        } else {
+            tracing::error!(
+                %group,
+                "DATA WAS LOST: a client holds entry {last} of epoch {epoch}, which this group lacks. \
+                 The host has halted. Run `hearth cluster recover`, with the newest data folders that are left."
+            );
+            Change::HaltGroup(group, own_epoch.into())
+        };
+        node.change_catalog(change.clone());
         let mut catalogs = node.watch_catalog();
-        let halted = catalogs.wait_for(|it| it.halted().contains(&group));
+        let halted = catalogs.wait_for(|it| !it.lacks(&change));
         timeout(HALT_WAIT, halted).await.ok()?.ok().map(drop)
     }
 }

@@ -63,7 +63,8 @@ impl Opened {
             let (id, flushed) = (credentials.id, machine.flushed());
             let (mut consensus, mut wal) =
                 Consensus::open(id, budgets, disk, &flushed, rand::random())?;
-            consensus.consult_trace(&mut wal, Arc::new(RealDisk::new(&config.credentials)?))?;
+            let beside = Arc::new(RealDisk::new(&config.credentials)?);
+            consensus.consult_trace(&mut wal, beside, credentials.cluster())?;
             anyhow::Ok((consensus, wal, machine))
         };
         let (mut consensus, wal, machine) =

@@ -7,9 +7,9 @@ use hearth_core::{
     Attestation, Attested, Checkpoint, EditId, FORMAT_VERSION, FrameHeader, Seq, Signed, Verdict,
 };
 
-use crate::loss::{back_up, header_after, key_with_serial, restore, until_halted};
+use crate::loss::{assert_refused, back_up, header_after, key_with_serial, restore, until_halted};
 use crate::reader::{Reader, after};
-use crate::support::{Cluster, Group, Member};
+use crate::support::{Cluster, Group, Member, eventually};
 
 async fn view_of(cluster: &Cluster, node: usize, group: Group) -> View {
     let get = GetView {
@@ -138,9 +138,9 @@ async fn a_backlog_cannot_pass_the_proof_that_went_before_it_on_any_node() {
         back_up(&mut cluster);
         let [proof, ..] = post_with_proofs(&cluster, &owner, group).await;
         restore(&mut cluster).await;
-        let mut writer = cluster.connect(node).await;
+        let (mut writer, backlog) = (cluster.connect(node).await, owner.posts(group, 3));
         writer.send(ClientMessage::Seen(proof)).await;
-        let outcomes = writer.submit(&owner.posts(group, 3)).await;
+        let outcomes = writer.submit(&backlog).await;
         assert!(outcomes.iter().all(|it| matches!(it, Outcome::Retry(_))));
         until_halted(&cluster, node, &[group]).await;
     }
@@ -166,4 +166,79 @@ async fn a_halted_host_confirms_no_read_and_gives_no_body_of_any_group() {
         let mut reader = Reader::start(cluster.address(node), after(other, 0)).await;
         assert_eq!(reader.probe().await, None);
     }
+}
+
+#[tokio::test]
+async fn a_senders_writes_wait_while_its_proof_cannot_be_judged_and_others_go_on() {
+    let (mut cluster, owner) = (Cluster::start(5).await, Member::new());
+    let nodes_of = |shard: &serde_json::Value| -> Vec<usize> {
+        serde_json::from_value(shard["replicas"].clone()).unwrap()
+    };
+    let status = cluster.admin(1, "/status").await;
+    let catalog = nodes_of(status["shards"].as_array().unwrap().last().unwrap());
+    let (group, holders) = loop {
+        let [group] = found(&cluster, &owner).await;
+        let holders = nodes_of(&cluster.admin(1, &format!("/groups/{}", group.id)).await);
+        if catalog.iter().any(|node| !holders.contains(node)) {
+            break (group, holders);
+        }
+    };
+    let header = header_after(&cluster, group, 0).await;
+    let ahead = FrameHeader {
+        last: 99,
+        ..header.unverified().unwrap()
+    };
+    let ahead = Signed::new(&ahead, &key_with_serial(&cluster, header.serial()));
+    // The catalog loses its majority, and the group keeps its own.
+    let mut gone = catalog;
+    gone.sort_by_key(|node| holders.contains(node));
+    gone[..2].iter().for_each(|node| cluster.kill(*node));
+    let node = *holders.iter().find(|it| !gone[..2].contains(it)).unwrap();
+    let is_saved = async || {
+        let outcomes = cluster
+            .connect(node)
+            .await
+            .submit(&owner.posts(group, 1))
+            .await;
+        matches!(outcomes[0], Outcome::Answers(_)).then_some(())
+    };
+    eventually("a write is saved", is_saved).await;
+
+    let mut sender = cluster.connect(node).await;
+    sender.send(ClientMessage::Seen(ahead.into())).await;
+    for _ in 0..3 {
+        assert!(matches!(
+            sender.submit(&owner.posts(group, 1)).await[0],
+            Outcome::Retry(_)
+        ));
+        eventually("another's write is saved", is_saved).await;
+    }
+    gone[..2].iter().for_each(|node| cluster.start_node(*node));
+    until_halted(&cluster, node, &[group]).await;
+}
+
+#[tokio::test]
+async fn what_a_rehearsed_restore_has_signed_stops_no_more_than_a_group_that_was_followed_there() {
+    let (cluster, owner) = (Cluster::start(3).await, Member::new());
+    let [viewed, followed] = found(&cluster, &owner).await;
+    let header = header_after(&cluster, followed, 0).await;
+    let key = key_with_serial(&cluster, header.serial() + 1);
+    let mut view = view_of(&cluster, 1, viewed)
+        .await
+        .header
+        .unverified()
+        .unwrap();
+    let mut frame = header.unverified().unwrap();
+    (view.epoch, frame.epoch) = (9, 9);
+    let mut reader = cluster.connect(1).await;
+    for seen in [
+        Signed::new(&view, &key).into(),
+        Signed::new(&frame, &key).into(),
+    ] {
+        reader.send(ClientMessage::Seen(seen)).await;
+    }
+    until_halted(&cluster, 1, &[followed]).await;
+    assert_refused(&cluster, 1, &owner, followed).await;
+    reader.save(&owner.posts(viewed, 1)).await;
+    assert!(!view_of(&cluster, 1, viewed).await.stale);
 }

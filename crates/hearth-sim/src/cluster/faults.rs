@@ -202,6 +202,11 @@ impl<M: Machine> Cluster<M> {
         self.consensus(id).map(Consensus::accept_move);
     }
 
+    /// The disk with a node's trace, which may be swapped while the node is down.
+    pub fn credentials(&mut self, id: NodeId) -> &mut MemoryDisk {
+        &mut self.node(id).credentials
+    }
+
     /// Kills a node and removes the trace from its credentials. It then shows as little as one
     /// that went back in time with the disk.
     pub fn lose_trace(&mut self, id: NodeId) {

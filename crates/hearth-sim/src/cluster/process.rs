@@ -56,7 +56,7 @@ impl<M: Machine> Process<M> {
         let (machine, flushed) = M::open(disk.folder("state")?)?;
         let (mut consensus, mut wal) =
             Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
-        consensus.consult_trace(&mut wal, Arc::new(credentials))?;
+        consensus.consult_trace(&mut wal, Arc::new(credentials), hearth_core::Hash::of(&[]))?;
         oracle.start(node, &flushed, disk);
         Ok(Self {
             consensus,

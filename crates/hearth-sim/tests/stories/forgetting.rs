@@ -357,3 +357,67 @@ fn a_log_that_went_on_alone_from_before_the_growth_is_not_joined_to_the_real_one
     assert!(write(cluster, B) > index);
     converge(cluster);
 }
+
+fn put_back(cluster: &mut Cluster, disks: Vec<MemoryDisk>) {
+    for (id, disk) in cluster.ids().into_iter().zip(disks) {
+        cluster.swap_disk(id, disk);
+    }
+    cluster.heal();
+}
+
+/// Stops every node, and starts it on a copy of its disk. Gives the originals.
+fn start_on_copies(cluster: &mut Cluster) -> Vec<MemoryDisk> {
+    let ids = cluster.ids();
+    ids.iter().for_each(|id| cluster.kill(*id));
+    let originals = Vec::from_iter(ids.iter().map(|id| cluster.disk(*id).clone()));
+    put_back(cluster, copies_of(cluster));
+    originals
+}
+
+#[test]
+fn the_originals_are_good_after_a_move_that_was_given_up() {
+    for nodes in [1, 3, 5] {
+        let cluster = &mut cluster(nodes);
+        let index = write(cluster, A);
+        let originals = start_on_copies(cluster);
+        for _ in 0..6 {
+            cluster.wait(2_000);
+            cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+            cluster.heal();
+        }
+        put_back(cluster, originals);
+        assert!(write(cluster, A) > index);
+    }
+}
+
+#[test]
+fn the_originals_are_old_once_their_copies_have_gone_on() {
+    for (nodes, is_recovered) in [(1, false), (3, false), (1, true), (3, true)] {
+        let cluster = &mut cluster(nodes);
+        write(cluster, A);
+        cluster.wait(1_000);
+        let originals = start_on_copies(cluster);
+        match is_recovered {
+            true => {
+                cluster.wait(1_000);
+                cluster.start_epoch(A);
+            }
+            false => cluster.accept_moves(),
+        }
+        write(cluster, A);
+        put_back(cluster, originals);
+        let ids = cluster.ids();
+        assert_stopped(cluster, &ids);
+    }
+}
+
+#[test]
+fn a_trace_from_an_old_backup_condemns_no_disk() {
+    let cluster = &mut cluster(1);
+    let index = write(cluster, A);
+    let backup = cluster.credentials(A).copy();
+    restart_often(cluster, A);
+    *cluster.credentials(A) = backup;
+    cluster.start(A);
+    assert!(write(cluster, A) > index);
+}

@@ -7,6 +7,8 @@ use hearth_core::Profile;
 use hearth_home::api::{
     Change, Client, EditState, GetStatus, ListOutbox, MakeWebLink, Settle, Status, Write,
 };
+use hearth_server::admin::AdminArgs;
+use serde::de::IgnoredAny;
 
 use super::plan::Plan;
 
@@ -25,7 +27,17 @@ pub(super) fn prepare(plan: &Plan) -> Result<Sample> {
     let agent: ureq::Agent = config.timeout_global(Some(PATIENCE)).build().into();
     for node in &plan.processes {
         if let Some(admin) = node.admin {
+            let operator = AdminArgs {
+                config: Some(node.dir.join("config.toml")),
+                ..AdminArgs::default()
+            };
             wait_for(&node.name, || {
+                // If the folder is a copy, its members were copied with it, and so know of no more.
+                operator
+                    .client()
+                    .ok()?
+                    .post::<IgnoredAny>("/moved", &())
+                    .ok()?;
                 agent.get(format!("http://{admin}/ready")).call().ok()
             })?;
         }

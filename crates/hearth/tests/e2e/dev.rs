@@ -5,7 +5,7 @@ use std::process::Command;
 
 use rustix::process::{Pid, test_kill_process};
 
-use crate::harness::{Dev, Fields, HEARTH};
+use crate::harness::{Dev, Fields, HEARTH, NODES};
 
 #[test]
 fn ctrl_c_stops_everything_and_a_second_run_keeps_the_data() {
@@ -61,4 +61,16 @@ fn a_folder_that_is_in_use_is_refused() {
     let (a, _) = dev.members();
     assert!(a.fails(&["home"]).contains("another personal server"));
     a.post("Fireside", "still here");
+}
+
+#[test]
+fn a_second_run_goes_on_from_copies_of_the_nodes_folders() {
+    let mut dev = Dev::start();
+    assert!(dev.interrupt());
+    for node in NODES {
+        dev.back_up(node);
+        dev.restore(node);
+    }
+    dev.start_again();
+    dev.members().0.post("Fireside", "in the copy");
 }

@@ -300,3 +300,19 @@ fn lost_edits_come_back_from_an_export_and_so_do_revocations_that_took_no_number
         assert_eq!(device.rejected(&["join", group]), "key_revoked");
     }
 }
+
+#[test]
+fn a_restore_starts_beside_the_old_nodes_last_runs() {
+    let mut dev = Dev::start();
+    let backup = dev.dir().join("host.backup");
+    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    let key = dev.dir().join("authority/host.key");
+    assert_eq!(restore(&dev, &backup, &key), "");
+    for node in NODES {
+        let trace = |folder: &str| (dev.dir().join(folder).join(node)).join("credentials/last-run");
+        fs::copy(trace(""), trace("restored")).unwrap();
+        start_restored(&mut dev, node);
+    }
+    NODES.iter().for_each(|node| dev.until_ready(node));
+}

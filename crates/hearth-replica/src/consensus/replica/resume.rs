@@ -132,6 +132,11 @@ impl Replica {
         possible.map(|(_, members)| members)
     }
 
+    /// Whether this identity is a voter in any of those.
+    pub(in crate::consensus) fn may_have_vote(&self) -> bool {
+        self.possible_members().any(|it| it.votes(self.id()))
+    }
+
     fn voting_nodes(&self) -> BTreeSet<NodeId> {
         let voters = self.possible_members().flat_map(Members::all_voters);
         voters.map(ReplicaId::node).collect()

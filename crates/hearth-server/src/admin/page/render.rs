@@ -43,7 +43,7 @@ fn health(survey: &Survey) -> (&'static str, String) {
         (
             "bad",
             "Groups that lost data and take no writes",
-            catalog.halted().len(),
+            catalog.halted().union(catalog.stopped()).count(),
         ),
         (
             "bad",
