@@ -94,6 +94,21 @@ impl Link {
         Ok(draft.id)
     }
 
+    /// Whether the host has told an edit to wait, or one that it is held back for. A held edit is
+    /// never sent, so its own answer would come only once the seal had gone.
+    fn is_put_off(&mut self, (group, author): Pair, mut id: EditId) -> bool {
+        loop {
+            let why = self.retry(&id).map(|it| it.why);
+            if matches!(why, Some(Wait::Sealed | Wait::Waiting)) {
+                return true;
+            }
+            match self.client().held_for(group, author, id) {
+                Some(earlier) => id = earlier,
+                None => return false,
+            }
+        }
+    }
+
     /// An edit that is queued with posts would wait behind them for the seal, which waits for it.
     fn send_ahead(&mut self, stored: &Stored) -> Result<(), Error> {
         let device = self.devices.get(&stored.author);
@@ -211,9 +226,7 @@ impl Home {
                     if is_first && !returns {
                         link.send_ahead(&stored)?;
                     }
-                    let why = link.retry(&stored.id()).map(|it| it.why);
-                    let is_answered = matches!(why, Some(Wait::Sealed | Wait::Waiting));
-                    open.extend((!is_answered).then_some(stored.id()));
+                    open.extend((!link.is_put_off(pair, stored.id())).then_some(stored.id()));
                 }
             }
             if open.is_empty() || Instant::now() > deadline {

@@ -382,6 +382,7 @@ impl Home {
                     link.notes.push(Note::Returned(stored.id()));
                     continue;
                 }
+                link.note_withdrawal(stored);
                 link.note_move(stored, grounds.is_some());
                 link.carry(stored, record.clone(), true, grounds.clone())?;
                 link.errands.unanswered.insert(stored.id());

@@ -233,3 +233,32 @@ fn a_moderator_who_was_banned_reports_before_their_role_and_ban_are_back() {
     dev.restart("home-a");
     eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
 }
+
+#[test]
+fn a_closing_that_is_held_behind_an_edit_which_meets_the_seal_does_not_keep_it() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let code = owner.ok(&["invite", "create", group]).text("code");
+    dev.back_up_host();
+    dev.go_offline("home-a");
+    let post = |text| owner.queue(&["post", group, "general", text]).text("uri");
+    let first = post("first");
+    post("second");
+    owner.queue(&["retract", &first]);
+    owner.queue(&["group", "set", group, "--public", "false"]);
+    let new = owner.queue(&["invite", "create", group]).text("code");
+    post("third");
+    let closings = [
+        owner.queue(&["invite", "revoke", group, &new]),
+        owner.queue(&["invite", "revoke", group, &code]),
+        owner.queue(&["ban", group, &member.did()]),
+    ];
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    for closing in &closings {
+        assert_eq!(owner.verdict(closing)["status"], "saved");
+    }
+}

@@ -214,6 +214,8 @@ impl Waits {
         for awaited in given.into_iter().chain([Awaited::Edit(entry.id)]) {
             self.wake(now, (group, awaited));
         }
+        // Another device's copy may have been saved while this one was parked.
+        self.resend(entry.id);
     }
 
     /// A view has skipped entries, so any of its group's waits may be over.

@@ -263,3 +263,26 @@ fn an_edit_that_is_reviewed_while_the_one_it_names_is_being_tried_is_lost_with_t
     }
     assert_eq!(waits.take_stranded(), [id(0), id(1)]);
 }
+
+#[test]
+fn a_stranded_edit_is_sent_again_when_the_log_shows_another_devices_copy() {
+    let mut scene = Scene::new([Some(FOREIGN)]);
+    scene.run(2 * MINUTE);
+    assert_eq!(scene.stranded.len(), 1);
+
+    // A retracted reply needs no parent.
+    scene.names[0] = None;
+    let entry = Entry {
+        seq: 9,
+        time_ms: 0,
+        id: id(0),
+        author: Did::of(&PublicKey([1; 32])),
+        effect: Effect::Abandon {
+            edit: id(0),
+            seal: None,
+        },
+    };
+    scene.waits.see(scene.now, GROUP, &entry);
+    scene.run(Duration::from_secs(1));
+    assert_eq!(scene.order, [0]);
+}
