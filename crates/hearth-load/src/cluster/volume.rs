@@ -63,15 +63,16 @@ impl Volume {
         Ok(())
     }
 
+    /// It takes a new loop device each time. Another mount namespace may still hold the file system
+    /// that was shut down, and `mount -o loop` would then bring back that one.
     fn mount(&self) -> Result<()> {
-        let options = ["-t", "ext4", "-o", "loop,noinit_itable"];
-        run_to_end(
-            Command::new("mount")
-                .args(options)
-                .arg(&self.image)
-                .arg(&self.mount_point),
-        )?;
-        Ok(())
+        let mut attach = Command::new("losetup");
+        let device = run_to_end(attach.args(["--find", "--show"]).arg(&self.image))?;
+        let options = ["-t", "ext4", "-o", "noinit_itable", device.trim()];
+        let mounted = run_to_end(Command::new("mount").args(options).arg(&self.mount_point));
+        // A device that is in use is freed when it is unmounted.
+        run_to_end(Command::new("losetup").args(["--detach", device.trim()]))?;
+        mounted.map(drop)
     }
 }
 

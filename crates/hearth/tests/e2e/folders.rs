@@ -91,7 +91,7 @@ fn every_file_that_is_reported_written_outlasts_a_power_cut() {
         volume.cut_power().unwrap();
         volume.restore_power().unwrap();
         assert!(
-            fs::read(folder.join(name)).is_ok_and(|it| it == written),
+            fs::read(folder.join(name)).expect(name) == written,
             "{name}"
         );
     }
