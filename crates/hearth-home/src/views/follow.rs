@@ -17,7 +17,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::deeds::deed;
-use super::{CONFIRM_PATIENCE, Visit, text_of};
+use super::{CONFIRM_PATIENCE, Visit, late_bodies, text_of};
 use crate::Error;
 use crate::api::{
     AsOf, FileInfo, Follow, Line, ListWithdrawals, NewEntry, STALE_LAG, Update, Withdrawals, now_ms,
@@ -32,6 +32,9 @@ const BEAT: Duration = Duration::from_secs(1);
 const REST_FACTOR: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_millis(500);
 const GATHER_PAUSE: Duration = Duration::from_millis(2);
+const BODY_PAUSE: Duration = Duration::from_millis(25);
+/// No frame waits for bodies with this many behind it, so that the wait makes nobody skip.
+const MOST_HELD_UP: usize = 128;
 
 struct Listener {
     home: Arc<Home>,
@@ -40,6 +43,8 @@ struct Listener {
     /// The only channel wanted.
     channel: Option<[ChannelNo; 1]>,
     news: Receiver<News>,
+    /// A frame that waits for bodies, ahead of the other news.
+    held: Option<News>,
     /// What the member was last told.
     told: AsOf,
     /// The epoch that its number belongs to.
@@ -91,6 +96,7 @@ impl Home {
             },
             rest_ends: Instant::now(),
             ending: None,
+            held: None,
             home: self,
             member,
             group,
@@ -167,6 +173,7 @@ impl Listener {
             return Ok(updates);
         }
         while Instant::now() < self.rest_ends
+            && self.held.is_none()
             && self.reached().map(|it| it.epoch) == Some(before.epoch)
         {
             match self.news.is_empty() {
@@ -194,15 +201,52 @@ impl Listener {
         Ok(updates)
     }
 
+    /// Asks for the bodies that a frame lacks, and returns whether it should wait for any.
+    fn awaits_bodies(&self, entries: &[Applied], age: Duration) -> bool {
+        let channels = self.channel.as_ref().map(|only| &only[..]);
+        let mut link = self.home.link.lock();
+        let is_current = link.client().view(self.group).and_then(View::epoch) == self.epoch;
+        let awaited = entries.iter().filter(|applied| {
+            applied.entry.seq > self.told.seq
+                && follows(channels, applied.entry.section())
+                && late_bodies::ask(link.client(), self.group, applied, age)
+        });
+        is_current && self.news.len() < MOST_HELD_UP && awaited.count() > 0
+    }
+
+    /// Waits up to a [`BEAT`] for the bodies that a frame lacks. Returns whether the wait is over.
+    async fn wait_for_bodies(&self, entries: &[Applied], applied: Instant) -> bool {
+        let lacks = |it: &Applied| it.body.is_none() && it.entry.content().is_some();
+        let waiting = async {
+            while self.awaits_bodies(entries, applied.elapsed()) {
+                sleep(BODY_PAUSE).await;
+            }
+        };
+        !entries.iter().any(lacks) || timeout(BEAT, waiting).await.is_ok()
+    }
+
     async fn next(&mut self) -> Result<Vec<Update>, Error> {
         let patience = if self.beats { BEAT } else { Duration::MAX };
-        let news = match timeout(patience, self.news.recv()).await {
+        let news = match self.held.take() {
+            Some(held) => Ok(Ok(held)),
+            None => timeout(patience, self.news.recv()).await,
+        };
+        let news = match news {
             Err(_) => return Ok(vec![self.told.into()]),
             Ok(Err(RecvError::Closed)) => {
                 return Err(Error::NotFound("the group was forgotten".into()));
             }
             Ok(news) => news.unwrap_or(News::Changed),
         };
+        if let News::Entries(entries, _, applied) = &news
+            && !self.wait_for_bodies(entries, *applied).await
+        {
+            let turns_stale =
+                applied.elapsed() > STALE_LAG && !std::mem::replace(&mut self.told.stale, true);
+            self.held = Some(news);
+            let is_told = turns_stale || self.beats;
+            return Ok(Vec::from_iter(is_told.then_some(self.told.into())));
+        }
         let (member, group) = (&*self.member, self.group);
         if matches!(news, News::Changed) {
             self.home.check_standing(&member.device, group).await;
@@ -259,7 +303,8 @@ impl Listener {
 }
 
 /// An entry with its channel's name, and with its text unless that has been withdrawn.
-fn shown(view: &View, Applied { entry, body }: &Applied, withdrawn: &Withdrawals) -> NewEntry {
+fn shown(view: &View, applied: &Applied, withdrawn: &Withdrawals) -> NewEntry {
+    let (Applied { entry, body }, fetched) = (applied, late_bodies::fetched(view, applied));
     let at = match entry.effect {
         Effect::Post(post) => Some(post.at),
         Effect::Revise(revision) => Some(revision.at),
@@ -278,7 +323,7 @@ fn shown(view: &View, Applied { entry, body }: &Applied, withdrawn: &Withdrawals
         || at
             .and_then(|at| view.post(at))
             .is_some_and(|post| post.status == PostStatus::Hidden);
-    let body = body.as_deref().filter(|_| !is_hidden);
+    let body = (body.as_deref().or(fetched.as_deref())).filter(|_| !is_hidden);
     let mut shown = NewEntry {
         channel: channel.map(|channel| channel.name.clone()),
         text: body.and_then(text_of),

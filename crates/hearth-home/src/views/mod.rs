@@ -11,6 +11,7 @@ mod follow;
 mod groups;
 pub(crate) mod intents;
 mod invites;
+mod late_bodies;
 mod locate;
 mod moderation;
 pub(crate) mod names;

@@ -36,6 +36,7 @@ impl Follower {
     fn until(&self, key: &str, value: &str) -> Value {
         loop {
             let event = self.1.recv_timeout(Duration::from_secs(90)).unwrap();
+            println!("followed: {event}");
             assert_ne!(event["event"], "ended", "{event}");
             if event[key] == value {
                 return event;
@@ -173,6 +174,24 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     eventually("its owner mends the rest", || cold.texts(group) == mended);
     dev.until_erased("", "regretted");
     dev.until_ready("node-1");
+}
+
+#[test]
+fn a_follower_gets_the_texts_that_were_posted_while_its_node_was_down() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
+    let follower = Follower::start(&a, group);
+    b.post(group, "before");
+    follower.until("text", "before");
+    dev.kill("node-1");
+    let texts = ["one", "two", "three"];
+    texts.iter().for_each(|text| drop(b.post(group, text)));
+    dev.restart("node-1");
+    for text in texts {
+        assert_eq!(follower.until("event", "entry")["text"], text);
+    }
 }
 
 #[test]
