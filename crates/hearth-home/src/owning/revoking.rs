@@ -46,7 +46,9 @@ impl Home {
         let memberships = self.link.lock().memberships(&did);
         let mut made = self.revocations_made(member).await?;
         let done = reached(&made, &memberships);
-        made.retain(|it| it.fate == Fate::Pending && revoked_by(it) == Some(key));
+        made.retain(|it| {
+            (it.fate == Fate::Pending || it.is_stranded()) && revoked_by(it) == Some(key)
+        });
         let mut edits = self.states(&made).edits;
         let groups = memberships.iter().map(|membership| membership.group);
         let prepared = groups
@@ -152,11 +154,11 @@ impl Home {
         self.prepare(signer, Some(group), writing(Action::RevokeKey { key, sig }))
     }
 
-    /// Those that hold or are on their way.
+    /// Those that hold or are on their way. A lost one is, since it returns with what it waits for.
     async fn revocations_made(&self, member: &Member) -> Result<Vec<Stored>, Error> {
         let did = member.did;
         let mut all = self.db.read(move |db| edits::revocations(db, &did)).await?;
-        all.retain(|it| !it.is_refused() && !it.is_disowned());
+        all.retain(|it| (it.is_stranded() || !it.is_refused()) && !it.is_disowned());
         Ok(all)
     }
 }

@@ -7,13 +7,21 @@ use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Record};
 use rusqlite::Connection;
 
-use super::{closings, execute, resends, rows, slots};
+use super::{closings, execute, resends, retractions, rows, slots};
 use crate::Error;
 
-/// Stores a record or a part, unless it is here already or its post is retracted.
+/// Stores a record or a part, unless it is here already or its post is retracted. A tombstone whose
+/// retraction does not count is lifted, so that a later one erases the post afresh.
 pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Error> {
     let (uri, cid) = (body.uri, Cid::of(&body.bytes));
-    if is_retracted(db, group, &uri)? || get(db, group, &BodyRef { uri, cid })?.is_some() {
+    if is_retracted(db, group, &uri)? {
+        if retractions::counts(db, &(group, uri))? {
+            return Ok(());
+        }
+        let sql = "DELETE FROM tombstones WHERE post = ? AND owner = ? AND grp = ?";
+        execute(db, sql, key(group, &uri))?;
+    }
+    if get(db, group, &BodyRef { uri, cid })?.is_some() {
         return Ok(());
     }
     let (post, owner, group) = key(group, &uri);

@@ -27,13 +27,25 @@ impl Home {
         text: String,
     ) -> Result<Composed, Error> {
         let (owner, post) = (member.did, uri.post);
+        let this = member.device.key.public();
         let known = self.db.read(move |db| {
             let mut versions = edits::of_post(db, &PostUri { owner, post })?;
             versions.retain(|stored| stored.group == group);
             let retracts = |it: &Stored| it.retracts().is_some() && !it.is_refused();
             let is_retracted = versions.iter().any(retracts);
+            // Another device may prove to be revoked, and the revision would then be saved.
+            let may_fail = |it: &Stored| it.fate == Fate::Pending && it.key != this;
+            let is_in_doubt =
+                is_retracted && versions.iter().filter(|it| retracts(it)).all(may_fail);
             versions.retain(|stored| stored.edit.action.content().is_some());
             let held = held_matter(db, post, &versions)?;
+            if is_in_doubt && held.is_none() {
+                return Err(Error::Unavailable(
+                    "another of your devices has retracted this post, and the host has not \
+                     decided that yet; try again when it has"
+                        .into(),
+                ));
+            }
             Ok((versions, held.or(is_retracted.then(Matter::default))))
         });
         let (versions, held) = known.await?;

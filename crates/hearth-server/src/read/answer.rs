@@ -13,8 +13,8 @@ use hearth_core::wire::call::{
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
-    Blob, ChannelNo, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt, Run,
-    Seq, Signed, SigningKey, limits,
+    Blob, ChannelNo, Did, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt,
+    PublicKey, Run, Seq, Signed, SigningKey, limits,
 };
 use hearth_replica::machine::GroupReader;
 
@@ -29,6 +29,8 @@ pub(super) struct Answerer<'a> {
     pub(super) group: &'a GroupReader,
     pub(super) asker: &'a Asker,
     pub(super) host: &'a SigningKey,
+    /// Whether a member has revoked a key in any group on this host.
+    pub(super) is_revoked: &'a dyn Fn(&Did, PublicKey) -> bool,
     pub(super) epoch: u32,
     pub(super) stale: bool,
 }
@@ -123,6 +125,7 @@ impl Answerer<'_> {
 
     fn members(&self, get: &GetMembers) -> Result<Members, Problem> {
         let lacks_key = |did| match get.key {
+            Some(key) if (self.is_revoked)(did, key) => Ok(true),
             Some(key) => Ok(!self.group.is_member(did, key).map_err(unreadable)?.1),
             None => Ok::<_, Problem>(false),
         };

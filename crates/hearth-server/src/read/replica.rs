@@ -278,6 +278,7 @@ impl Replica {
                 group,
                 asker: &asker,
                 host: &replica.all.node.signing_key(),
+                is_revoked: &|did, key| replica.all.node.revocations.has(did, key),
                 epoch: replica.epoch(),
                 stale,
             };

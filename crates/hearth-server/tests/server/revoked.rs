@@ -1,6 +1,6 @@
 //! What is left to a revoked device, and to a revoked relay.
 
-use hearth_core::wire::call::{GetBodies, GetGroup, Method};
+use hearth_core::wire::call::{GetBodies, GetGroup, GetMembers, Method};
 use hearth_core::wire::{ClientMessage, Pass, Problem, ProblemCode, Request, ServerMessage};
 use hearth_core::{Action, GroupId, Reason, Rejection, Verdict};
 use hearth_replica::catalog::Order;
@@ -95,6 +95,27 @@ async fn a_revocation_in_one_group_holds_in_another_on_every_path() {
                 cause: None
             })]
         );
+    }
+}
+
+#[tokio::test]
+async fn a_peer_who_asks_is_told_of_a_revocation_in_another_group() {
+    let mut paths = Paths::private().await;
+    let devices = paths.join_with_device().await;
+    paths.revoke_elsewhere(&devices).await;
+    for address in paths.addresses {
+        paths.until_refused(address, &devices[1]).await;
+    }
+    for (member, rows) in devices.iter().zip([1, 0]) {
+        let get = GetMembers {
+            group: paths.group.id,
+            did: Some(member.device.author),
+            key: Some(member.device.key.public()),
+            from: 0,
+            limit: Some(1),
+        };
+        let reply = paths.writer.call(get, Some(&paths.owner)).await;
+        assert_eq!(reply.unwrap().members.len(), rows);
     }
 }
 

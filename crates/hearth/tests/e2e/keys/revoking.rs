@@ -106,3 +106,60 @@ fn revoking_again_is_pending_for_as_long_as_the_first_is() {
     let first = revoke().column("edits", "id");
     assert_eq!(revoke().column("edits", "id"), first);
 }
+
+#[test]
+fn a_lost_revocation_is_not_made_again() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let key = &add_device(&b, &dev.add_home("stolen"));
+    dev.kill("stolen");
+    dev.back_up_host();
+    let group = &a.found_with(&[&b]);
+    b.ok(&["device", "revoke", key]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    let statuses = || {
+        let outbox = b.ok(&["outbox"]);
+        let edits = outbox["edits"].as_array().unwrap().iter();
+        let made = edits.filter(|it| it["action"] == "revokeKey" && it["group"] == **group);
+        Vec::from_iter(made.map(|it| it.text("status")))
+    };
+    eventually("it is lost", || statuses().contains(&"lost".into()));
+    b.run(&["--wait=0", "device", "revoke", key]);
+    assert_eq!(statuses(), ["lost"]);
+    dev.restart("home-a");
+    eventually("it returns", || has_revoked(&b, group));
+}
+
+#[test]
+fn a_revision_is_refused_while_a_retraction_is_in_doubt_and_kept_once_that_is_void() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let uri = &a.post(group, "first");
+    let stolen = dev.add_paired(&a, "stolen");
+    let key = &stolen.ok(&["whoami"]).text("device");
+    stolen.fresh(&["read", group]);
+    dev.go_offline("stolen");
+    dev.go_offline("home-a");
+    let retraction = stolen.queue(&["retract", uri]);
+    eventually("it has the retraction", || {
+        stolen.run(&["peer", "sync"]);
+        (a.ok(&["outbox"]).column("edits", "id")).contains(&retraction["id"])
+    });
+    dev.kill("stolen");
+    let refusal = a.fails(&["--wait=0", "revise", uri, "too early"]);
+    assert!(refusal.contains("another of your devices"), "{refusal}");
+
+    a.run(&["--wait=0", "device", "revoke", key]);
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&retraction)["reason"], "key_revoked");
+    eventually("it shows again", || a.texts(group) == ["first"]);
+    a.ok(&["revise", uri, "second thoughts"]);
+    assert!(a.ok(&["records"]).to_string().contains("second thoughts"));
+    a.ok(&["retract", uri]);
+    eventually("it is erased", || {
+        dev.files_holding("home-a", "second thoughts").is_empty()
+    });
+}
