@@ -120,31 +120,38 @@ impl Home {
             asked
         };
         for (pair, ids) in asked {
-            let found = self.verdicts(pair, ids).await;
+            let (found, is_shut_out) = self.verdicts(pair, ids.clone()).await;
             let (mut link, now) = (self.link_in(epoch)?, Instant::now());
             for (id, verdict) in found {
                 let saved = verdict.map(|it| matches!(it, Verdict::Saved(_)));
                 link.waits.polled(now, pair.0, id, saved);
             }
             link.stop_parked();
+            for id in ids.into_iter().filter(|_| is_shut_out) {
+                link.waits.scout(now, (pair.0, Awaited::Edit(id)));
+            }
         }
         self.send_woken(epoch).await
     }
 
-    /// What the host confirms of some edits. Those that it does not answer for are left out.
+    /// What the host confirms of some edits. Those that it does not answer for are left out. Also
+    /// whether it told this device nothing, as when that is revoked: then only sending an edit can tell.
     async fn verdicts(
         &self,
         (group, author): Pair,
         ids: BTreeSet<EditId>,
-    ) -> Vec<(EditId, Option<Verdict>)> {
-        let mut known = Vec::new();
+    ) -> (Vec<(EditId, Option<Verdict>)>, bool) {
+        let (mut known, mut is_shut_out) = (Vec::new(), false);
         for ids in Vec::from_iter(ids).chunks(limits::CALL_ITEMS) {
-            let found = self.look_up(group, author, ids.to_vec(), |_, found| found);
-            let Ok(found) = found.await else { break };
+            let found = self.ask_about(group, author, ids.to_vec(), |_, found| found);
+            let Ok((found, report)) = found.await else {
+                return (known, true);
+            };
+            is_shut_out |= found.is_empty() && report.is_none();
             let found: HashMap<_, _> = found.iter().map(|it| (it.id, it.verdict)).collect();
             known.extend(ids.iter().map(|id| (*id, found.get(id).copied())));
         }
-        known
+        (known, is_shut_out)
     }
 
     /// Reads from the disk, and tries again until that works. Nothing else would send these edits.
@@ -190,7 +197,7 @@ impl Home {
         }
         let mut missing = BTreeSet::new();
         for (pair, ids) in named {
-            let found = self.verdicts(pair, ids).await.into_iter();
+            let found = self.verdicts(pair, ids).await.0.into_iter();
             missing.extend(found.filter_map(|(id, verdict)| verdict.is_none().then_some(id)));
         }
         let (mut link, now) = (self.link_in(epoch)?, Instant::now());

@@ -344,17 +344,25 @@ impl Waits {
                 continue;
             };
             self.plan(key, queue.next_poll(now));
-            let waiter = self.waiters.get_mut(&first).expect("it is parked");
             if let Awaited::Edit(awaited) = key.1 {
-                asked.entry(waiter.pair).or_default().insert(awaited);
+                let pair = self.waiters[&first].pair;
+                asked.entry(pair).or_default().insert(awaited);
             } else {
-                waiter.scouts = Some(key.1);
                 self.is_missing(now, key);
-                self.queues.get_mut(&key).expect("it is polled").woken = Some(now);
-                self.resend(first);
+                self.scout(now, key);
             }
         }
         asked
+    }
+
+    /// Sends the first edit of a queue, to see whether the wait is over.
+    pub(super) fn scout(&mut self, now: Instant, key: Key) -> Option<()> {
+        let queue = self.queues.get_mut(&key)?;
+        let first = *queue.edits.first()?;
+        queue.woken = Some(now);
+        self.waiters.get_mut(&first).expect("it is parked").scouts = Some(key.1);
+        self.resend(first);
+        Some(())
     }
 
     /// Takes the host's answer to a poll: whether the edit is saved, if it has a verdict.

@@ -286,3 +286,14 @@ fn a_stranded_edit_is_sent_again_when_the_log_shows_another_devices_copy() {
     scene.run(Duration::from_secs(1));
     assert_eq!(scene.order, [0]);
 }
+
+#[test]
+fn a_scout_finds_what_no_poll_shows_and_wakes_its_queue() {
+    let mut scene = Scene::new([Some(FOREIGN); 2]);
+    scene.run(2 * MINUTE);
+    scene.names = vec![None; 2];
+    let key = (GROUP, Awaited::Edit(id(FOREIGN)));
+    scene.waits.scout(scene.now, key);
+    scene.run(Duration::from_secs(1));
+    assert_eq!(scene.order, [0, 1]);
+}
