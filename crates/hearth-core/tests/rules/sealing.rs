@@ -632,3 +632,27 @@ fn a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role() {
     }
     assert!(host.seal().is_none(), "the seal needs a waiver");
 }
+
+#[test]
+fn a_missing_closing_passes_its_seal_with_no_proof_though_it_tightens_nothing() {
+    let mut host = Host::new();
+    let replaces = host.core().profile_version.unwrap().id;
+    let private = |replaces| Action::SetProfile {
+        replaces,
+        profile: Profile {
+            public: false,
+            ..profile(true)
+        },
+    };
+    let mut first = host.keep("owner", private(replaces));
+    let second = host.keep("owner", private(first.written.id));
+    let recall = host.word_on(&second);
+    host.restore_sealed();
+    host.take_back(&mut first);
+    host.attempt("ann", recall);
+    host.report_moderators();
+    assert!(is_sealed(host.attempt("owner", private(first.written.id))));
+
+    assert!(matches!(host.replay(&second), Answer::Saved(_)));
+    assert_eq!(host.seal(), None);
+}

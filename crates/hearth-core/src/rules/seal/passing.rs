@@ -61,7 +61,7 @@ impl<L: Ledger> Case<'_, L> {
         action: &Action,
         usual: impl FnOnce(&mut Self) -> Ruling<Effect, L>,
     ) -> Ruling<Effect, L> {
-        let (did, key) = (self.signer.did, self.signer.key);
+        let (id, did, key) = (self.id, self.signer.did, self.signer.key);
         let core = self.core()?;
         let Some(seal) = core.seal.as_deref() else {
             return usual(self);
@@ -74,7 +74,9 @@ impl<L: Ledger> Case<'_, L> {
         }
         let (is_in_doubt, is_ended) = (seal.is_in_doubt(), seal.ended.is_some());
         let lasts = outlasts_a_closing(action, &core.profile);
-        if is_in_doubt && (lasts || !is_ended && !self.tightens(action)?) {
+        // Its author may have no proof, and an earlier closing may have left it nothing to tighten.
+        let is_missing = seal.missing.iter().any(|it| it.id == id);
+        if is_in_doubt && (lasts || !is_ended && !is_missing && !self.tightens(action)?) {
             return Err(sealed());
         }
         if is_ended && !lasts && action.closes(did).is_none() {
