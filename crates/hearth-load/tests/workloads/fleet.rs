@@ -70,6 +70,7 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
         // A node has no threads while it is down, and any node may be the leader that is killed.
         let up = [0, 3, 6, 7, 8].map(|second| is_gauged(&seconds[second]));
         assert!(up.iter().filter(|it| **it).count() >= 3, "{name}: {up:?}");
+        assert!(seconds[..6].iter().any(is_gauged), "{name}");
         assert!(up[2..].contains(&true), "{name}, after its restarts");
         assert!(
             number(&first["work"]["processes"][name]["gbit_s"]) > 0.0,

@@ -1,5 +1,6 @@
 //! No node removes what may be the last or the best copy.
 
+use hearth_core::GroupId;
 use hearth_replica::catalog::{Change, Placement};
 use hearth_replica::consensus::Report;
 use hearth_store::disk::{Disk, MemoryDisk};
@@ -191,6 +192,37 @@ fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
 }
 
 #[test]
+fn an_old_catalog_is_never_erased_to_make_room() {
+    let mut cluster = cluster(3);
+    let add_group = |cluster: &mut Cluster, byte| {
+        let group = GroupId(std::array::from_fn(|_| byte));
+        catalog::change(cluster, A, Change::AddGroup(group));
+        group
+    };
+    let log = |cluster: &Cluster| cluster.view(A).unwrap().status()[&ShardId::CATALOG].clone();
+    let old = add_group(&mut cluster, 1);
+    write_past_compaction(&mut cluster, A);
+    cluster.wait(1_000);
+    cluster.kill(C);
+    let last_index = log(&cluster).last_index;
+    for byte in 2..8 {
+        add_group(&mut cluster, byte);
+        write_past_compaction(&mut cluster, A);
+        cluster.wait(1_000);
+    }
+    assert!(log(&cluster).first_index > last_index + 1);
+    cluster.set_free_bytes(C, Some(10_000));
+    cluster.start(C);
+    for _ in 0..5_000 {
+        cluster.wait(1);
+        cluster.set_free_bytes(C, Some(10_000));
+        assert!(cluster.view(C).unwrap().catalog().shard_of(&old).is_some());
+    }
+    assert_eq!(cluster.applied(C, SHARD), 0);
+    converge(&mut cluster);
+}
+
+#[test]
 fn reads_are_confirmed_while_the_followers_disks_are_busy() {
     let mut cluster = cluster(3);
     write(&mut cluster, A);
@@ -213,6 +245,17 @@ fn a_follower_whose_disk_hangs_leaves_reads_to_others() {
     write(&mut cluster, B);
     cluster.wait_until("it serves no more", |cluster| {
         !cluster.view(C).unwrap().route(SHARD).serves()
+    });
+    converge(&mut cluster);
+}
+
+#[test]
+fn a_deposed_leader_whose_disk_hangs_leaves_reads_to_others() {
+    let mut cluster = cluster(3);
+    cluster.stall_disk(A, 1 << 30);
+    write(&mut cluster, B);
+    cluster.wait_until("it serves no more", |cluster| {
+        !cluster.view(A).unwrap().route(SHARD).serves()
     });
     converge(&mut cluster);
 }

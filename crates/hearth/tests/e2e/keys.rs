@@ -178,6 +178,8 @@ fn a_revoked_device_is_kept_out_of_later_groups_by_servers_without_the_root_key(
         server.ok(&["join", joined]);
         server.run(&["flush", "--wait", "90"]);
         assert!(is_shut(joined) && is_shut(founded));
+        assert!(has_revoked(server, joined));
+        assert!(has_revoked(server, founded));
     }
 
     // The desk has only seen the entry, which proves nothing in another group.
@@ -195,6 +197,7 @@ fn a_revoked_device_is_kept_out_of_later_groups_by_servers_without_the_root_key(
     desk.ok(&["join", later]);
     desk.run(&["flush", "--wait", "90"]);
     assert!(is_shut(later));
+    assert!(has_revoked(&desk, later));
 }
 
 #[test]

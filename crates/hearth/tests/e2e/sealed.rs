@@ -16,7 +16,7 @@ impl Dev {
     }
 
     /// What `hearth cluster seals` says.
-    fn seals(&self, group: &str) -> String {
+    pub(crate) fn seals(&self, group: &str) -> String {
         self.on_seals(&["seals", group]).out
     }
 
@@ -127,7 +127,8 @@ fn a_seal_waits_for_each_of_the_owners_devices_and_a_ban_passes_what_waits() {
     owner.ok(&["ban", group, &member.did()]);
 
     // The laptop may be the one that knows this device to be stolen.
-    owner.rejected(&["group", "unseal", group, "--waive", &owner.did()]);
+    let reason = owner.rejected(&["group", "unseal", group, "--waive", &owner.did()]);
+    assert_eq!(reason, "not_permitted");
     dev.restart("laptop");
     assert_eq!(owner.verdict(&unhide)["status"], "saved");
     assert_eq!(wanted(&owner, group), [""; 0]);

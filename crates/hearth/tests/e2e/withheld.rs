@@ -48,7 +48,10 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
     assert_eq!(retractions.column("edits", "status"), ["saved"]);
     dev.restart("home-a");
     eventually("it is back", || b.edit(&reply)["status"] == "saved");
-    eventually("the seal has gone", || a.texts(group) == ["who?"]);
+    eventually("the seal has gone", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    assert_eq!(a.texts(group), ["who?"]);
 }
 
 #[test]

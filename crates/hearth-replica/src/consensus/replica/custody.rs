@@ -210,8 +210,13 @@ impl Replica {
     }
 
     /// Erases a state that a sound majority has left behind, if its snapshot does not fit beside it.
+    /// The catalog is kept, since without it the node could not pass on requests for any group.
     pub(super) fn make_room(&mut self, host: &mut Host) {
-        if self.ailment().is_none() && host.is_disk_full() && self.feed.flushed_index > 0 {
+        if self.shard != crate::ShardId::CATALOG
+            && self.ailment().is_none()
+            && host.is_disk_full()
+            && self.feed.flushed_index > 0
+        {
             tracing::warn!(shard = %self.shard, "erasing an old state to make room for its snapshot");
             self.stop_serving(host, Custody::Stateless);
             host.output.tasks.push((self.shard, Task::Discard));
