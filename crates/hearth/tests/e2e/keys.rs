@@ -27,6 +27,17 @@ fn has_revoked(member: &Cli, group: &str) -> bool {
     edits.any(|it| it["action"] == "revokeKey" && it["group"] == group && it["status"] == "saved")
 }
 
+/// Asserts that a revocation holds in a group now, and waits until it is in the group's log. One that
+/// overtook its author's join holds though it is rejected, and is then sent again.
+fn assert_revoked(member: &Cli, group: &str) {
+    let outbox = member.ok(&["outbox"]);
+    let edits = outbox["edits"].as_array().unwrap().iter();
+    let mut sent = edits.filter(|it| it["action"] == "revokeKey" && it["group"] == group);
+    let holds = sent.any(|it| it["status"] == "saved" || it["reason"] == "not_member");
+    assert!(holds, "{outbox:?}");
+    eventually("the revocation is saved", || has_revoked(member, group));
+}
+
 #[test]
 fn the_root_key_can_be_kept_away_as_a_phrase() {
     let mut dev = Dev::start();
@@ -178,8 +189,8 @@ fn a_revoked_device_is_kept_out_of_later_groups_by_servers_without_the_root_key(
         server.ok(&["join", joined]);
         server.run(&["flush", "--wait", "90"]);
         assert!(is_shut(joined) && is_shut(founded));
-        assert!(has_revoked(server, joined));
-        assert!(has_revoked(server, founded));
+        assert_revoked(server, joined);
+        assert_revoked(server, founded);
     }
 
     // The desk has only seen the entry, which proves nothing in another group.
@@ -197,7 +208,7 @@ fn a_revoked_device_is_kept_out_of_later_groups_by_servers_without_the_root_key(
     desk.ok(&["join", later]);
     desk.run(&["flush", "--wait", "90"]);
     assert!(is_shut(later));
-    assert!(has_revoked(&desk, later));
+    assert_revoked(&desk, later);
 }
 
 #[test]
