@@ -158,6 +158,24 @@ impl Client {
         self.session.outbox.settle((group, author), id, verdict);
     }
 
+    /// Like [`Client::expect`], for an edit from before a loss that has no proof and is being carried. It
+    /// follows those of a lower `turn` that set the same thing, and comes before every new edit that does.
+    pub fn expect_again(
+        &mut self,
+        (group, author): (GroupId, Did),
+        key: PublicKey,
+        edit: (EditId, &Edit),
+        turn: u64,
+    ) {
+        (self.session.outbox).expect_again((group, author), edit, key, turn);
+    }
+
+    /// Says that an edit waits for one that is lost. It holds up no other any more, unless it is a
+    /// change to private: that holds back posts and revisions until it is settled.
+    pub fn strand(&mut self, group: GroupId, author: Did, id: EditId) {
+        self.session.outbox.strand((group, author), id);
+    }
+
     /// Says that the author of a pending join is in the group already. If its invite is missing, it
     /// then holds up none of their later edits.
     pub fn waive(&mut self, group: GroupId, author: Did, join: EditId) {

@@ -19,6 +19,14 @@ use crate::session::Session;
 use crate::{Applied, Event, Reload};
 
 impl Follower {
+    /// Has the edits that wait for a seal tried again, if the view has none that holds them.
+    pub(super) fn heed_seal(&self, session: &mut Session) {
+        let seal = self.view.core().and_then(|it| it.seal.as_ref());
+        if self.view.epoch() > Some(1) && seal.is_none_or(|it| it.ended.is_some()) {
+            session.outbox.unseal(self.view.group);
+        }
+    }
+
     /// Takes in a frame that was `bytes` long. `frame` is absent for a light follower.
     pub(crate) fn frame(
         &mut self,
@@ -190,15 +198,8 @@ impl Follower {
                 _ => {}
             }
             session.outbox.wake(entry.id);
-            let seal = || {
-                self.view
-                    .core()?
-                    .seal
-                    .as_ref()
-                    .filter(|it| it.ended.is_none())
-            };
-            if entry.seal_step().is_some() && seal().is_none() {
-                session.outbox.unseal(self.view.group);
+            if entry.seal_step().is_some() {
+                self.heed_seal(session);
             }
         }
         retracted.sort_unstable_by_key(|uri| uri.post);

@@ -393,6 +393,7 @@ impl Follower {
             count!("views_taken");
             session.link.progressed(session.now_ms);
         }
+        self.heed_seal(session);
         session.events.push_back(Event::Reset { group, seq, why });
         Ok(())
     }

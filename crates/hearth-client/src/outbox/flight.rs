@@ -486,8 +486,8 @@ impl Outbox {
         {
             queue.waits_for.push(edit);
         }
-        // Moderation that tightens can pass a seal, and so must not stand behind what cannot.
-        let may_be_passed = retry.why == Wait::Sealed && id.1 <= Kind::Moderation;
+        // What can pass a seal must not stand behind what cannot. Backlog is tried a window at a time.
+        let may_be_passed = retry.why == Wait::Sealed && id.1 != Kind::Backlog;
         let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode | Wait::OldHost)
             && !may_be_passed
             && !queue.halted;

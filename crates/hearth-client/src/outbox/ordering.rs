@@ -29,6 +29,23 @@ impl Outbox {
         });
     }
 
+    /// Gives an edit from before a loss its place, ahead of the new ones.
+    pub(crate) fn expect_again(
+        &mut self,
+        pair: Pair,
+        (id, edit): (EditId, &Edit),
+        key: PublicKey,
+        turn: u64,
+    ) {
+        let new = || Box::new(Order::new(!self.lacks_unchaining));
+        self.orders.entry(pair).or_insert_with(new);
+        self.with_order(pair, |order| order.add_apart(id, edit, key, turn));
+    }
+
+    pub(crate) fn strand(&mut self, pair: Pair, id: EditId) {
+        self.with_order(pair, |order| order.strand(id));
+    }
+
     /// An edit holds up no other any more.
     pub(crate) fn settle(&mut self, pair: Pair, id: EditId, verdict: Option<Verdict>) {
         self.with_order(pair, |order| order.end(id, verdict));

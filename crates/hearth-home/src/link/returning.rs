@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hearth_client::Applied;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, EditId, Effect, Grounds, GroupId, Verdict, Wait};
+use hearth_core::{Action, Class, Did, EditId, Effect, Grounds, GroupId, Verdict, Wait};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -351,36 +351,47 @@ impl Home {
         })
         .await?;
         let parcels = self.db.read(move |db| {
-            let each = page
-                .iter()
-                .filter_map(|it| Parcel::load(db, it.id, epoch).transpose());
-            each.collect::<Result<Vec<_>, _>>()
+            let load =
+                |it: &Returning| Ok(Parcel::load(db, it.id, epoch)?.map(|of| (of, it.place)));
+            let each = page.iter().map(load).filter_map(Result::transpose);
+            each.collect::<Result<Vec<_>, Error>>()
         });
         let mut parcels = parcels.await?;
-        parcels.retain(|it| with_posts || it.wave() == 0 && it.stored.uri().is_none());
-        parcels.sort_by_key(Parcel::wave);
-        for wave in parcels.chunk_by(|a, b| a.wave() == b.wave()) {
-            self.send_wave(epoch, wave).await?;
+        parcels.retain(|(it, _)| with_posts || it.wave() == 0 && it.stored.uri().is_none());
+        parcels.sort_by_key(|(it, _)| it.wave());
+        for wave in parcels.chunk_by(|a, b| a.0.wave() == b.0.wave()) {
+            self.send_wave((group, author), epoch, wave).await?;
         }
         Ok(())
     }
 
-    async fn send_wave(&self, epoch: Option<u32>, wave: &[Parcel]) -> Result<(), Error> {
+    /// Sends edits, each of which comes with its place among this server's.
+    async fn send_wave(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        wave: &[(Parcel, u64)],
+    ) -> Result<(), Error> {
         let (mut sent, mut joins) = (Vec::new(), Vec::new());
         {
             let mut link = self.link_in(epoch)?;
-            for Parcel {
-                stored,
-                record,
-                grounds,
-            } in wave
-            {
+            for (parcel, place) in wave {
+                let Parcel {
+                    stored,
+                    record,
+                    grounds,
+                } = parcel;
                 // It has had its turn, and returns in its wave.
                 (link.client()).settle(stored.group, stored.author, stored.id(), None);
                 // Without its attestation it would be judged as new, though its member was told no.
                 if matches!(stored.fate, Fate::Decided(_)) && grounds.is_none() {
                     link.notes.push(Note::Returned(stored.id()));
                     continue;
+                }
+                // With no proof, nothing tells the host which of two edits was the last word.
+                if grounds.is_none() && stored.edit.action.class() != Class::Withdrawal {
+                    let edit = (stored.id(), &stored.edit);
+                    link.client().expect_again(pair, stored.key, edit, *place);
                 }
                 link.note_withdrawal(stored);
                 link.note_move(stored, grounds.is_some());
@@ -394,7 +405,10 @@ impl Home {
         self.until(Instant::now() + PATIENCE, |link| {
             while sent.pop_if(|id| link.has_answered(id)).is_some() {}
             joins.retain(|id| link.moves.contains_key(id) && !link.meets_seal(id));
-            (sent.is_empty() && joins.is_empty()).then_some(())
+            let is_held =
+                |link: &mut Link, id| link.client().held_for(pair.0, pair.1, id).is_some();
+            let is_over = (sent.iter()).all(|id| link.has_answered(id) || is_held(link, *id));
+            (is_over && joins.is_empty()).then_some(())
         })
         .await;
         self.unsaved.notify_one();
@@ -420,7 +434,7 @@ impl Home {
                     let is_own = !returning::holds(db, id)?;
                     let stored = edits::get(db, id)?.filter(|it| is_own && !it.is_refused());
                     Ok((
-                        id,
+                        (id, is_own),
                         stored
                             .map(|it| it.record(db).map(|record| (it, record)))
                             .transpose()?,
@@ -429,7 +443,7 @@ impl Home {
                 ids.into_iter().map(load).collect::<Result<Vec<_>, Error>>()
             });
             let (loaded, mut link) = (loaded.await?, self.link_in(epoch)?);
-            for (id, edit) in loaded {
+            for ((id, is_own), edit) in loaded {
                 let held = link
                     .returns
                     .pairs
@@ -437,7 +451,7 @@ impl Home {
                     .and_then(|of| of.held.as_mut());
                 match (held.map(|it| it.remove(&id)), edit) {
                     (Some(true), Some((stored, record))) => link.send_now(&stored, record, true)?,
-                    (Some(true), None) => link.client().settle(pair.0, pair.1, id, None),
+                    (Some(true), None) if is_own => link.client().settle(pair.0, pair.1, id, None),
                     _ => {}
                 }
             }

@@ -51,7 +51,7 @@ impl Link {
         }
         for id in self.waits.take_stranded() {
             if let Some((group, author)) = self.waits.pair_of(&id) {
-                self.client().settle(group, author, id, None);
+                self.client().strand(group, author, id);
             }
             self.notes.push(Note::Stranded(id));
         }
@@ -232,6 +232,7 @@ impl Home {
             } = parcel;
             if !is_wanted {
                 link.waits.end(Instant::now(), stored.group, stored.id());
+                (link.client()).settle(stored.group, stored.author, stored.id(), None);
             }
             if link.waits.has(&stored.id()) {
                 let unchaining = unchains.then(|| link.unchaining(&stored)).flatten();

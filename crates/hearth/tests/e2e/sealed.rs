@@ -263,3 +263,59 @@ fn a_closing_that_is_held_behind_an_edit_which_meets_the_seal_does_not_keep_it()
         assert_eq!(owner.verdict(closing)["status"], "saved");
     }
 }
+
+#[test]
+fn of_a_members_edits_with_no_proof_the_last_prevails() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let (banned, promoted) = (&member.housemate("banned").did(), &member.did());
+    owner.ok(&["ban", group, banned]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    dev.back_up_host();
+    let edits = [
+        owner.ok(&["unban", group, banned]),
+        owner.ok(&["ban", group, banned]),
+        owner.ok(&["role", "give", group, "mod", promoted]),
+        owner.ok(&["role", "take", group, "mod", promoted]),
+    ];
+    dev.lose_the_proofs_too(&["home-a"]);
+    dev.restart("home-a");
+    dev.until_noticed("home-a");
+
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    let [unban, ban, given, taken] = edits.map(|it| owner.verdict(&it)["seq"].as_u64().unwrap());
+    assert!(unban < ban && given < taken);
+}
+
+#[test]
+fn a_post_waits_for_a_change_to_private_that_is_listed_as_lost() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_with(&[&moderator]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    dev.back_up_host();
+    moderator.ok(&["group", "set", group, "--about", "Makers"]);
+    owner.fresh(&["group", "show", group]);
+    dev.go_offline("home-a");
+    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+    dev.waive_seal(group);
+    eventually("it is lost", || owner.edit(&private)["status"] == "lost");
+
+    dev.kill("home-a");
+    dev.restart("home-a");
+    let post = owner.queue(&["post", group, "general", "between us"]);
+    // A later edit that the post does not hold up shows that the post has had its turn.
+    owner.ok(&["ban", group, &owner.housemate("stranger").did()]);
+    assert_eq!(owner.edit(&post)["why"], "waiting");
+    dev.restart("home-b");
+    let saved = |edit| owner.edit(edit)["seq"].as_u64();
+    eventually("both are saved", || {
+        saved(&post).and(saved(&private)).is_some()
+    });
+    assert!(saved(&private) < saved(&post));
+}

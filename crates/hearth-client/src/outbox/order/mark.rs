@@ -1,6 +1,7 @@
 //! What an edit means for the order of its author's other edits.
 
-use hearth_core::{Action, Class, Edit, EditId, text};
+use hearth_core::rules::seal::outlasts_a_closing;
+use hearth_core::{Action, Class, Edit, EditId, Profile, text};
 
 use crate::outbox::edit::subject;
 
@@ -41,14 +42,26 @@ pub(super) struct Mark {
     /// Whether it ends someone's right to read.
     pub(super) is_barrier: bool,
     pub(super) has_body: bool,
-    /// Whether it is moderation, which a seal or a suspension may let through.
+    /// Whether it is moderation or may take a right away, so that a seal or a suspension may let it through.
     pub(super) may_pass_seal: bool,
+    /// Whether a seal that has ended may let it through.
+    pub(super) may_pass_ended_seal: bool,
+    /// Whether such a seal may hold it.
+    pub(super) may_open: bool,
+    /// Whether it takes or frees the name of a channel or role.
+    pub(super) changes_names: bool,
 }
 
 impl Mark {
     pub(super) fn of(edit: &Edit) -> Self {
         let action = &edit.action;
         let rank = rank(action);
+        let may_pass_seal = match *action {
+            Action::AssignRole { on, .. } | Action::Approve { on, .. } => !on,
+            Action::SetProfile { ref profile, .. } => !(profile.public && profile.open),
+            _ => action.class() == Class::Moderation,
+        };
+        let may_open = outlasts_a_closing(action, &Profile::default());
         Self {
             rank,
             after: edit.after.filter(|_| rank != Rank::Withdrawal),
@@ -73,7 +86,17 @@ impl Mark {
                 _ => false,
             },
             has_body: action.content().is_some(),
-            may_pass_seal: action.class() == Class::Moderation,
+            may_pass_seal,
+            may_pass_ended_seal: may_pass_seal || !may_open,
+            may_open,
+            changes_names: matches!(
+                action,
+                Action::CreateChannel { .. }
+                    | Action::RenameChannel { .. }
+                    | Action::CloseChannel { .. }
+                    | Action::CreateRole { .. }
+                    | Action::ChangeRole { .. }
+            ),
         }
     }
 

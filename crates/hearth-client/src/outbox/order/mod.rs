@@ -11,6 +11,10 @@
 //! Guards and light edits also do not wait for the retraction of a post that they do not name. That is
 //! sent ahead of them, and neither changes what the other does.
 //!
+//! An edit from before a loss that is decided as a new one stands *apart*. The host must see it early, since a
+//! seal learns from it whom to wait for. So it is ordered only with the edits that set the same thing,
+//! and ahead of posts if it ends someone's right to read.
+//!
 //! Nothing here is stored. It all follows from the pending edits in their order and from the host's
 //! answers, so it is the same after a restart.
 
@@ -30,10 +34,15 @@ use super::edit::subject;
 /// Rises with each edit.
 type Place = u64;
 
+/// The place of the first new edit. Those below it are for edits from before a loss.
+const FIRST_NEW: Place = 1 << 62;
+
 /// Why an edit may wait for very long, directly or through one that it needs. The worst comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Jam {
-    /// For a seal or a suspension to end. Only moderation passes it.
+    /// For a seal to go, since it lets someone in or gives a right. Only more of its kind must follow it.
+    Doubted,
+    /// For a seal or a suspension to end. Only what may tighten passes it.
     Sealed,
     /// For its turn in a slow channel.
     Slow,
@@ -79,6 +88,7 @@ struct Entry {
     is_misplaced: bool,
     /// Whether it is a join by someone who is in the group already.
     is_needless: bool,
+    is_apart: bool,
     // The rest is the plan's.
     gate: Gate,
     jam: Option<Jam>,
@@ -133,6 +143,7 @@ impl Order {
     pub(super) fn new(may_unchain: bool) -> Self {
         Self {
             may_unchain,
+            next: FIRST_NEW,
             ..Self::default()
         }
     }
@@ -175,9 +186,22 @@ impl Order {
             self.withdraw(withdrawn, Prospect::Doomed);
         }
         let (mark, place) = (Mark::of(edit), self.next);
-        if !mark.has_place() {
-            return;
+        if mark.has_place() {
+            self.next += 1;
+            self.insert(place, id, mark, key, is_own);
         }
+    }
+
+    /// Takes note of an edit from before a loss, unless it is here already. `turn` orders it among those.
+    pub(super) fn add_apart(&mut self, id: EditId, edit: &Edit, key: PublicKey, turn: u64) {
+        let is_vacant = turn < FIRST_NEW && !self.entries.contains_key(&turn);
+        if is_vacant && !self.places.contains_key(&id) {
+            self.is_stale = true;
+            self.insert(turn, id, Mark::of(edit), key, false);
+        }
+    }
+
+    fn insert(&mut self, place: Place, id: EditId, mark: Mark, key: PublicKey, is_own: bool) {
         let entry = Entry {
             id,
             mark,
@@ -188,6 +212,7 @@ impl Order {
             is_cut: false,
             is_misplaced: false,
             is_needless: false,
+            is_apart: place < FIRST_NEW,
             gate: Gate::Open,
             jam: None,
             ahead: None,
@@ -195,7 +220,6 @@ impl Order {
             ends_strand: true,
             is_awaited: false,
         };
-        self.next += 1;
         self.entries.insert(place, Box::new(entry));
         self.places.insert(id, place);
         if !self.is_stale {
@@ -240,6 +264,17 @@ impl Order {
         }
     }
 
+    /// An edit has waited so long for a lost one that nothing more is to wait for it. But no text may
+    /// pass a change to private, which can still be saved.
+    pub(super) fn strand(&mut self, id: EditId) {
+        match self.places.get(&id).and_then(|it| self.entries.get_mut(it)) {
+            Some(entry) if entry.mark.is_barrier && entry.mark.rank == Rank::Firm => {
+                (entry.is_apart, self.is_stale) = (true, true);
+            }
+            _ => self.end(id, None),
+        }
+    }
+
     /// Takes the host's word that an edit has no verdict for now. `has_lost` is whether the host has
     /// ever lost data, if that is known.
     pub(super) fn hear(&mut self, id: EditId, retry: Retry, sent: Sending, has_lost: Option<bool>) {
@@ -254,6 +289,7 @@ impl Order {
                 mark.channel.into_iter().for_each(|it| self.note_slow(it));
                 Some(Jam::Slow)
             }
+            (Wait::Sealed, _) if mark.may_open => Some(Jam::Doubted),
             (Wait::Sealed | Wait::Suspended, _) => Some(Jam::Sealed),
             (Wait::OldHost, _) => Some(Jam::Early),
             (Wait::Waiting, Some(awaited)) => match self.places.get(&awaited) {
@@ -304,7 +340,7 @@ impl Order {
     /// The group's seal has ended.
     pub(super) fn unseal(&mut self) {
         for entry in self.entries.values_mut() {
-            self.is_stale |= entry.told.take_if(|it| *it == Jam::Sealed).is_some();
+            self.is_stale |= entry.told.take_if(|it| *it <= Jam::Sealed).is_some();
         }
     }
 
@@ -334,8 +370,9 @@ impl Order {
 
     /// Whether a new light edit may be chained to this one.
     pub(super) fn may_follow(&self, id: &EditId) -> bool {
-        self.get(id)
-            .is_some_and(|it| !it.is_passed() && it.prospect == Prospect::Sound)
+        self.get(id).is_some_and(|it| {
+            !it.is_passed() && it.jam != Some(Jam::Doubted) && it.prospect == Prospect::Sound
+        })
     }
 
     /// What a new edit would need.

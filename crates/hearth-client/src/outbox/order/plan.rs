@@ -26,7 +26,9 @@ struct Front {
 pub(super) struct Plan {
     /// Of the edits that are on their way.
     open: Front,
-    /// Of those that wait for a seal.
+    /// Of those that wait for a seal to go.
+    doubted: Front,
+    /// Of those that wait for it to end.
     sealed: Front,
     /// The newest edit that sets each switch.
     switches: HashMap<u64, Place>,
@@ -35,6 +37,8 @@ pub(super) struct Plan {
     barriers: BTreeSet<Place>,
     /// The newest barrier that is jammed.
     wall: Option<Place>,
+    /// The newest edit that waits for a seal to go, and may free a name.
+    freeing: Option<Place>,
     moves: BTreeSet<Place>,
     /// All that slow mode holds up.
     slowed: BTreeSet<Place>,
@@ -46,6 +50,8 @@ impl Plan {
         for set in [
             &mut self.open.firm,
             &mut self.open.light,
+            &mut self.doubted.firm,
+            &mut self.doubted.light,
             &mut self.sealed.firm,
             &mut self.sealed.light,
             &mut self.barriers,
@@ -62,19 +68,26 @@ impl Plan {
                 .map(|key| map.remove(&key));
         }
         self.wall.take_if(|it| *it == place);
+        self.freeing.take_if(|it| *it == place);
     }
 
     fn add(&mut self, place: Place, entry: &Entry, follows: Option<Place>, covers: bool) {
         let (mark, jam) = (&entry.mark, entry.jam);
         let is_passed = jam > Some(Jam::Sealed);
         self.switches.extend(mark.switch.map(|it| (it, place)));
+        self.barriers.extend(mark.is_barrier.then_some(place));
+        if entry.is_apart {
+            return;
+        }
         if jam <= Some(Jam::Slow) {
             self.posts.extend(mark.channel.map(|it| (it, place)));
         }
-        self.barriers.extend(mark.is_barrier.then_some(place));
         self.wall = (mark.is_barrier && is_passed)
             .then_some(place)
             .or(self.wall);
+        if mark.changes_names && jam == Some(Jam::Doubted) {
+            self.freeing = Some(place);
+        }
         if mark.moves.is_some() && !(entry.is_needless && is_passed) {
             self.moves.insert(place);
         }
@@ -82,6 +95,7 @@ impl Plan {
             .extend((jam == Some(Jam::Slow)).then_some(place));
         let front = match jam {
             None => &mut self.open,
+            Some(Jam::Doubted) => &mut self.doubted,
             Some(Jam::Sealed) => &mut self.sealed,
             Some(_) => return,
         };
@@ -111,6 +125,7 @@ impl Order {
         let slow = mark.channel.filter(|it| self.slow_channels.contains(it));
         ties.extend(slow.and_then(|it| plan.posts.get(&it)));
         ties.extend(plan.wall);
+        ties.extend(plan.freeing.filter(|_| mark.changes_names));
         // Another try at joining is no use behind one whose invite is missing.
         let is_in_vain =
             |it: &Entry| it.mark.moves == Some(Move::Joins) && it.jam > Some(Jam::Slow);
@@ -136,15 +151,25 @@ impl Order {
         let mut needs = self.ties(place, mark);
         let jams = needs.iter().map(|it| self.entries[it].jam);
         let mut jam = jams.max().flatten().max(told);
-        let meets_seal = !mark.may_pass_seal || jam.is_some();
-        let sealed = meets_seal.then_some(&self.plan.sealed);
-        for front in [&self.plan.open].into_iter().chain(sealed) {
-            needs.extend(&front.firm);
-            if mark.rank == Rank::Firm {
-                needs.extend(&front.light);
+        let plan = &self.plan;
+        for (front, may_pass) in [
+            (&plan.open, false),
+            (&plan.sealed, mark.may_pass_seal),
+            (&plan.doubted, mark.may_pass_ended_seal),
+        ] {
+            if may_pass && jam.is_none() {
+                continue;
+            }
+            let light = front.light.iter().filter(|_| mark.rank == Rank::Firm);
+            for &need in front.firm.iter().chain(light) {
+                needs.push(need);
+                jam = jam.max(self.entries[&need].jam);
             }
         }
-        jam = jam.max(needs.iter().map(|it| self.entries[it].jam).max().flatten());
+        // What follows one of these needs it, so must not be tried ahead of it.
+        if jam == Some(Jam::Doubted) && (mark.is_barrier || mark.moves.is_some()) {
+            jam = Some(Jam::Sealed);
+        }
         (needs, jam)
     }
 
@@ -157,9 +182,15 @@ impl Order {
     pub(super) fn settle_place(&mut self, place: Place) {
         let entry = &self.entries[&place];
         let (mark, prospect) = (entry.mark, entry.prospect);
-        let is_free = entry.is_misplaced || prospect == Prospect::Void;
+        let is_free = entry.is_misplaced || entry.is_apart || prospect == Prospect::Void;
         let (mut needs, mut jam) = match is_free {
-            true => (Vec::new(), entry.told.filter(|_| entry.is_misplaced)),
+            true if entry.is_misplaced => (Vec::new(), entry.told),
+            true if entry.is_apart => {
+                let earlier = mark.switch.and_then(|it| self.plan.switches.get(&it));
+                (Vec::from_iter(earlier.copied()), entry.told)
+            }
+            // The host rejects a retracted post only in its turn, which a seal puts off.
+            true => (Vec::new(), entry.told.filter(|it| *it <= Jam::Sealed)),
             false => self.needs(place, &mark, entry.told),
         };
 
@@ -168,14 +199,19 @@ impl Order {
         let before = after.map(|it| &self.entries[&it]);
         let ahead = before.and_then(|it| if it.is_passed() { it.ahead } else { after });
         let drag = before.and_then(|it| it.jam);
-        let is_needless = after.is_some_and(|it| !needs.contains(&it))
-            && (drag > Some(Jam::Sealed) || drag.is_some() && mark.may_pass_seal && jam.is_none());
+        let passes = match drag {
+            None => false,
+            Some(Jam::Doubted) => mark.may_pass_ended_seal && jam.is_none(),
+            Some(Jam::Sealed) => mark.may_pass_seal && jam.is_none(),
+            Some(_) => true,
+        };
+        let is_needless = passes && after.is_some_and(|it| !needs.contains(&it));
         let may_cut = entry.is_own && self.may_unchain && drag != Some(Jam::Early);
         let is_cut = entry.is_cut || is_needless && may_cut;
         if is_cut {
             needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
             after = None;
-        } else if drag == Some(Jam::Sealed) && jam.is_none() && !is_free {
+        } else if drag.is_some_and(|it| it <= Jam::Sealed) && jam.is_none() && !is_free {
             (needs, jam) = self.needs(place, &mark, drag);
         } else {
             jam = jam.max(drag);

@@ -2,6 +2,7 @@
 
 mod random;
 mod script;
+mod sealed;
 
 use hearth_client::*;
 use hearth_core::*;

@@ -20,6 +20,7 @@ use serde::Serialize;
 
 pub use self::host::{after_run, before_run, entry_for, may_take};
 pub use self::lineage::{Lineage, LineageOf};
+pub use self::passing::outlasts_a_closing;
 use super::{Barred, Ledger, Memo};
 use crate::page::{Awaited, Seal, SealStep};
 use crate::{Did, EditId, Entry, PageKey, PublicKey};

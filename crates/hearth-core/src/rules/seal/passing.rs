@@ -37,7 +37,7 @@ fn would_stop(core: &Core, seal: &Seal, did: Did, key: PublicKey, action: &Actio
 
 /// Whether an action lets someone read or rule, or cannot be undone. A closing that returned after it
 /// would come too late, so it waits for as long as one may, even if the seal has ended.
-fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
+pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
     match *action {
         Action::Join { .. }
         | Action::CreateInvite { .. }

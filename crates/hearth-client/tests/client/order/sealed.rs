@@ -1,0 +1,125 @@
+//! What passes an edit that waits for a seal, or for one that is lost.
+
+use hearth_core::page::{Awaited, SealStep};
+use hearth_core::rules::{reset, seal};
+use hearth_core::*;
+
+use super::{MISSING, assert_saved_in_order, ban, channel};
+use crate::host::{device, key};
+use crate::world::World;
+
+fn take_step(world: &mut World, step: SealStep) {
+    let ledger = &mut world.host.ledger;
+    let now_ms = ledger.entries.last().unwrap().time_ms;
+    let Ok(entry) = seal::entry_for(ledger, step, now_ms);
+    let Ok(()) = reset::enter(ledger, entry);
+}
+
+const ABSENT: fn() -> Awaited = || Awaited {
+    did: device("absent").author,
+    key: None,
+};
+
+/// Seals the group until someone returns who is away.
+fn seal_up(world: &mut World) {
+    let step = SealStep::Waits {
+        epoch: 2,
+        after: world.host.head(),
+        awaited: vec![ABSENT()],
+        more: false,
+        missing: Vec::new(),
+    };
+    take_step(world, step);
+}
+
+fn let_go(world: &mut World) {
+    let (closings, devices) = (Vec::new(), vec![ABSENT()]);
+    take_step(world, SealStep::Met { closings, devices });
+    world.drain();
+}
+
+fn invite() -> Action {
+    Action::CreateInvite {
+        key: key("invite").public(),
+        uses: 1,
+        expires: 1 << 50,
+        lasts: None,
+    }
+}
+
+fn private(replaces: EditId) -> Action {
+    let profile = Profile {
+        name: "Makers".into(),
+        ..Profile::default()
+    };
+    Action::SetProfile { replaces, profile }
+}
+
+#[test]
+fn an_invite_holds_up_only_more_of_its_kind_once_a_seal_has_ended() {
+    let mut world = World::online();
+    seal_up(&mut world);
+    let waive = Default::default();
+    take_step(&mut world, SealStep::Ended { waive });
+    let (founding, closed) = (world.host.ledger.entries[0].id, world.host.channels[1]);
+    let waiting = [
+        world.write("owner", invite()),
+        world.write("owner", Action::CloseChannel { channel: closed }),
+    ];
+    let early = world.post("owner", "written at once");
+    world.run(100);
+    let late = world.post("owner", "written later");
+    let restriction = world.write("owner", private(founding));
+    let needs_its_name = world.write("owner", channel("new"));
+    world.run(500);
+    assert_saved_in_order(&world, &[early, late, restriction]);
+    assert_eq!(world.client.pending(), 3);
+    let_go(&mut world);
+    assert_saved_in_order(&world, &[waiting[0], waiting[1], needs_its_name]);
+}
+
+#[test]
+fn a_restriction_passes_an_invite_in_a_seal_and_the_rest_keep_their_order() {
+    let mut world = World::online();
+    seal_up(&mut world);
+    let founding = world.host.ledger.entries[0].id;
+    let mut waiting = vec![world.write("owner", invite())];
+    waiting.extend(["first", "second"].map(|text| world.post("owner", text)));
+    world.run(100);
+    waiting.push(world.write("owner", channel("new")));
+    let restriction = world.write("owner", private(founding));
+    world.run(500);
+    world.seq_of(restriction);
+    let_go(&mut world);
+    assert_saved_in_order(&world, &waiting);
+}
+
+#[test]
+fn a_ban_passes_a_seal_though_its_chain_begins_with_a_retracted_post() {
+    let mut world = World::offline();
+    seal_up(&mut world);
+    let founding = world.host.ledger.entries[0].id;
+    let post = world.post("owner", "regretted");
+    let closings = [private(founding), ban("bob", true)].map(|it| world.write("owner", it));
+    world.write("owner", Action::Retract { post });
+    world.client.connect();
+    world.run(5_000);
+    assert_saved_in_order(&world, &closings);
+}
+
+#[test]
+fn a_change_to_private_that_is_given_up_for_lost_holds_back_only_texts() {
+    let mut world = World::online();
+    let (group, owner) = (world.host.group, device("owner").author);
+    let lost = world.write("owner", private(MISSING));
+    world.run(1_000);
+    world.client.set_aside(group, &owner, &[lost].into());
+    world.client.strand(group, owner, lost);
+    let post = world.post("owner", "secret");
+    let banned = world.write("owner", ban("bob", true));
+    world.run(5_000);
+    assert!(world.verdict(post).is_none() && world.verdict(banned).is_some());
+    world.client.settle(group, owner, lost, None);
+    world.drain();
+    world.seq_of(post);
+}
