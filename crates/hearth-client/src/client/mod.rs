@@ -158,7 +158,7 @@ impl Client {
         self.session.outbox.settle((group, author), id, verdict);
     }
 
-    /// Like [`Client::expect`], for an edit from before a loss that has no proof and is being carried. It
+    /// Like [`Client::expect`], for an edit from before a loss that is being carried back. It
     /// follows those of a lower `turn` that set the same thing, and comes before every new edit that does.
     pub fn expect_again(
         &mut self,

@@ -181,8 +181,8 @@ impl Returns {
 }
 
 impl Parcel {
-    /// Each wave has its answers before the next is sent. Attested edits need no order. The others
-    /// are judged as new, so they follow those. A retraction that overtook its post would leave
+    /// Each wave has its answers before the next is sent. Edits with no attestation
+    /// are judged as new, so they follow the others. A retraction that overtook its post would leave
     /// the replies with no parent, and a revocation would undo what its key signed.
     fn wave(&self) -> u8 {
         match self.stored.edit.action {
@@ -388,8 +388,10 @@ impl Home {
                     link.notes.push(Note::Returned(stored.id()));
                     continue;
                 }
-                // With no proof, nothing tells the host which of two edits was the last word.
-                if grounds.is_none() && stored.edit.action.class() != Class::Withdrawal {
+                // Only the host knows whether a proof still counts. Without one, nothing but their
+                // order says which of two edits was the last word.
+                let is_pending = !matches!(stored.fate, Fate::Decided(_));
+                if is_pending && stored.edit.action.class() != Class::Withdrawal {
                     let edit = (stored.id(), &stored.edit);
                     link.client().expect_again(pair, stored.key, edit, *place);
                 }

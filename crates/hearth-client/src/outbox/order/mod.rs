@@ -11,7 +11,7 @@
 //! Guards and light edits also do not wait for the retraction of a post that they do not name. That is
 //! sent ahead of them, and neither changes what the other does.
 //!
-//! An edit from before a loss that is decided as a new one stands *apart*. The host must see it early, since a
+//! An edit that returns after a loss stands *apart*. The host must see it early, since a
 //! seal learns from it whom to wait for. So it is ordered only with the edits that set the same thing,
 //! and ahead of posts if it ends someone's right to read.
 //!

@@ -1,0 +1,18 @@
+# An unban with no proof came back after the ban that had undone it
+
+**Found by** a model testing the seal (unproven-undo-overtakes). The case of two members came from a model reading the rules.
+
+**How it showed.** After a restore and `replace-key`, a member who had been unbanned and banned again rejoined and read a later private post. One who
+had been given a role and lost it could ban.
+
+**Cause.** Edits with no valid proof are decided as new ones, and went back in no order. The seal held the unban and let the ban pass, which changed
+nothing and was rejected. The unban was saved once the seal had gone.
+
+**Fix.** A personal server sends a returning edit only after the earlier ones that set the same thing.
+
+**Tests.** `sealed::of_a_members_edits_with_no_proof_the_last_prevails`.
+
+**Cost.** Returning edits that set one thing take a round trip each, with or without proofs. The unban is in force for that round trip.
+
+**Wrong guesses.** Ordering only the edits that have no attestation changed nothing, since a client cannot tell that a proof's key was replaced.
+Putting all returning edits in the usual order would keep a lost role from the host, which learns from it whom the seal must wait for.
