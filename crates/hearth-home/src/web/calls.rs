@@ -4,12 +4,16 @@
 //! the port. It never does that with a socket's messages, and a page opens this socket only to a
 //! server that has [proved](super::resuming) itself. So a call reaches that server once, or nobody.
 //!
-//! A call is a [`Heading`], then its input in binary pieces, then an empty piece.
+//! A call is a [`Heading`], then its input in pieces, then an empty piece. A reply is its output in
+//! pieces, then an [`Ending`]. A piece is binary, and begins with the id of its call. Each side answers
+//! one with `true`, and has at most [`WINDOW`] of its own unanswered. Calls take turns, piece by piece,
+//! so on a thin line a retraction waits for a few pieces, and not for a photo.
 
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::Request;
 use axum::extract::ws::{Message, WebSocketUpgrade};
 use axum::http::header::AUTHORIZATION;
@@ -20,31 +24,71 @@ use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
 
 use super::resuming::Secret;
-use super::socket::Socket;
+use super::socket::{MESSAGE_BYTES, Socket};
 use crate::api::REQUEST_BYTES;
 use crate::home::Home;
 
-/// A socket is not read while this many of its calls are under way.
+/// A page keeps no more calls than this under way.
 const AT_ONCE: usize = 16;
+const WINDOW: usize = 4;
+const PIECE_BYTES: usize = MESSAGE_BYTES - size_of::<Id>();
+
+type Id = u32;
 
 #[derive(Deserialize)]
 struct Greeting {
     secret: Secret,
 }
 
-/// What begins a call. In its place, `null` only keeps the socket open.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Word {
+    Begin(Heading),
+    /// `true` answers a piece, and `false` only keeps the socket open.
+    Took(bool),
+}
+
 #[derive(Deserialize)]
 struct Heading {
-    id: u64,
+    id: Id,
     method: String,
 }
 
 #[derive(Serialize)]
-struct Reply {
-    id: u64,
-    /// Whether `json` is the method's output, and not its refusal.
+struct Ending {
+    id: Id,
+    /// Whether the pieces were the method's output, and not its refusal.
     ok: bool,
-    json: String,
+}
+
+struct Reply {
+    ending: Ending,
+    unsent: Bytes,
+}
+
+/// The replies that take turns on the line.
+#[derive(Default)]
+struct Outgoing {
+    replies: VecDeque<Reply>,
+    unanswered: usize,
+}
+
+impl Outgoing {
+    async fn send(&mut self, socket: &mut Socket) -> Option<()> {
+        while self.unanswered < WINDOW
+            && let Some(mut reply) = self.replies.pop_front()
+        {
+            let piece = reply.unsent.split_to(reply.unsent.len().min(PIECE_BYTES));
+            let piece = [&reply.ending.id.to_be_bytes(), &piece[..]].concat();
+            socket.send_bytes(piece).await?;
+            self.unanswered += 1;
+            match reply.unsent.is_empty() {
+                true => socket.send(&reply.ending).await?,
+                false => self.replies.push_back(reply),
+            }
+        }
+        Some(())
+    }
 }
 
 pub(super) fn open(home: Arc<Home>, api: Router, upgrade: WebSocketUpgrade) -> Response {
@@ -57,33 +101,43 @@ async fn converse(home: Arc<Home>, api: Router, mut socket: Socket) -> Option<()
         return socket.sign_out().await;
     };
     socket.send(&true).await?;
-    let (mut running, mut begun) = (FuturesUnordered::new(), None::<(Heading, Vec<u8>)>);
-    loop {
+    let mut begun = HashMap::<Id, (Heading, Vec<u8>)>::new();
+    let (mut running, mut outgoing) = (FuturesUnordered::new(), Outgoing::default());
+    while begun.len() + running.len() + outgoing.replies.len() <= AT_ONCE {
+        outgoing.send(&mut socket).await?;
         let message = tokio::select! {
             Some(reply) = running.next() => {
                 let reply: Option<Reply> = reply;
-                socket.send(&reply?).await?;
+                outgoing.replies.push_back(reply?);
                 continue;
             }
-            message = socket.message(), if running.len() < AT_ONCE => message?,
+            message = socket.message() => message?,
         };
         match message {
-            Message::Text(text) => {
-                let heading: Option<Heading> = serde_json::from_str(&text).ok()?;
-                begun = heading.map(|heading| (heading, Vec::new()));
-            }
-            Message::Binary(piece) if piece.is_empty() => {
-                let (heading, input) = begun.take()?;
-                running.push(call(api.clone(), &resumed.token, heading, input));
-            }
-            // One piece past the limit is enough to have it refused.
-            Message::Binary(piece) => match &mut begun.as_mut()?.1 {
-                input if input.len() <= REQUEST_BYTES => input.extend(piece),
-                _ => {}
+            Message::Text(text) => match serde_json::from_str(&text).ok()? {
+                Word::Begin(heading) => drop(begun.insert(heading.id, (heading, Vec::new()))),
+                Word::Took(true) => outgoing.unanswered = outgoing.unanswered.checked_sub(1)?,
+                Word::Took(false) => {}
             },
+            Message::Binary(bytes) => {
+                let (id, piece) = bytes.split_first_chunk()?;
+                let id = Id::from_be_bytes(*id);
+                if piece.is_empty() {
+                    let (heading, input) = begun.remove(&id)?;
+                    running.push(call(api.clone(), &resumed.token, heading, input));
+                    continue;
+                }
+                let (_, input) = begun.get_mut(&id)?;
+                // One piece past the limit is enough to have it refused.
+                if input.len() <= REQUEST_BYTES {
+                    input.extend(piece);
+                }
+                socket.send(&true).await?;
+            }
             _ => {}
         }
     }
+    None
 }
 
 /// The API judges the session and the method, as it does for a request.
@@ -92,11 +146,9 @@ async fn call(api: Router, token: &str, heading: Heading, input: Vec<u8>) -> Opt
         .header(AUTHORIZATION, format!("Bearer {token}"))
         .body(Body::from(input));
     let Ok(response) = api.oneshot(request.ok()?).await;
-    let ok = response.status().is_success();
-    let bytes = to_bytes(response.into_body(), usize::MAX).await.ok()?;
+    let (id, ok) = (heading.id, response.status().is_success());
     Some(Reply {
-        id: heading.id,
-        ok,
-        json: String::from_utf8(bytes.into()).ok()?,
+        ending: Ending { id, ok },
+        unsent: to_bytes(response.into_body(), usize::MAX).await.ok()?,
     })
 }

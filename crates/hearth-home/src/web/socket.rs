@@ -1,4 +1,4 @@
-//! A browser's socket, whose messages are JSON and are bounded in size and time.
+//! A browser's socket, whose messages are bounded in size and time.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-const MESSAGE_BYTES: usize = 16 << 10;
+pub(super) const MESSAGE_BYTES: usize = 16 << 10;
 /// How long a stranger may take to show a session.
 const GREETING: Duration = Duration::from_secs(10);
 /// How long a tab may take to ask, or to take an answer.
@@ -47,7 +47,15 @@ impl Socket {
     }
 
     pub(super) async fn send(&mut self, message: &impl Serialize) -> Option<()> {
-        let message = Message::text(serde_json::to_string(message).expect("plain data"));
+        let text = serde_json::to_string(message).expect("plain data");
+        self.put(Message::text(text)).await
+    }
+
+    pub(super) async fn send_bytes(&mut self, bytes: Vec<u8>) -> Option<()> {
+        self.put(Message::binary(bytes)).await
+    }
+
+    async fn put(&mut self, message: Message) -> Option<()> {
         timeout(SILENCE, self.0.send(message)).await.ok()?.ok()
     }
 

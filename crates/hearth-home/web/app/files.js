@@ -5,8 +5,11 @@ import { call } from "./api.js";
 import { all, on, one } from "./dom.js";
 import { changeDraft, draftOf, keepsMetadata } from "./drafts.js";
 import { inertUrl, saveAs } from "./saving.js";
+import { inTurns } from "./turns.js";
 
 const RETRY_MS = 3000;
+/** Files leave room for the page's other calls. */
+const inTurn = inTurns(8);
 /** The previews on the page, and the address of each one's bytes. @type {Map<Element, string>} */
 const previews = new Map();
 /** Only what is in sight is fetched. */
@@ -97,7 +100,8 @@ async function preview(element) {
 
 /** @param {HTMLElement} element */
 async function fetchFile(element) {
-  const reply = await call("get-attachment", inputOf(element));
+  const input = inputOf(element);
+  const reply = await inTurn(() => call("get-attachment", input));
   const text = atob(/** @type {{ bytes: { $bytes: string } }} */ (reply).bytes.$bytes);
   return new Blob([new Uint8Array(text.length).map((_, at) => text.charCodeAt(at))]);
 }

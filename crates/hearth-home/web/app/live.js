@@ -1,7 +1,7 @@
 // The socket that keeps the page current. The page asks, and the server answers once the place
 // looks different, or after two seconds. Nothing is sent unasked, so nothing can queue up.
 
-import { isUploading, keepLineOpen } from "./api.js";
+import { hasLineMoved, keepLineOpen } from "./api.js";
 import { fixture } from "./dom.js";
 import { expectPage, place } from "./place.js";
 import { token } from "./session.js";
@@ -105,7 +105,7 @@ export function stayLive(ticket, show, lost, signedOut) {
     if (!fixture("lost").hidden) lost();
   };
   const watch = setInterval(() => {
-    silentLooks = open.size > 0 && !isUploading() ? silentLooks + 1 : 0;
+    silentLooks = !hasLineMoved() && open.size > 0 ? silentLooks + 1 : 0;
     if (silentLooks > SILENT_LOOKS) hangUp();
     judge();
   }, LOOK_MS);

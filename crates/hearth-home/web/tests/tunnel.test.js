@@ -1,13 +1,18 @@
 // A page whose connections break, behind a tunnel of the test's own.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { test } from "node:test";
 import { launch } from "./harness/chromium.js";
 import { eventually, PATIENCE_MS } from "./harness/dev.js";
 import { dev } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
+
+/** A file of 5 MB takes over three minutes. */
+const THIN_BYTES_PER_MS = 32;
 
 class Tunnel {
   /** @type {Set<import("node:net").Socket>} */
@@ -20,6 +25,21 @@ class Tunnel {
   isTaken = false;
   /** All that the stranger was sent. */
   heard = "";
+  /** Whether each connection passes only a little each second, as on a poor mobile link. */
+  isThin = false;
+  /** How many bytes have gone either way. */
+  carried = 0;
+
+  /**
+   * @param {import("node:net").Socket} source
+   * @param {Buffer} bytes What has just been read from it.
+   */
+  pace(source, bytes) {
+    this.carried += bytes.length;
+    if (!this.isThin) return;
+    source.pause();
+    setTimeout(() => source.resume(), bytes.length / THIN_BYTES_PER_MS);
+  }
 
   /**
    * @param {import("node:net").Socket} near
@@ -36,6 +56,7 @@ class Tunnel {
     }
     const far = connect(port, "127.0.0.1").on("error", () => {});
     near.on("data", (bytes) => this.silent.has(near) || far.write(bytes));
+    for (const end of [near, far]) end.on("data", (bytes) => this.pace(end, bytes));
     near.on("close", () => far.destroy());
     far.on("close", () => this.silent.has(near) || near.end());
     far.on("data", (bytes) => {
@@ -74,7 +95,7 @@ async function behindTunnel(t, name) {
     const { posts } = await home.run("read", group, "general");
     return posts.map((/** @type {{ text: string }} */ post) => post.text);
   };
-  return { home, tunnel, tab, texts };
+  return { home, group, tunnel, tab, texts };
 }
 
 test("a post whose connection breaks is not sent to whoever answers next", async (t) => {
@@ -109,4 +130,42 @@ test("a page whose connections fall silent makes new ones, and posts once", asyn
   await tab.say("anyone there?");
   await tab.until("anyone there?", "saved");
   assert.deepEqual(await texts(), ["anyone there?"]);
+});
+
+test("on a thin line a retraction passes a file, whichever way that goes", async (t) => {
+  const { home, group, tunnel, tab } = await behindTunnel(t, "shed");
+  const file = { name: "big.bin", mimeType: "application/zip", buffer: randomBytes(5_000_000) };
+  const statuses = async () => {
+    const { posts } = await home.run("read", group, "general");
+    return posts.map((/** @type {{ status: string }} */ post) => post.status).join();
+  };
+  /**
+   * @param {string} text
+   * @param {() => Promise<unknown>} transfer
+   * @param {string} wanted The statuses of all posts, with the file still on its way.
+   */
+  const retractDuring = async (text, transfer, wanted) => {
+    Object.assign(tunnel, { isThin: true, carried: 0 });
+    await transfer();
+    await eventually("the file is on its way", () => tunnel.carried > 100_000);
+    await tab.use(text, "More");
+    await tab.press("Retract");
+    await tab.page.locator("#confirm-yes").click();
+    await eventually("the post is retracted", async () => (await statuses()) === wanted);
+    assert.ok(tunnel.carried < file.buffer.length);
+    tunnel.isThin = false;
+    await tab.dialog.waitFor({ state: "detached" });
+  };
+  for (const text of ["first slip", "second slip"]) await tab.say(text);
+  await tab.until("second slip", "saved");
+
+  await tab.page.locator("#main [type=file]").setInputFiles([file]);
+  await retractDuring("first slip", () => tab.say("a big file"), "retracted,available");
+  await tab.until("a big file", "saved");
+
+  const saving = tab.page.waitForEvent("download", { timeout: 3 * PATIENCE_MS });
+  saving.catch(() => {});
+  const save = () => tab.page.locator(".file", { hasText: file.name }).click();
+  await retractDuring("second slip", save, "retracted,retracted,available");
+  assert.ok(readFileSync(await (await saving).path()).equals(file.buffer));
 });

@@ -15,25 +15,21 @@
 export async function intercept({ page }, handle) {
   await page.routeWebSocket("**/calls", (near) => {
     const far = near.connectToServer();
-    /** @type {Map<number, { method: string, pieces: Buffer[] }>} */
+    /** @type {Map<number, { method: string, pieces: [Buffer[], Buffer[]] }>} */
     const made = new Map();
-    /** @type {Buffer[]} */
-    let pieces = [];
+    /** @type {(way: 0 | 1, piece: Buffer) => unknown} */
+    const note = (way, piece) =>
+      made.get(piece.readUInt32BE())?.pieces[way].push(piece.subarray(4));
     near.onMessage((message) => {
-      const heading = typeof message === "string" && JSON.parse(message);
-      if (heading?.method) {
-        pieces = [];
-        made.set(heading.id, { method: heading.method, pieces });
-      } else if (typeof message !== "string") pieces.push(message);
+      const heading = typeof message === "string" ? JSON.parse(message) : void note(0, message);
+      if (heading?.method) made.set(heading.id, { method: heading.method, pieces: [[], []] });
       far.send(message);
     });
     far.onMessage(async (message) => {
-      const reply = JSON.parse(`${message}`);
-      const call = made.get(reply.id);
+      const ending = typeof message === "string" ? JSON.parse(message) : void note(1, message);
+      const call = made.get(ending?.id);
       if (call) {
-        const [input, output] = [Buffer.concat(call.pieces), reply.json].map((it) =>
-          JSON.parse(`${it}`),
-        );
+        const [input, output] = call.pieces.map((it) => JSON.parse(`${Buffer.concat(it)}`));
         if ((await handle({ method: call.method, input, output })) === "lose") return near.close();
       }
       near.send(message);
