@@ -2,7 +2,8 @@
 //!
 //! Whatever changes something, or gives out a group's data, takes the admin token. The status
 //! page takes that or the view token, which is made from it and can change nothing. So do `/status`
-//! and the metrics, unless the port is on loopback.
+//! and the metrics, unless the port is on loopback. Where a group or a node is can be asked with the
+//! admin token, or on loopback.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -67,6 +68,13 @@ impl Access {
             is_local,
         }
     }
+
+    fn is_local(self, request: &Request) -> bool {
+        // A web page can reach a loopback port under a name of its own, and then read the answer.
+        let host = request.headers().get(header::HOST);
+        let host = host.and_then(|host| Authority::try_from(host.as_bytes()).ok());
+        self.is_local && host.is_some_and(|host| is_loopback(host.host()))
+    }
 }
 
 pub(super) async fn to_act(
@@ -83,13 +91,25 @@ pub(super) async fn to_act(
 }
 
 pub(super) async fn to_look(access: State<Access>, request: Request) -> Result<Request, Failure> {
-    // A web page can reach a loopback port under a name of its own, and then read the answer.
-    let host = request.headers().get(header::HOST);
-    let host = host.and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    if access.is_local && host.is_some_and(|host| is_loopback(host.host())) {
-        return Ok(request);
+    match access.is_local(&request) {
+        true => Ok(request),
+        false => to_view(access, request).await,
     }
-    to_view(access, request).await
+}
+
+pub(super) async fn to_locate(access: State<Access>, request: Request) -> Result<Request, Failure> {
+    match access.is_local(&request) {
+        true => Ok(request),
+        false => to_act(access, request).await,
+    }
+}
+
+/// `hearth cluster` always shows a token, so it needs the right one on loopback too.
+pub(super) async fn to_survey(access: State<Access>, request: Request) -> Result<Request, Failure> {
+    match request.headers().contains_key(header::AUTHORIZATION) {
+        true => to_act(access, request).await,
+        false => to_locate(access, request).await,
+    }
 }
 
 pub(super) async fn to_view(access: State<Access>, request: Request) -> Result<Request, Failure> {

@@ -86,13 +86,17 @@ impl AdminListener {
         let views = Router::new()
             .route("/status", get(status::status))
             .route("/metrics", get(metrics::metrics))
-            .route("/groups/{group}", get(status::group))
-            .route("/cluster", get(cluster::admin::overview))
             .route_layer(map_request_with_state(self.access, access::to_look));
+        let group = get(status::group);
+        let group = group.route_layer(map_request_with_state(self.access, access::to_locate));
+        let cluster = get(cluster::admin::overview);
+        let cluster = cluster.route_layer(map_request_with_state(self.access, access::to_survey));
         let content = get(page::content);
         let content = content.route_layer(map_request_with_state(self.access, access::to_view));
         let unknown = async || Failure(ProblemCode::NotFound.because("there is no such request"));
         let router = (actions.merge(views).merge(page::files()))
+            .route("/groups/{group}", group)
+            .route("/cluster", cluster)
             .route("/page", content)
             .route("/health", get(health))
             .route("/ready", get(ready))

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use hearth_core::Hash;
 use hearth_server::Tls;
 use hearth_server::admin::AdminArgs;
 use serde_json::Value;
@@ -76,11 +77,29 @@ fn off_loopback_even_looking_takes_tls_and_the_token() {
     assert!(refusal.unwrap_err().to_string().contains("not this node's"));
 }
 
-/// The load tool reads it with no token.
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn the_overview_of_the_cluster_needs_the_token_on_loopback_too() {
+async fn the_view_token_opens_only_the_page_the_status_and_the_metrics() {
     let cluster = Cluster::start(1).await;
-    let overview = cluster.admin(1, "/cluster").await;
-    assert!(overview["nodes"].is_null(), "known issue: it is answered");
+    let config = &cluster.configs[&1];
+    let admin = fs::read_to_string(config.credentials.join("admin.token")).unwrap();
+    let admin = admin.trim();
+    let view = Hash::of(&[b"hearth.view-token.1\0", admin.as_bytes()]).to_string();
+    let is_refused = async |path: &str, host: &str, token: &str| {
+        let socket = tokio::net::TcpStream::connect(config.admin_listen).await;
+        let (mut socket, mut reply) = (socket.unwrap(), String::new());
+        let head = format!("Host: {host}\r\nAuthorization: Bearer {token}");
+        let request = format!("GET {path} HTTP/1.0\r\n{head}\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut reply).await.unwrap();
+        &reply[9..12] == "401"
+    };
+    for path in ["/page", "/status", "/metrics"] {
+        assert!(!is_refused(path, "one.example", &view).await, "{path}");
+    }
+    for path in ["/cluster", "/groups/any", "/orders/book"] {
+        assert!(is_refused(path, "one.example", &view).await, "{path}");
+        assert!(!is_refused(path, "one.example", admin).await, "{path}");
+    }
+    assert!(is_refused("/cluster", "localhost", &view).await);
+    assert!(is_refused("/cluster", "localhost", "wrong").await);
 }
