@@ -1,6 +1,6 @@
 //! What the web app keeps and looks up: sessions, and a member's edits by the page.
 
-use hearth_core::{Did, EditId, GroupId, Hash};
+use hearth_core::{Action, Did, EditId, GroupId, Hash, PostUri};
 use rusqlite::Connection;
 
 use super::edits::{self, Stored};
@@ -78,13 +78,18 @@ fn rejected() -> String {
     )
 }
 
+/// It counts the retractions that were rejected and left their posts up.
 pub(crate) fn count_rejected(db: &Connection, author: &Did) -> Result<u64, Error> {
+    Ok(edits::disowned_retractions(db, author)?.len() as u64 + count_resendable(db, author)?)
+}
+
+fn count_resendable(db: &Connection, author: &Did) -> Result<u64, Error> {
     let mut count = db.prepare_cached(&format!("SELECT count(*) FROM edits {}", rejected()))?;
     Ok(count.query_row([author.as_str()], |row| row.get(0))?)
 }
 
-/// A page of a member's rejected edits and then their pending ones. Each are in the order of writing,
-/// so that sending them again from the top keeps it.
+/// A page of a member's rejected retractions, other rejected edits and then pending ones. Each are in
+/// the order of writing, so that sending them again from the top keeps it.
 pub(crate) fn outbox(
     db: &Connection,
     author: &Did,
@@ -94,13 +99,27 @@ pub(crate) fn outbox(
         let sql = format!("{which} ORDER BY place LIMIT ?2 OFFSET ?3");
         edits::select(db, &sql, (author.as_str(), limit, skip))
     };
-    let rejected = page(&rejected(), skip, limit)?;
+    let disowned = edits::disowned_retractions(db, author)?;
+    let past_disowned = skip.saturating_sub(disowned.len() as u64);
+    let mut found: Vec<_> = (disowned.into_iter().skip(skip as usize).take(limit)).collect();
+    found.extend(page(&rejected(), past_disowned, limit - found.len())?);
     let pending = page(
         "WHERE place IN (SELECT place FROM edits INDEXED BY pending_edits WHERE pending AND author = ?1)",
-        skip.saturating_sub(count_rejected(db, author)?),
-        limit - rejected.len(),
+        past_disowned.saturating_sub(count_resendable(db, author)?),
+        limit - found.len(),
     )?;
-    Ok([rejected, pending].concat())
+    Ok([found, pending].concat())
+}
+
+/// Whether a post has retractions, and none of them has taken it down or still may.
+pub(crate) fn retractions_failed(
+    db: &Connection,
+    group: GroupId,
+    uri: &PostUri,
+) -> Result<bool, Error> {
+    let mut all = edits::of_post(db, uri)?;
+    all.retain(|it| it.group == group && matches!(it.edit.action, Action::Retract { .. }));
+    Ok(!all.is_empty() && !all.iter().any(|it| it.stands() || it.took_effect()))
 }
 
 /// Those of a member's newest pending edits to a group that bring or erase no record, oldest first.

@@ -39,6 +39,9 @@ pub(super) struct Place {
     /// The index of the post that the dialog is about.
     #[serde(skip_serializing)]
     pub(super) post: Option<u32>,
+    /// Its id, since another post may have that index after a restore.
+    #[serde(skip_serializing)]
+    pub(super) id: Option<EditId>,
     /// Which of its attachments.
     #[serde(skip_serializing)]
     pub(super) file: u8,

@@ -89,6 +89,25 @@ test("a lost device is found, and a revoked one's retraction is signed again", a
   await ash.loses("Sign again");
 });
 
+test("a retraction that is rejected is not called pending, and is in the outbox", async () => {
+  const { group } = await together();
+  const pager = await addDevice("pager");
+  const { uri } = await pager.run("post", group, "general", "too hasty");
+  const { device } = await pager.run("whoami");
+  await dev.goOffline("pager");
+  await queue(pager, "retract", uri);
+  await dev.a.run("device", "revoke", device);
+
+  await dev.goOnline("pager");
+  const tab = await signIn(pager);
+  await tab.go("page=outbox");
+  await tab.sees("1 rejected, 0 pending");
+  await tab.sees("Others still see the post.");
+  await tab.go(`group=${group}`);
+  await tab.sees(/too hasty|Retraction rejected/);
+  await tab.loses("Retraction pending");
+});
+
 test("Sync now meets a peer at once", async () => {
   await dev.b.run("peer", "add", (await dev.a.run("peer", "address")).address);
   const birch = await signIn(dev.b);

@@ -120,7 +120,7 @@ test("only what others wrote, and can be read, is unread", async () => {
 });
 
 test("after a restore the owner ends the seal, and read marks follow the new numbers", async () => {
-  const { group, ash } = await together();
+  const { group, ash, birch } = await together();
   const carol = await dev.a.housemate("carol");
   await carol.run("join", group);
   await carol.run("post", group, "general", "read before the backup");
@@ -132,6 +132,9 @@ test("after a restore the owner ends the seal, and read marks follow the new num
   execFileSync(HEARTH, ["cluster", "backup", backup, "--config", configOf(nodes[0].dir)]);
   await dev.b.postAll(group, ["lost 1", "lost 2"]);
   await ash.sees("lost 2");
+  await birch.use("lost 1", "More");
+  await birch.dialog.waitFor();
+  await birch.page.context().setOffline(true);
   await ash.press("Members");
   await ash.badge("");
   await ash.page.close();
@@ -169,4 +172,13 @@ test("after a restore the owner ends the seal, and read marks follow the new num
   await later.badge("@1");
   await carol.run("retract", uri);
   await later.badge("2");
+
+  // Another post now has the index of the one that Birch's menu is about.
+  await dev.restart("home-b");
+  await eventually("Birch's server has the new log", async () => {
+    return JSON.stringify(await dev.b.run("read", group, "general")).includes("and a bucket");
+  });
+  await birch.page.context().setOffline(false);
+  await birch.sees("and a bucket");
+  await birch.dialog.waitFor({ state: "detached" });
 });

@@ -1,5 +1,6 @@
 //! Posts, as they are shown. Every text of a group that reaches a page comes through here.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use hearth_client::View;
@@ -9,7 +10,7 @@ use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
 use super::Group;
 use crate::Error;
 use crate::api::Post;
-use crate::store::records;
+use crate::store::{records, web};
 
 /// What stands where a post's text does.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +26,8 @@ pub(in crate::web) enum Body {
     Retracted,
     /// The member has retracted it, and the group does not show that yet.
     Retracting,
+    /// The member's retraction was rejected, and their server has erased the text.
+    Unretracted,
 }
 
 /// A post. Its text is in `body` alone.
@@ -90,16 +93,23 @@ impl Group<'_> {
         let own = posts.iter().map(|post| post.uri);
         let own: Vec<_> = own.filter(|uri| uri.owner == did).collect();
         let erased = home.db.read(move |db| {
-            let gone = |uri| Ok(records::is_retracted(db, group, &uri)?.then_some(uri));
-            own.into_iter().map(gone).collect::<Result<Vec<_>, Error>>()
+            let mut erased = HashMap::new();
+            for uri in own {
+                if records::is_retracted(db, group, &uri)? {
+                    erased.insert(uri, web::retractions_failed(db, group, &uri)?);
+                }
+            }
+            Ok(erased)
         });
         let (posts, erased) = tokio::try_join!(home.shown(group, &did, posts), erased)?;
         let show = |(mut post, (channel, loading)): (Post, (ChannelNo, bool))| {
             let text = post.text.take();
+            let has_failed = erased.get(&post.uri).copied();
             let body = match post.status {
                 PostStatus::Retracted => Body::Retracted,
-                _ if erased.contains(&Some(post.uri)) => Body::Retracting,
+                _ if has_failed == Some(false) => Body::Retracting,
                 PostStatus::Hidden => Body::Hidden,
+                PostStatus::Unavailable if has_failed == Some(true) => Body::Unretracted,
                 PostStatus::Unavailable if post.withheld => Body::Withheld,
                 PostStatus::Unavailable if loading => Body::Loading,
                 PostStatus::Unavailable => Body::Unavailable,

@@ -19,13 +19,12 @@ const IMAGES: [&str; 5] = [
 
 /// All of a post's attachments. `pane` tells them from the same ones elsewhere on the page.
 pub(super) fn all(group: GroupId, shown: &Shown, pane: &str) -> Markup {
-    let (channel, index) = (shown.channel, shown.post.index);
     html! {
         div.files {
             @for (file, info) in (0..).zip(&shown.post.attachments) {
                 @if IMAGES.contains(&&*info.kind) {
                     button.thumb type="button" aria-label=(info.name)
-                        data-adjust={ "dialog=image&object=" (channel) "&post=" (index) "&file=" (file) } {
+                        data-adjust={ (super::post::dialog_on("image", shown)) "&file=" (file) } {
                         (preview(group, shown, file, pane))
                     }
                 } @else { (download(group, shown.post.uri, file, info)) }

@@ -135,7 +135,7 @@ fn body(group: &Group, shown: &Shown, pane: &str) -> Markup {
         div.text dir="auto" { (markdown(text)) }
         @if !whole {
             button.replies type="button"
-                data-adjust={ "dialog=post&object=" (shown.channel) "&post=" (shown.post.index) } { "Read all" }
+                data-adjust=(dialog_on("post", shown)) { "Read all" }
         }
         (files::all(group.id, shown, pane))
     }
@@ -149,6 +149,11 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
             "pending",
             "clock",
             "Retraction pending: others still see this post",
+        ),
+        Body::Unretracted => (
+            "unavailable",
+            "alert",
+            "Retraction rejected: others still see this post",
         ),
         Body::Hidden => ("hidden", "shield", "Hidden by a moderator"),
         Body::Withheld => (
@@ -205,11 +210,17 @@ pub(in crate::web) fn react(group: &Group, shown: &Shown, emoji: &str) -> Call {
         .pressed(given)
 }
 
+/// The passing keys that open a dialog about a post.
+pub(super) fn dialog_on(dialog: &str, Shown { post, channel, .. }: &Shown) -> String {
+    let (index, id) = (post.index, post.uri.post);
+    format!("dialog={dialog}&object={channel}&post={index}&id={id}")
+}
+
 fn tools(group: &Group, shown: &Shown, thread: &str) -> Markup {
     let tool = |symbol, label, key, dialog| {
         html! {
             button.tool type="button" title=(label) aria-label=(label) aria-keyshortcuts=(key)
-                data-adjust={ "dialog=" (dialog) "&object=" (shown.channel) "&post=" (shown.post.index) } {
+                data-adjust=(dialog_on(dialog, shown)) {
                 (icon(symbol))
             }
         }

@@ -175,6 +175,10 @@ fn fate(edit: &OwnEdit) -> Markup {
                     (Call::write(state.group, Change::Abandon { edit: state.id }).button("replies", "Abandon"))
                 }
             },
+            Status::Rejected if matches!(edit.action, Action::Retract { .. }) => div.fate.rejected {
+                span { (state.message.as_deref().unwrap_or_default()) " Others still see the post." }
+                a href=(Place::page(None, Page::Data).href()) { "Sign it again or dismiss it" }
+            },
             Status::Rejected | Status::Lost if state.resent.is_some() => div.fate {
                 span.tag { "resent" } span.muted { (state.message.as_deref().unwrap_or_default()) " You sent it again." }
             },

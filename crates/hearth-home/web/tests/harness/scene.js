@@ -20,18 +20,19 @@ after(() => Promise.all([browser.close(), dev.stop()]));
  * Opens a link in a browser that has no state.
  * @param {string} link
  * @param {import("playwright-core").BrowserContextOptions} options
+ * @param {boolean} isShared Whether the server has several members, and so must ask whose link it is.
  */
-export async function open(link, options = {}) {
+export async function open(link, options = {}, isShared = false) {
   const page = await (await browser.newContext(options)).newPage();
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => faults.push(`${error.stack}`));
   page.on("console", (said) => /Policy|Trusted/.test(said.text()) && faults.push(said.text()));
   await page.goto(link);
-  const [shown, question] = [page.locator("#main, #signed-out:visible"), "#confirm[open]"];
-  await shown.or(page.locator(question)).waitFor();
-  // A server with several members asks whose link it is.
-  if (await page.locator(question).isVisible()) await page.locator("#confirm-yes").click();
-  await shown.waitFor();
+  if (isShared) {
+    await page.locator("#confirm[open]", { hasText: "one of several members" }).waitFor();
+    await page.locator("#confirm-yes").click();
+  }
+  await page.locator("#main, #signed-out:visible").waitFor();
   return new Tab(page);
 }
 
@@ -40,7 +41,8 @@ export async function open(link, options = {}) {
  * @param {import("playwright-core").BrowserContextOptions} options
  */
 export async function signIn(member, options = {}) {
-  return open((await member.run("web")).link, options);
+  const { link } = await member.run("web");
+  return open(link, options, (await member.run("account", "list")).members.length > 1);
 }
 
 /**

@@ -27,7 +27,8 @@ pub(super) async fn dialog(group: &Group<'_>, kind: Dialog) -> Result<Option<Con
     let at = channel
         .zip(place.post)
         .map(|((channel, _), index)| PostAt { channel, index });
-    let Some(shown) = group.posts_at(at).await?.pop() else {
+    let shown = group.posts_at(at).await?.pop();
+    let Some(shown) = shown.filter(|it| Some(it.post.uri.post) == place.id) else {
         return Ok(None);
     };
     Ok(match kind {
