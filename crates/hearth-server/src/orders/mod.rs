@@ -4,7 +4,8 @@
 //! among its credentials, as do [the operator's commands](operator) and a backup. Books are only
 //! ever merged. A node obeys an order from the moment that its book has it: the catalog that the
 //! rest of the node sees is the replicated one with the book applied. Meanwhile the node asks the
-//! replicated catalog, and tells its peers, to take whatever that lacks.
+//! replicated catalog, and tells its peers, to take whatever that lacks. Linked nodes also compare
+//! books, since one that was away may not get the catalog: it has no leader, or no room.
 //!
 //! A completed removal is an order too. A node shuts the removed one out as soon as its book has
 //! that, and the next recovery puts it back into the catalog.
@@ -14,6 +15,7 @@ pub(crate) mod operator;
 pub(crate) mod reached;
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,13 +29,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use self::book::PART_ORDERS;
 use crate::node::{Node, Request, Unreachable};
 
 /// How often a node passes on the orders that the replicated catalog lacks.
 const PRESS_PERIOD: Duration = Duration::from_secs(1);
+/// How often a node looks for a new link, and how often it compares books even without one.
+const COMPARE_PERIODS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
 /// How long an order waits for other nodes' disks. The catalog brings it to a slow node anyway.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
@@ -83,6 +87,10 @@ impl Orders {
     /// Every order that this node knows of.
     pub(crate) fn book(&self) -> OrderBook {
         self.book.lock().clone()
+    }
+
+    fn digest(&self) -> Hash {
+        book::digest(&self.book())
     }
 
     /// The order that shuts `node` out of this cluster.
@@ -168,6 +176,15 @@ impl Request for Recall {
     type Reply = Vec<Given>;
 }
 
+/// Asks whether a node's book has another digest than this.
+#[derive(Serialize, Deserialize)]
+struct Differs(Hash);
+
+impl Request for Differs {
+    const NAME: &str = "compare orders";
+    type Reply = bool;
+}
+
 /// Has the node keep its book, and share it. It must be called inside the server's runtime.
 pub(crate) fn start(node: &Arc<Node>) {
     let orders = node.orders.clone();
@@ -176,9 +193,45 @@ pub(crate) fn start(node: &Arc<Node>) {
     let orders = node.orders.clone();
     node.peers().on_request(move |_, Recall(skipped)| {
         let book = orders.book.lock();
-        std::future::ready(book.iter().skip(skipped).take(PART_ORDERS).collect())
+        ready(book.iter().skip(skipped).take(PART_ORDERS).collect())
     });
+    let orders = node.orders.clone();
+    (node.peers()).on_request(move |_, Differs(theirs)| ready(theirs != orders.digest()));
     tokio::spawn(keep_pressing(node.clone()));
+    tokio::spawn(keep_comparing(node.clone()));
+}
+
+async fn keep_comparing(node: Arc<Node>) {
+    loop {
+        let (openings, began) = (node.peers().openings(), Instant::now());
+        for peer in everyone(&node).filter(|it| *it != node.id()) {
+            tokio::spawn(learn_from(node.clone(), peer));
+        }
+        while node.peers().openings() == openings && began.elapsed() < COMPARE_PERIODS.1 {
+            sleep(COMPARE_PERIODS.0).await;
+        }
+    }
+}
+
+async fn learn_from(node: Arc<Node>, peer: NodeId) -> Result<(), Unreachable> {
+    let ours = Differs(node.orders.digest());
+    if node.peers().ask(peer, &ours).await? {
+        let theirs = recall(&node, peer).await?;
+        node.orders.clone().take(theirs).await;
+    }
+    Ok(())
+}
+
+/// All of a node's book.
+async fn recall(node: &Node, peer: NodeId) -> Result<Vec<Given>, Unreachable> {
+    let mut orders = Vec::new();
+    loop {
+        let part = node.peers().ask(peer, &Recall(orders.len())).await?;
+        if part.is_empty() {
+            return Ok(orders);
+        }
+        orders.extend(part);
+    }
 }
 
 async fn keep_pressing(node: Arc<Node>) {
@@ -214,17 +267,8 @@ pub(crate) async fn spread(node: &Node, orders: Vec<Given>) {
 /// Has every linked node obey every order that any of them knows of.
 pub(crate) async fn unite(node: &Node) -> Result<(), Unreachable> {
     let peers = node.peers();
-    let recall = async |peer| {
-        let mut orders = Vec::new();
-        loop {
-            let part = peers.ask(peer, &Recall(orders.len())).await?;
-            if part.is_empty() {
-                return Ok((peer, OrderBook::from(orders)));
-            }
-            orders.extend(part);
-        }
-    };
-    let mut books = try_join_all(everyone(node).map(recall)).await?;
+    let book_of = async |peer| Ok((peer, OrderBook::from(recall(node, peer).await?)));
+    let mut books = try_join_all(everyone(node).map(book_of)).await?;
     let mut all = OrderBook::default();
     all.merge(books.iter().flat_map(|(_, book)| book.iter()));
     books.retain(|(peer, _)| all.lacks(node.orders.removal_of(*peer)) || *peer == node.id());

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::bodies::{TEXT, attach, body, post, setting, until_copies};
 use crate::reader::{Reader, after};
-use crate::support::{Cluster, Group, eventually};
+use crate::support::{Cluster, Group, Member, eventually};
 
 fn give(cluster: &Cluster, order: Order) -> anyhow::Result<Value> {
     cluster.admin_client(1).post("/orders", &order)
@@ -25,7 +25,7 @@ async fn is_fed(address: SocketAddr, group: Group, seq: Seq) -> bool {
 #[tokio::test]
 async fn a_purge_that_names_the_wrong_group_is_refused_and_the_right_one_erases() {
     let (cluster, mut client, owner, group) = setting().await;
-    let other = client.found(&crate::support::Member::new()).await;
+    let other = client.found(&Member::new()).await;
     let (post, _) = client.post(&owner, group, TEXT).await;
     until_copies(&cluster, TEXT, 3).await;
     let refusal = give(&cluster, Order::Purge(other.id, post)).unwrap_err();
@@ -123,4 +123,24 @@ async fn a_node_that_is_cut_off_gives_no_body_after_30_seconds_nor_does_its_rela
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_node_that_was_away_learns_the_orders_without_the_catalog() {
+    let mut cluster = Cluster::start_with(5, |layout| layout.replicas = 5).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    cluster.stop(5);
+    for order in [Order::Purge(group.id, post), Order::Suspend(group.id)] {
+        eventually("it is ordered", async || give(&cluster, order).ok()).await;
+    }
+    let obeys = async |cluster: &Cluster, node| {
+        let status = cluster.admin(node, "/status").await;
+        (status["purged"] == 1 && status["suspended"][0].is_string()).then_some(())
+    };
+    eventually("a peer obeys", async || obeys(&cluster, 4).await).await;
+    (1..=3).for_each(|node| cluster.kill(node));
+    cluster.start_node(5);
+    eventually("it obeys", async || obeys(&cluster, 5).await).await;
 }
