@@ -28,6 +28,8 @@ pub(crate) struct Member {
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     /// Held while their edits are fetched from another of their servers.
     pub(crate) intake: tokio::sync::Mutex<()>,
+    /// Says that they have had a new edit or verdict.
+    pub(crate) news: tokio::sync::watch::Sender<()>,
 }
 
 impl Member {
@@ -93,6 +95,7 @@ impl Members {
             device,
             turn,
             intake: Default::default(),
+            news: Default::default(),
         });
         match self.all.get_mut(place) {
             Some(old) => *old = member.clone(),

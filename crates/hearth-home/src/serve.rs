@@ -114,6 +114,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_reviewing_waits()) => ended?,
             ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
             ended = tokio::spawn(home.clone().keep_sweeping()) => ended?,
+            ended = tokio::spawn(home.clone().keep_undoing()) => ended?,
             ended = tokio::spawn(home.clone().keep_spreading_revocations()) => ended?,
             ended = tokio::spawn(home.clone().keep_warming()) => ended?,
             ended = tokio::spawn(home.clone().keep_offering()) => ended?,

@@ -32,6 +32,9 @@ impl Stamp {
     pub const DECIDED: u8 = 4;
     /// It made or revised a post that is retracted.
     pub const ERASED: u8 = 8;
+    /// Its record was erased for a revoked device. The peer cannot read this mark, which only makes
+    /// the edit differ from one whose record is there.
+    pub const LACKING: u8 = 16;
 
     /// Whether it has any of `marks`.
     pub fn has(self, marks: u8) -> bool {
@@ -48,7 +51,7 @@ impl Stamp {
     fn element(self) -> Item {
         let hash = u32::from_be_bytes(*self.id.0.last_chunk().expect("4 of 28 bytes"));
         let marks = u32::from(self.marks);
-        let tag = hash.wrapping_mul(2 * marks + 1) << 4 | marks;
+        let tag = hash.wrapping_mul(2 * marks + 1) << 4 | marks & 0xf;
         let mut bytes = [0; 32];
         bytes[..28].copy_from_slice(&self.id.0);
         bytes[28..].copy_from_slice(&tag.to_be_bytes());

@@ -19,7 +19,7 @@ pub trait Archive: Site {
     /// Waits a moment for any other session that is taking for this member, and makes others wait
     /// while the result is held. Two would fetch the same edits.
     fn intake(&self) -> impl Future<Output = impl Send> + Send;
-    /// Every edit of theirs, with the marks `WITHDRAWS`, `SAVED_LATE`, `DECIDED` and `ERASED`.
+    /// Every edit of theirs, with the marks `WITHDRAWS`, `SAVED_LATE`, `DECIDED`, `ERASED` and `LACKING`.
     fn index(&self) -> impl Future<Output = io::Result<Arc<Index>>> + Send;
     /// Stores edits of theirs durably, or adds to what is known of them. Verdicts are of `epoch`.
     fn keep(
@@ -53,6 +53,9 @@ impl<L: Line> Session<L> {
             .into_iter()
             .filter_map(|stamp| match index.get(stamp.id) {
                 None => Some((stamp, false)),
+                Some(ours) if ours.has(Stamp::LACKING) && !stamp.has(Stamp::ERASED) => {
+                    Some((stamp, false))
+                }
                 Some(ours) => stamp.has(!(ours.marks | ignored)).then_some((stamp, true)),
             });
         let mut news: Vec<(Stamp, bool)> = news.collect();

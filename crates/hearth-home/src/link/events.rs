@@ -218,7 +218,7 @@ impl Link {
                 self.heed_seal(group);
                 self.client().view(group)?;
                 let followed = self.followed(group)?;
-                followed.problem = None;
+                (followed.problem, followed.was_awaited) = (None, false);
                 followed.tell(News::Changed);
             }
             Event::Stale { group } => self.followed(group)?.tell(News::Changed),
@@ -234,6 +234,9 @@ impl Link {
 
     fn connected(&mut self, server: usize) {
         tracing::info!("connected to {}", self.network().servers()[server]);
+        if self.has_failed_to_connect() {
+            (self.groups.values_mut()).for_each(|it| it.was_awaited = false);
+        }
         self.offline = None;
         self.waits.reconnected(Instant::now());
         if self.host.key.is_none() {

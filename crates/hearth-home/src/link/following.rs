@@ -25,6 +25,8 @@ pub(crate) struct Followed {
     subscription: Subscription,
     /// The highest ticket that the view is known to be current for.
     pub(crate) current: u64,
+    /// Whether a post has waited in vain for the view since it was fresh, or the host was reached.
+    pub(crate) was_awaited: bool,
     /// Whether the view differs from the one on disk.
     pub(super) unsaved: bool,
     /// Whether it differs in its channels or roles, which edits made offline will need to name.

@@ -51,6 +51,11 @@ const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// How often members' requests may cut short the pause between attempts to connect.
 const HURRY_PERIOD: Duration = Duration::from_millis(250);
 
+/// How long it takes to dial past a few nodes that are dead.
+const ROUND_OF_DIALS: Duration = Duration::from_millis(500);
+/// Why there is no connection while the first attempt is under way.
+const CONNECTING: &str = "connecting";
+
 pub(crate) struct Link {
     connection: Connection,
     host: Host,
@@ -98,7 +103,7 @@ impl Link {
         let mut why = "no server is known; start this one with --server ADDRESS";
         if !host.servers.is_empty() {
             connection.client().connect();
-            why = "connecting";
+            why = CONNECTING;
         }
         Self {
             connection,
@@ -187,6 +192,11 @@ impl Link {
     pub(crate) fn trouble(&self) -> Option<(Duration, &str)> {
         let (since, why) = self.offline.as_ref()?;
         Some((since.elapsed(), why))
+    }
+
+    /// Whether there is no connection, though there has been time to try each of the host's addresses.
+    pub(crate) fn has_failed_to_connect(&self) -> bool {
+        (self.trouble()).is_some_and(|(since, why)| why != CONNECTING && since > ROUND_OF_DIALS)
     }
 
     /// Whether a new epoch is known that the disk has yet to hear of.

@@ -144,7 +144,7 @@ pub(crate) struct Checked {
     /// Each with whether its body is for a private group.
     pub(crate) edits: Vec<Prepared>,
     pub(crate) attestations: Vec<Signed<Attestation>>,
-    /// The posts that are said to be retracted, where only the host's word will do.
+    /// The posts that may be retracted, where only the host's word will do.
     pub(crate) doubted: Vec<(GroupId, PostUri)>,
     /// The groups in which some of those edits have to be brought back after a loss.
     pub(crate) returning: HashSet<(GroupId, Did)>,
@@ -271,6 +271,12 @@ impl Checked {
             self.tombstones.extend(retracted);
             // The device that made it may have had to guess its group.
             edit.is_guess = is_unsent && retracted.is_some();
+            // A retraction may have been missed while there was no record to erase.
+            if edit.record.is_some() && edits::exists(db, id)? && edit.stored.record(db)?.is_none()
+            {
+                self.doubted
+                    .extend(edit.stored.uri().map(|uri| (group, uri)));
+            }
             if edit.store_only(db)? {
                 let stored = &mut edit.stored;
                 stored.withheld = closings::withhold(db, stored.group)?;
@@ -284,7 +290,7 @@ impl Checked {
         }
         for (group, uri) in std::mem::take(&mut self.tombstones) {
             if records::is_retracted(db, group, &uri)? || is_believed(db, group, &uri)? {
-                records::retract(db, group, &uri)?;
+                records::obey(db, group, &uri)?;
                 let counts = retractions::counts(db, &(group, uri))?;
                 self.tombstones.extend(counts.then_some((group, uri)));
             } else {

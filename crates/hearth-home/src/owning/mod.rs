@@ -8,5 +8,6 @@ mod retract_all;
 mod revoking;
 mod search;
 mod sweep;
+mod undoing;
 
 pub(crate) use self::archive::Checked;

@@ -9,17 +9,18 @@ use std::pin::pin;
 use std::time::Duration;
 
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, GroupId, PostUri};
+use hearth_core::{Action, GroupId, PostUri, Reason, Verdict};
 use tokio::time::timeout;
 
 use super::search::Traces;
 use crate::Error;
-use crate::api::{DecideRetractions, EditState, Outbox, RetractAll, Retracting};
+use crate::api::{DecideRetractions, EditState, Outbox, RetractAll, Retracting, Settle};
 use crate::home::Home;
 use crate::link::Note;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{groups, records, settings};
+use crate::views::CONFIRM_PATIENCE;
 use crate::writes::writing;
 
 /// How long the posts that are known here wait for the search, which may show them retracted.
@@ -38,7 +39,7 @@ impl Home {
         let did = member.did;
         let memberships = self.link.lock().memberships(&did);
         let groups = match &request.group {
-            Some(name) => vec![self.past_group_named(member, name).await?],
+            Some(name) => vec![self.group_to_change(member, name).await?],
             None if memberships.is_empty() => {
                 return Err(Error::NotFound(
                     "this server knows none of your groups; name each by its id".into(),
@@ -111,14 +112,15 @@ impl Home {
     }
 
     /// Retracts the posts that were `found` in these groups, and those that this server knows of.
-    /// Returns every retraction there that is under way.
+    /// Returns every retraction there that is under way, but for those of rejected posts. They take
+    /// nothing down, and are only given a moment to reach the host.
     async fn retract_found(
         &self,
         member: &Member,
         found: Vec<(GroupId, Traces)>,
     ) -> Result<Vec<EditState>, Error> {
         let did = member.did;
-        let _turn = member.turn.lock().await;
+        let turn = member.turn.lock().await;
         let own = self.db.read(move |db| {
             Ok((
                 edits::newest(db, &did, None, None)?,
@@ -133,11 +135,12 @@ impl Home {
                 match stored.edit.action {
                     // An earlier search has seen to it.
                     Action::Post { .. } if stored.seq().is_some_and(|seq| seq <= traces.began) => {}
-                    Action::Post { .. } if stored.stands() || stored.is_stranded() => {
-                        traces.posts.insert(stored.id());
+                    // The host has never had it, or has its retraction, so only its record is left.
+                    Action::Post { .. } if is_beyond_retracting(stored) => {
+                        traces.retracted.insert(stored.id());
                     }
-                    // A rejected post is in no group, so only its record is to be erased.
-                    Action::Post { .. } => _ = traces.retracted.insert(stored.id()),
+                    // Even if it is rejected. The host then tells whoever imports its record.
+                    Action::Post { .. } => _ = traces.posts.insert(stored.id()),
                     Action::Retract { post } if !stored.is_disowned() => {
                         traces.retracted.insert(post);
                         under_way.extend((stored.fate == Fate::Pending).then(|| stored.clone()));
@@ -165,6 +168,16 @@ impl Home {
         while !prepared.is_empty() {
             let some = prepared.drain(..prepared.len().min(RETRACTED_AT_ONCE));
             edits.extend(self.accept(some.collect()).await?);
+        }
+        drop(turn);
+        let is_rejected = |it: &&Stored| matches!(it.fate, Fate::Decided(Verdict::Rejected(_)));
+        let rejected = HashSet::<_>::from_iter(own.iter().filter(is_rejected).map(Stored::id));
+        let is_idle = |it: &mut EditState| it.uri.is_some_and(|uri| rejected.contains(&uri.post));
+        if let Some(last) = edits.extract_if(.., is_idle).last()
+            && self.link.lock().trouble().is_none()
+        {
+            let (edits, wait_ms) = (vec![last.id], CONFIRM_PATIENCE.as_millis() as u32);
+            self.settle(member, Settle { edits, wait_ms }).await?;
         }
         Ok(edits)
     }
@@ -212,5 +225,12 @@ impl Home {
             .map(|it| self.prepare(&member.device, Some(it.group), writing(it.edit.action)));
         edits.extend(self.accept(again.collect::<Result<_, _>>()?).await?);
         Ok(Outbox { edits })
+    }
+}
+
+fn is_beyond_retracting(post: &Stored) -> bool {
+    match post.fate {
+        Fate::Decided(Verdict::Rejected(why)) => why.reason == Reason::Retracted,
+        _ => post.is_refused() && !post.is_stranded(),
     }
 }

@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
 
 use super::contacts::Contact;
+use super::nudging::nudge;
 use super::site::Resident;
 use crate::api::Meeting;
 use crate::home::{Home, now_us};
@@ -81,7 +82,11 @@ impl Home {
         .sync(&mut session, peer)
         .await;
         *tally = session.tally;
-        outcome
+        if outcome? {
+            let waiting = tokio::spawn(self.clone().await_nudge(session, contact.clone()));
+            (self.peers.schedule.lock()).wait(contact, waiting.abort_handle());
+        }
+        Ok(())
     }
 
     /// A name is looked up once, so what is dialled is what was checked.
@@ -151,24 +156,25 @@ impl Home {
             Ok((session, greeted))
         })
         .await?;
-        match greeted {
-            Some((member, peer)) => {
-                Resident { home: self, member }
-                    .sync(&mut session, peer)
-                    .await
-            }
-            None => Ok(()),
+        let Some((member, peer)) = greeted else {
+            return Ok(());
+        };
+        let news = member.news.subscribe();
+        let resident = Resident { home: self, member };
+        if resident.sync(&mut session, peer).await? {
+            tokio::spawn(nudge(session, news));
         }
+        Ok(())
     }
 }
 
 impl Resident {
-    /// All that follows the greetings.
+    /// All that follows the greetings. Returns whether the line is to [stay open](super::nudging).
     pub(super) async fn sync(
         &self,
         session: &mut Session<TlsLine>,
         peer: Peer,
-    ) -> Result<(), Failure> {
+    ) -> Result<bool, Failure> {
         let (db, did) = (&self.home.db, self.member.did);
         let chosen = db
             .read(move |db| peers::chosen(db, &did, peer.key))
@@ -179,8 +185,9 @@ impl Resident {
                 .await
                 .map_err(io::Error::from)?;
         }
+        let mut lingers = false;
         if peer.did == did {
-            self.sync_own(session, peer).await?;
+            lingers = self.sync_own(session, peer).await?;
             let unfinished = db.read(move |db| peers::unfinished(db, &did)).await;
             if unfinished.map_err(io::Error::from)?.contains(&peer.key) {
                 let finished = db.write(move |db| peers::finish(db, peer)).await;
@@ -189,7 +196,8 @@ impl Resident {
         }
         let ear = session.line().ear();
         let groups = session.sync_groups(self, peer, chosen.is_some());
-        ear.within(GROUPS_PATIENCE, groups).await?
+        ear.within(GROUPS_PATIENCE, groups).await??;
+        Ok(lingers)
     }
 }
 

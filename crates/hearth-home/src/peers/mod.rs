@@ -6,6 +6,7 @@
 
 mod contacts;
 mod meeting;
+mod nudging;
 mod own;
 mod pairing;
 mod published;

@@ -1,20 +1,21 @@
 //! What two servers of one member settle before they compare edits: whether either is revoked, the
 //! member's devices and groups, and a view of each group for the one that has none.
 
+use std::collections::HashMap;
 use std::io;
 
 use futures_util::{StreamExt, stream};
 use hearth_client::View;
-use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, Site, TlsLine};
-use hearth_core::wire::call::GetMembers;
+use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, TlsLine};
 use hearth_core::{Action, Blob, GroupId, Invalid, PublicKey, Seq, Standing, limits};
 use serde::{Deserialize, Serialize};
 
 use super::site::Resident;
 use crate::Error;
 use crate::api::KnownDevice;
+use crate::link::Note;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
-use crate::store::{members, settings};
+use crate::store::{groups, members, settings};
 use crate::views::CONFIRM_PATIENCE;
 
 /// The groups that are asked at once whether a device is revoked.
@@ -34,14 +35,24 @@ struct Account {
     epoch: Option<u32>,
     devices: Vec<(PublicKey, String)>,
     groups: Vec<(GroupId, Standing, Seq)>,
+    /// What the member last saw those called that they are out of.
+    #[serde(default)]
+    names: Vec<(GroupId, String)>,
+    /// Whether it asks to be [told of news](super::nudging), since it cannot be dialled.
+    #[serde(default)]
+    waits: bool,
+    /// Whether it does that for another.
+    #[serde(default)]
+    nudges: bool,
 }
 
 impl Resident {
+    /// Returns whether the line is to stay open after the meeting.
     pub(super) async fn sync_own(
         &self,
         session: &mut Session<TlsLine>,
         peer: Peer,
-    ) -> Result<(), Failure> {
+    ) -> Result<bool, Failure> {
         let known = self
             .home
             .devices(&self.member)
@@ -65,6 +76,10 @@ impl Resident {
         }
         let account = self.account(&known).await.map_err(io::Error::from)?;
         let theirs = session.swap(&account).await?;
+        let lingers = match session.dialled() {
+            true => account.waits && theirs.nudges,
+            false => theirs.waits,
+        };
         let wanted = self.merge(theirs, &known).await.map_err(io::Error::from)?;
         let asked = session.swap(&wanted).await?;
         Invalid::within("the number of views", asked.len(), GROUPS)?;
@@ -78,7 +93,7 @@ impl Resident {
         }
         session.sync_own(self).await?;
         let spread = self.home.spread_revocations(&self.member).await;
-        Ok(spread.map(drop).map_err(io::Error::from)?)
+        Ok(spread.map(|_| lingers).map_err(io::Error::from)?)
     }
 
     /// Whether any of the member's groups has a revocation that this server missed. It may have
@@ -88,7 +103,7 @@ impl Resident {
         let mut joined = self.home.link.lock().memberships(&did);
         joined.retain(|it| it.standing == Some(Standing::Active));
         let revoked = stream::iter(joined)
-            .map(|it| self.group_says_revoked(it.group, peer))
+            .map(|it| (self.home).group_says_revoked(&self.member.device, (it.group, did, key)))
             .buffer_unordered(GROUPS_AT_ONCE)
             .any(std::future::ready)
             .await;
@@ -101,36 +116,18 @@ impl Resident {
         Ok(revoked)
     }
 
-    /// Whether the member is in the group, but not by that key.
-    async fn group_says_revoked(&self, group: GroupId, Peer { did, key }: Peer) -> bool {
-        let standing = async |key| {
-            let reply = self
-                .call(GetMembers {
-                    group,
-                    did: Some(did),
-                    key,
-                    from: 0,
-                    limit: Some(1),
-                })
-                .await;
-            reply
-                .ok()
-                .filter(|it| !it.stale)
-                .map(|it| (it.seq, it.members.into_iter().next()))
-        };
-        let Some((seq, None)) = standing(Some(key)).await else {
-            return false;
-        };
-        let member = standing(None).await.and_then(|(_, member)| member);
-        member.is_some_and(|it| it.standing == Standing::Active && it.since <= seq)
-    }
-
     async fn account(&self, known: &[KnownDevice]) -> Result<Account, Error> {
         let memberships = self.home.link.lock().memberships(&self.member.did);
         let joined = memberships
             .iter()
             .filter_map(|it| Some((it.group, it.standing?, it.since)));
+        let mut names = self.last_names().await?;
+        let past = (memberships.iter()).filter(|it| it.standing != Some(Standing::Active));
+        let names = past.filter_map(|it| names.remove_entry(&it.group));
         Ok(Account {
+            names: names.collect(),
+            waits: self.home.peers.args.peer_listen.is_none(),
+            nudges: true,
             epoch: self.home.db.read(settings::host).await?.epoch,
             devices: known
                 .iter()
@@ -139,6 +136,11 @@ impl Resident {
                 .collect(),
             groups: joined.collect(),
         })
+    }
+
+    async fn last_names(&self) -> Result<HashMap<GroupId, String>, Error> {
+        let did = self.member.did;
+        (self.home.db.read(move |db| groups::last_names(db, &did))).await
     }
 
     /// Takes in the other's account, and returns the groups whose views are wanted from it.
@@ -171,6 +173,7 @@ impl Resident {
             noted.await?;
         }
 
+        let named = self.last_names().await?;
         let alone = home.members.read().iter().len() == 1;
         let (mut link, mut wanted) = (home.link.lock(), Vec::new());
         let believed = alone && theirs.epoch == link.host().epoch;
@@ -194,6 +197,11 @@ impl Resident {
                         && link.trouble().is_some())
                     .then_some(group),
                 );
+            }
+        }
+        for (group, name) in theirs.names.into_iter().take(GROUPS) {
+            if !named.contains_key(&group) && name.len() <= limits::NAME_BYTES {
+                link.note(Note::LastName(group, did, name));
             }
         }
         Ok(wanted)

@@ -210,7 +210,7 @@ impl Home {
         .sync(&mut session, peer)
         .await;
         let mut schedule = self.peers.schedule.lock();
-        schedule.met(&contact, minutes(began, session.tally, outcome));
+        schedule.met(&contact, minutes(began, session.tally, outcome.map(drop)));
         Ok(Paired {
             identity,
             peer: schedule.describe(&contact),

@@ -12,6 +12,7 @@ use hearth_client::peer::{Card, Tally};
 use hearth_core::wire::ProblemCode;
 use hearth_core::{Did, GroupId};
 use tokio::sync::Semaphore;
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::contacts::Contact;
@@ -46,6 +47,8 @@ struct Acquaintance {
     under_way: bool,
     /// Whether the member has had news since the last meeting began.
     stirred: bool,
+    /// The task that waits to be [told of the peer's](super::nudging).
+    waiting: Option<AbortHandle>,
 }
 
 impl Schedule {
@@ -56,6 +59,7 @@ impl Schedule {
             pause: Duration::ZERO,
             under_way: false,
             stirred: false,
+            waiting: None,
         };
         self.0
             .entry((contact.member, contact.card.clone()))
@@ -65,6 +69,16 @@ impl Schedule {
     /// Leaves a peer to the member, who is about to meet it, or else no longer is.
     pub(super) fn reserve(&mut self, contact: &Contact, reserved: bool) {
         self.of(contact).under_way = reserved;
+    }
+
+    /// Has a peer dialled soon.
+    pub(super) fn stir(&mut self, contact: &Contact) {
+        self.of(contact).stirred = true;
+    }
+
+    /// Keeps the task that waits for a peer's news, in place of any earlier one.
+    pub(super) fn wait(&mut self, contact: &Contact, task: AbortHandle) {
+        (self.of(contact).waiting.replace(task)).inspect(AbortHandle::abort);
     }
 
     pub(super) fn met(&mut self, contact: &Contact, meeting: Meeting) {
@@ -122,6 +136,10 @@ impl Home {
             self.expire_offers();
             self.lend(|client, cargo| cargo.drive(client));
             let stirred = std::mem::take(&mut self.link.lock().stirred);
+            for did in &stirred {
+                let members = self.members.read();
+                members.get(did.as_str()).map(|it| it.news.send(()));
+            }
             let (cut_off, lost) = lookout.look(&mut self.link.lock());
             let contacts = self.contacts(&lost).await;
             let contacts = contacts.inspect_err(|error| tracing::error!("{error}"));

@@ -3,6 +3,9 @@
 //! Writes that queue up while the disk is busy share a transaction, and so a sync. None is reported
 //! done before that sync, nor before what it erased has left the [journal](super::journal). A
 //! write-ahead log would keep the old bytes of an erased body, so there is none.
+//!
+//! With a rollback journal any other program's read would hold up every commit. So the connection
+//! keeps the file locked for as long as it is open.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -17,7 +20,6 @@ use crate::Error;
 const QUEUED_JOBS: usize = 1024;
 const SETTINGS: &str = "
     PRAGMA journal_mode = PERSIST;
-    PRAGMA locking_mode = NORMAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = ON;
@@ -52,8 +54,10 @@ impl Database {
         // Nothing is changed in a database that cannot be read.
         let format = schema::format_of(&db)?;
         db.execute_batch(SETTINGS)?;
+        db.execute_batch("BEGIN EXCLUSIVE; COMMIT")?;
         db.set_prepared_statement_cache_capacity(128);
         schema::upgrade(&mut db, format)?;
+        db.execute_batch(&super::records::watch())?;
         db.execute_batch(super::stamps::WATCH)?;
         db.execute_batch(journal::WATCH)?;
         let mut writer = Writer {

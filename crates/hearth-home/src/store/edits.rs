@@ -214,7 +214,7 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
         post,
         stored.shapes(),
         withdraws,
-        (!withdraws).then_some(stored.edit.nonce.0),
+        stored.edit.nonce.0,
     );
     let added = execute(db, sql, params)? > 0;
     set_fate(db, id, &stored.fate, !added)?;
@@ -347,6 +347,17 @@ pub(crate) fn shaping(
     let sql = "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ?
                AND (pending OR seq > ?) ORDER BY pending, seq, place";
     select(db, sql, (author.as_str(), group.0, seq))
+}
+
+/// The founding of a group by a member, and the channel that was made with it.
+pub(crate) fn founding(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ?
+               ORDER BY place LIMIT 2";
+    select(db, sql, (author.as_str(), group.0))
 }
 
 /// A member's revocations of devices.

@@ -2,19 +2,34 @@
 //!
 //! A record is kept and found by (group, owner, post, CID), never by its CID alone. Retracting
 //! leaves a tombstone, so that an old export cannot bring the text back.
+//!
+//! A tombstone is *firm* once the host has said that its post is retracted. Any other is *void* if
+//! the host has rejected every retraction of the post as a revoked key's. The record may then return.
 
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Record};
+use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Reason, Record};
 use rusqlite::Connection;
 
 use super::{closings, execute, resends, retractions, rows, slots};
 use crate::Error;
 
+/// Run at every start. The view `retracted` has the tombstones that are not void.
+pub(super) fn watch() -> String {
+    format!(
+        "CREATE TEMP VIEW retracted AS SELECT post, owner, grp FROM tombstones AS t
+         WHERE firm OR (SELECT min(reason IS {revoked}) FROM edits INDEXED BY edits_by_post
+             WHERE post = t.post AND author = t.owner AND grp = t.grp AND withdraws
+                 AND refusal IS NULL) IS NOT 1",
+        revoked = Reason::KeyRevoked as u8
+    )
+}
+
 /// Stores a record or a part, unless it is here already or its post is retracted. A tombstone whose
 /// retraction does not count is lifted, so that a later one erases the post afresh.
 pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Error> {
     let (uri, cid) = (body.uri, Cid::of(&body.bytes));
-    if is_retracted(db, group, &uri)? {
+    let sql = "SELECT 1 FROM tombstones WHERE post = ? AND owner = ? AND grp = ?";
+    if db.prepare_cached(sql)?.exists(key(group, &uri))? {
         if retractions::counts(db, &(group, uri))? {
             return Ok(());
         }
@@ -80,9 +95,17 @@ pub(crate) fn parts(db: &Connection, group: GroupId, record: &Body) -> Result<Ve
     found.collect()
 }
 
-/// Erases every version of a post, with its attachments, for good. So go the copies of it that were
-/// rejected before it was sent again.
+/// Erases a post that the host has said is retracted, for good.
 pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
+    obey(db, group, uri)?;
+    let sql =
+        "UPDATE tombstones SET firm = 1 WHERE post = ? AND owner = ? AND grp = ? AND NOT firm";
+    execute(db, sql, key(group, uri)).map(drop)
+}
+
+/// Erases every version of a post, with its attachments, on the word of one of its owner's devices.
+/// So go the copies of it that were rejected before it was sent again.
+pub(crate) fn obey(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
     let mut next = Some(*uri);
     while let Some(uri) = next {
         erase(db, group, &uri)?;
@@ -92,7 +115,7 @@ pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<
 }
 
 fn erase(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
-    let sql = "INSERT OR IGNORE INTO tombstones VALUES (?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO tombstones VALUES (?, ?, ?, 0)";
     execute(db, sql, key(group, uri))?;
     let sql = "DELETE FROM records WHERE post = ? AND owner = ? AND grp = ? RETURNING slot, size";
     slots::erase(db, sql, key(group, uri))
@@ -100,16 +123,25 @@ fn erase(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
 
 /// Whether a post is known to be retracted.
 pub(crate) fn is_retracted(db: &Connection, group: GroupId, uri: &PostUri) -> Result<bool, Error> {
-    let sql = "SELECT 1 FROM tombstones WHERE post = ? AND owner = ? AND grp = ?";
+    let sql = "SELECT 1 FROM retracted WHERE post = ? AND owner = ? AND grp = ?";
     Ok(db.prepare_cached(sql)?.exists(key(group, uri))?)
 }
 
 /// Every post of `owner` that is known to be retracted.
 pub(crate) fn tombstones(db: &Connection, owner: &Did) -> Result<Vec<(GroupId, EditId)>, Error> {
-    let sql = "SELECT grp, post FROM tombstones WHERE owner = ?";
+    let sql = "SELECT grp, post FROM retracted WHERE owner = ?";
     rows(db, sql, [owner.as_str()], |row| {
         Ok((GroupId(row.get(0)?), EditId(row.get(1)?)))
     })
+}
+
+/// The posts that were erased for a revoked device, and of which no record has returned.
+pub(crate) fn wrongly_erased(db: &Connection) -> Result<Vec<(GroupId, PostUri)>, Error> {
+    let sql = "SELECT DISTINCT t.grp, t.owner, t.post FROM edits INDEXED BY rejected_withdrawals
+               CROSS JOIN tombstones AS t ON (t.post, t.owner, t.grp) = (edits.post, author, edits.grp)
+               WHERE withdraws AND reason = ? AND NOT EXISTS (SELECT 1 FROM retracted AS r
+                   WHERE (r.post, r.owner, r.grp) = (t.post, t.owner, t.grp))";
+    rows(db, sql, [Reason::KeyRevoked as u8], retractions::post_of)
 }
 
 fn key(group: GroupId, uri: &PostUri) -> ([u8; 28], &str, [u8; 20]) {

@@ -63,6 +63,18 @@ pub(super) fn copied_by(db: &Connection, uri: &PostUri) -> Result<Option<PostUri
     Ok(found.filter(is_post).and_then(|it| it.uri()))
 }
 
+/// All the rejected posts that were sent again as this one, and are not retracted yet.
+pub(crate) fn standing_copies(db: &Connection, uri: &PostUri) -> Result<Vec<EditId>, Error> {
+    let (mut copies, mut id) = (Vec::new(), uri.post);
+    while let Some(copy) = replaced_by(db, &uri.owner, id)?.filter(is_post) {
+        id = copy.id();
+        let uri = PostUri { post: id, ..*uri };
+        let is_due = !copy.is_refused() && !records::is_retracted(db, copy.group, &uri)?;
+        copies.extend(is_due.then_some(id));
+    }
+    Ok(copies)
+}
+
 /// The member's edits to the same group, other than posts and withdrawals, that were written after
 /// this one. On one device that is their order here; across devices, only their clocks tell.
 pub(crate) fn written_after(db: &Connection, first: &Stored) -> Result<Vec<Stored>, Error> {
@@ -96,7 +108,7 @@ pub(crate) fn tie(db: &Connection, stored: &Stored) -> Result<(), Error> {
         if let Some(uri) = post.uri()
             && records::is_retracted(db, post.group, &uri)?
         {
-            records::retract(db, post.group, &uri)?;
+            records::obey(db, post.group, &uri)?;
         }
     }
     Ok(())

@@ -4,7 +4,7 @@
 //! members' own tombstones they keep a retracted text out of every later view. One that only a peer
 //! has given counts until its key is known to be revoked.
 
-use hearth_core::{Did, EditId, GroupId, PostUri, PublicKey, Reason};
+use hearth_core::{Did, EditId, GroupId, PostUri, PublicKey};
 use rusqlite::{Connection, Row};
 
 use super::{did, execute, rows};
@@ -25,10 +25,8 @@ pub(crate) struct Known {
     pub(crate) signer: Option<PublicKey>,
 }
 
-/// Whether the tombstone `t` is there only for retractions that the host rejected as a revoked key's.
-const VOID: &str = "(SELECT min(reason IS ?1) FROM edits INDEXED BY edits_by_post
-    WHERE post = t.post AND author = t.owner AND grp = t.grp AND withdraws) IS 1";
-const KEY_REVOKED: u8 = Reason::KeyRevoked as u8;
+/// A key that has signed retractions in a group.
+pub(crate) type Signer = (GroupId, Did, PublicKey);
 
 /// Adds one, unless its key is revoked. Returns the posts whose retractions have made way for it.
 pub(crate) fn add(db: &Connection, known: &Known) -> Result<Vec<Post>, Error> {
@@ -68,24 +66,32 @@ pub(crate) fn is_revoked(db: &Connection, owner: &Did, key: PublicKey) -> Result
 
 /// Every post that has a retraction which counts.
 pub(crate) fn all(db: &Connection) -> Result<Vec<Post>, Error> {
-    let sql = format!(
-        "SELECT grp, owner, post FROM retractions
-         UNION ALL SELECT grp, owner, post FROM tombstones AS t WHERE NOT {VOID}"
-    );
-    rows(db, &sql, [KEY_REVOKED], post_of)
+    let sql = "SELECT grp, owner, post FROM retractions
+               UNION ALL SELECT grp, owner, post FROM retracted";
+    rows(db, sql, [], post_of)
 }
 
 /// Whether this is one of those.
 pub(crate) fn counts(db: &Connection, (group, uri): &Post) -> Result<bool, Error> {
-    let sql = format!(
-        "SELECT 1 FROM retractions WHERE grp = ?2 AND owner = ?3 AND post = ?4 UNION ALL
-         SELECT 1 FROM tombstones AS t WHERE grp = ?2 AND owner = ?3 AND post = ?4 AND NOT {VOID}"
-    );
-    let params = (KEY_REVOKED, group.0, uri.owner.as_str(), uri.post.0);
-    Ok(db.prepare_cached(&sql)?.exists(params)?)
+    let sql = "SELECT 1 FROM retractions WHERE grp = ?1 AND owner = ?2 AND post = ?3
+               UNION ALL SELECT 1 FROM retracted WHERE grp = ?1 AND owner = ?2 AND post = ?3";
+    let params = (group.0, uri.owner.as_str(), uri.post.0);
+    Ok(db.prepare_cached(sql)?.exists(params)?)
 }
 
-fn post_of(row: &Row) -> Result<Post, Error> {
+/// The keys of the retractions that only a peer has given.
+pub(crate) fn unproven_signers(db: &Connection) -> Result<Vec<Signer>, Error> {
+    let sql =
+        "SELECT DISTINCT grp, owner, signer FROM retractions AS r INDEXED BY unsaved_retractions
+               WHERE length(signer) AND NOT EXISTS (SELECT 1 FROM retractions
+                   WHERE (post, owner, grp, signer) = (r.post, r.owner, r.grp, x''))";
+    rows(db, sql, [], |row| {
+        let (group, key) = (GroupId(row.get(0)?), PublicKey(row.get(2)?));
+        Ok((group, did(row, "owner")?, key))
+    })
+}
+
+pub(super) fn post_of(row: &Row) -> Result<Post, Error> {
     let (owner, post) = (did(row, "owner")?, EditId(row.get("post")?));
     Ok((GroupId(row.get("grp")?), PostUri { owner, post }))
 }

@@ -4,10 +4,10 @@
 //! of theirs that changes, in a table that is never on disk and is undone with its transaction.
 
 use hearth_client::peer::Stamp;
-use hearth_core::{Did, EditId, GroupId};
+use hearth_core::{Did, EditId, GroupId, Reason};
 use rusqlite::{Connection, Row};
 
-use super::{execute, rows, settings};
+use super::{edits, execute, rows, settings};
 use crate::Error;
 
 /// Run at every start.
@@ -21,11 +21,27 @@ pub(super) const WATCH: &str = "
     CREATE TEMP TRIGGER erased AFTER INSERT ON tombstones WHEN new.owner IN watched
         BEGIN INSERT OR IGNORE INTO touched SELECT author, place FROM edits INDEXED BY edits_by_post
             WHERE post = new.post AND author = new.owner; END;
+    CREATE TEMP TRIGGER confirmed AFTER UPDATE ON tombstones WHEN new.owner IN watched
+        BEGIN INSERT OR IGNORE INTO touched SELECT author, place FROM edits INDEXED BY edits_by_post
+            WHERE post = new.post AND author = new.owner; END;
+    CREATE TEMP TRIGGER returned AFTER INSERT ON records WHEN new.owner IN watched
+        BEGIN INSERT OR IGNORE INTO touched SELECT author, place FROM edits INDEXED BY edits_by_post
+            WHERE post = new.post AND author = new.owner; END;
+    CREATE TEMP TRIGGER withdrawn AFTER INSERT ON edits WHEN new.withdraws AND new.author IN watched
+        BEGIN INSERT OR IGNORE INTO touched SELECT author, place FROM edits INDEXED BY edits_by_post
+            WHERE post = new.post AND author = new.author; END;
+    CREATE TEMP TRIGGER judged AFTER UPDATE ON edits WHEN new.withdraws AND new.author IN watched
+        BEGIN INSERT OR IGNORE INTO touched SELECT author, place FROM edits INDEXED BY edits_by_post
+            WHERE post = new.post AND author = new.author; END;
 ";
 
 /// Whether an edit pins a record of a post that is retracted.
-const ERASED: &str = "NOT withdraws AND EXISTS (SELECT 1 FROM tombstones AS t
+const ERASED: &str = "NOT withdraws AND EXISTS (SELECT 1 FROM retracted AS t
     WHERE t.post = edits.post AND t.owner = edits.author AND t.grp = edits.grp)";
+
+/// Whether it pins a record of a post that a revoked device tried to retract.
+const DISPUTED: &str = "NOT withdraws AND EXISTS (SELECT 1 FROM edits AS r INDEXED BY edits_by_post
+    WHERE r.post = edits.post AND r.author = edits.author AND r.withdraws AND r.reason = ?3)";
 
 /// A member's edits that have changed since the last call. The first gives them all.
 pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error> {
@@ -37,8 +53,8 @@ pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error
         false => "author = ?1",
     };
     let sql = format!(
-        "SELECT id, withdraws, seq IS NOT NULL AND ?2, coalesce(seq, reason) IS NOT NULL, {ERASED}
-         FROM edits WHERE {only}"
+        "SELECT id, withdraws, seq IS NOT NULL AND ?2, coalesce(seq, reason) IS NOT NULL, {ERASED},
+         {DISPUTED} FROM edits WHERE {only}"
     );
     let marks = [
         Stamp::WITHDRAWS,
@@ -47,8 +63,17 @@ pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error
         Stamp::ERASED,
     ];
     let is_late = settings::host(db)?.epoch > Some(1);
-    let stamps = rows(db, &sql, (author.as_str(), is_late), |row| {
-        stamp(row, &marks)
+    let params = (author.as_str(), is_late, Reason::KeyRevoked as u8);
+    let stamps = rows(db, &sql, params, |row| {
+        let mut stamp = stamp(row, &marks)?;
+        if row.get(1 + marks.len())?
+            && !stamp.has(Stamp::ERASED)
+            && let Some(stored) = edits::get(db, stamp.id)?
+            && stored.record(db)?.is_none()
+        {
+            stamp.marks |= Stamp::LACKING;
+        }
+        Ok(stamp)
     })?;
     execute(
         db,

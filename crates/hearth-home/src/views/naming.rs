@@ -31,8 +31,9 @@ impl Home {
         self.only_group(member, text, &[Standing::Active]).await
     }
 
-    /// The same, for taking posts back, which a member also does in groups that they are out of.
-    pub(crate) async fn past_group_named(
+    /// The same, for an edit. The member may mean a group that they are out of: to take posts back,
+    /// or because they have not heard.
+    pub(crate) async fn group_to_change(
         &self,
         member: &Member,
         text: &str,

@@ -8,6 +8,7 @@ use hearth_core::page::Core;
 use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt, text};
 
 use super::invite::InviteCode;
+use super::once::secret_for;
 use super::outlook::{channel_in, role_in};
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
@@ -34,16 +35,12 @@ impl Home {
             change,
             once,
         } = request;
-        let (did, nonce) = (member.did, once.as_deref().map(resends::nonce_for));
-        if let Some(nonce) = nonce {
-            let made = self
-                .db
-                .read(move |db| resends::with_nonce(db, &did, nonce))
-                .await?;
-            if !made.is_empty() {
-                return Ok(self.states(&made).edits.into());
-            }
+        if let Some(once) = &once
+            && let Some(written) = self.written_for(member, once).await?
+        {
+            return Ok(written);
         }
+        let nonce = once.as_deref().map(resends::nonce_for);
         let (mut secret, mut invitation, mut is_guess) = (None, None, false);
         let group = match (&change, group) {
             (Change::Found { profile }, _) => {
@@ -54,7 +51,7 @@ impl Home {
                 code.group
             }
             (_, Some(text)) => {
-                let group = self.group_named(member, &text).await?;
+                let group = self.group_to_change(member, &text).await?;
                 let may_wait = !matches!(change, Change::Retract { .. });
                 for post in posts_named(&change) {
                     let found = self.check_group(member, group, post, may_wait).await?;
@@ -107,7 +104,9 @@ impl Home {
             }
             Change::Join {} => plain(Action::Join { invitation }),
             Change::CreateInvite { uses, lasts_ms } => {
-                let key = secret.insert(Seed::random()).key().public();
+                let derived = once.as_deref().map(|once| secret_for(member, once));
+                let seed = secret.insert(derived.unwrap_or_else(Seed::random));
+                let key = seed.key().public();
                 plain(Action::CreateInvite {
                     key,
                     uses,
@@ -126,15 +125,14 @@ impl Home {
             false => self.submit(member, group, composed).await?,
         };
         let id = edits[0].id;
-        let code = secret.map(|secret| InviteCode {
-            group,
-            invite: id,
-            secret,
-        });
-        Ok(Written {
-            edits,
-            link: code.as_ref().map(InviteCode::link),
-            code: code.map(|code| code.to_string()),
+        Ok(match secret {
+            Some(secret) => InviteCode {
+                group,
+                invite: id,
+                secret,
+            }
+            .with(edits),
+            None => edits.into(),
         })
     }
 
@@ -148,7 +146,16 @@ impl Home {
         is_visible(&writing.action)?;
         let joins = matches!(writing.action, Action::Join { .. } | Action::RequestJoin {});
         let edit = self.prepare(&member.device, Some(group), writing)?;
+        let retracted = edit.stored.retracts();
         let mut prepared = vec![Prepared { parts, ..edit }];
+        if let Some(uri) = retracted {
+            // Only the host can tell a server that imports a rejected copy that this is retracted too.
+            let copies = self.db.read(move |db| resends::standing_copies(db, &uri));
+            for post in copies.await? {
+                let retraction = super::writing(Action::Retract { post });
+                prepared.push(self.prepare(&member.device, Some(group), retraction)?);
+            }
+        }
         if joins {
             prepared.extend(self.revocations_for(member, group).await?);
         }

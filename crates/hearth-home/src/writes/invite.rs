@@ -2,9 +2,11 @@
 
 use std::fmt;
 
+use hearth_client::View;
 use hearth_core::{Did, EditId, GroupId, Invitation};
 
 use crate::Error;
+use crate::api::{EditState, Written};
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
@@ -30,8 +32,13 @@ impl InviteCode {
         })
     }
 
-    pub(super) fn link(&self) -> String {
-        format!("web+hearth://join/{self}")
+    /// The reply to the write that made the invite.
+    pub(super) fn with(&self, edits: Vec<EditState>) -> Written {
+        Written {
+            edits,
+            link: Some(format!("web+hearth://join/{self}")),
+            code: Some(self.to_string()),
+        }
     }
 
     /// What lets `member`, and nobody else, join.
@@ -60,7 +67,8 @@ impl Home {
                 let id = text.parse()?;
                 let made = self.db.read(move |db| edits::get(db, id)).await?;
                 let own = made.filter(|it| it.author == member.did);
-                (id, own.map(|it| it.group))
+                let known = own.map(|it| it.group);
+                (id, known.or_else(|| self.group_listing(member, id)))
             }
         };
         match known.filter(|it| *it != group) {
@@ -69,6 +77,15 @@ impl Home {
             ))),
             None => Ok(invite),
         }
+    }
+
+    /// The group whose view shows a member that this invite is in force.
+    fn group_listing(&self, member: &Member, invite: EditId) -> Option<GroupId> {
+        let mut link = self.link.lock();
+        link.visible(&member.did).into_iter().find(|&group| {
+            let core = link.view_for(group, &member.did).and_then(View::core);
+            core.is_some_and(|core| core.invites.iter().any(|it| it.id == invite))
+        })
     }
 }
 

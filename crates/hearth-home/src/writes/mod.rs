@@ -7,6 +7,7 @@ mod changes;
 mod guesses;
 mod invite;
 mod offering;
+mod once;
 mod outbox;
 mod outlook;
 mod resending;
@@ -82,7 +83,7 @@ impl Prepared {
     /// unless it is known to be a revoked device's.
     pub(crate) fn store(&self, db: &Connection) -> Result<bool, Error> {
         if let Some(uri) = self.stored.retracts() {
-            records::retract(db, self.stored.group, &uri)?;
+            records::obey(db, self.stored.group, &uri)?;
         }
         self.store_only(db)
     }

@@ -1,30 +1,41 @@
 //! Edits that bring a record: posts and revisions.
 
-use hearth_client::Writing;
+use std::time::Duration;
+
+use hearth_client::{View, Writing};
 use hearth_core::page::Core;
+use hearth_core::wire::ProblemCode;
 use hearth_core::{
     Action, Attachment, Blob, Content, EditId, GroupId, Invalid, Record, Salt, limits, text,
 };
 use rusqlite::Connection;
+use tokio::time::Instant;
 
 use super::outlook::channel_in;
 use super::writing;
 use crate::Error;
 use crate::api::File;
 use crate::home::Home;
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::Stored;
 use crate::store::groups;
 use crate::views::CONFIRM_PATIENCE;
 
+/// How often a post that waits for its view sees whether the host has proved to be out of reach.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
+
 impl Home {
-    /// A post does not wait for the host if its channel is known to be open.
+    /// If its channel is known to be open, a post waits only for a view that is about to be fresh.
     pub(super) async fn channel_id(
         &self,
         member: &Member,
         group: GroupId,
         name: &str,
     ) -> Result<EditId, Error> {
+        if name.parse::<EditId>().is_err() {
+            self.let_view_catch_up(group).await;
+        }
         if let Some(core) = self.outlook(member, group).await?
             && let Ok(channel) = channel_in(&core, name)
             && channel.closed.is_none()
@@ -47,6 +58,32 @@ impl Home {
                     .map(|channel| channel.id)
                     .map_err(|_| unseen)
             }
+        }
+    }
+
+    /// Waits for a stale view while the host may be in reach, since a name in it may have passed to
+    /// another channel. After one wait in vain, a member's posts go on as if there were no host.
+    async fn let_view_catch_up(&self, group: GroupId) {
+        let is_settled = |link: &mut Link| {
+            let is_hopeless = link.followed(group).is_none_or(|it| {
+                let refused = it.problem.as_ref().map(|problem| problem.error);
+                it.was_awaited || refused.is_some_and(|it| it != ProblemCode::Unavailable)
+            });
+            let is_settled = is_hopeless
+                || link.has_failed_to_connect()
+                || link.client().status(group).is_none_or(|it| it.fresh)
+                || link.client().view(group).and_then(View::core).is_none();
+            is_settled.then_some(())
+        };
+        let deadline = Instant::now() + CONFIRM_PATIENCE;
+        while Instant::now() < deadline {
+            let look = self.until(Instant::now() + LOOK_PERIOD, is_settled);
+            if look.await.is_some() {
+                return;
+            }
+        }
+        if let Some(followed) = self.link.lock().followed(group) {
+            followed.was_awaited = true;
         }
     }
 }

@@ -136,10 +136,11 @@ fn a_server_that_dies_just_after_a_retraction_shows_no_text_when_it_returns_offl
     let group = &a.found_with(&[]);
     let uri = &a.post(group, VERSIONS[0]);
     assert_eq!(a.texts(group), [VERSIONS[0]]);
-    let path = a.home.join("home.db");
+    let path = dev.dir().join("copy.db");
     let sql =
         "SELECT count(*) FROM slots JOIN views USING (slot) WHERE instr(bytes, CAST(? AS BLOB))";
     eventually("the view on disk holds it", || {
+        std::fs::copy(a.home.join("home.db"), &path).unwrap();
         let db = rusqlite::Connection::open(&path).unwrap();
         db.query_row(sql, [VERSIONS[0]], |row| row.get(0)) == Ok(1)
     });

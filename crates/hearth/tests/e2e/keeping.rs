@@ -274,28 +274,3 @@ fn an_address_with_the_wrong_owner_acts_on_no_post() {
     );
     assert_eq!(a.texts(group), ["stays"]);
 }
-
-/// Its tombstone stays, so no sync brings the record.
-#[test]
-#[should_panic = "known issue"]
-fn a_device_that_obeyed_a_revoked_one_gets_its_record_back() {
-    let mut dev = Dev::start();
-    let (a, b) = dev.members();
-    let group = &b.found_with(&[&a]);
-    let uri = &a.post(group, "mine");
-    let [phone, stolen] = ["phone", "stolen"].map(|name| dev.add_paired(&a, name));
-    let (key, homes) = (&stolen.ok(&["whoami"]).text("device"), ["phone", "stolen"]);
-    homes.iter().for_each(|name| dev.kill(name));
-    a.ok(&["device", "revoke", key]);
-    dev.kill("home-a");
-    homes.iter().for_each(|name| dev.restart_offline(name));
-    let retraction = stolen.queue(&["retract", uri]);
-    stolen.meet_once(&phone);
-    dev.kill("stolen");
-    dev.go_online("phone");
-    assert_eq!(phone.verdict(&retraction)["reason"], "key_revoked");
-    dev.restart("home-a");
-    phone.ok(&["peer", "sync"]);
-    assert_eq!(a.records(group), ["mine"]);
-    assert_eq!(phone.records(group), ["mine"], "known issue");
-}

@@ -1,5 +1,7 @@
 //! One member's servers.
 
+use std::time::{Duration, Instant};
+
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
@@ -365,4 +367,32 @@ fn a_revoked_devices_retractions_are_offered_to_be_signed_again() {
         b.texts(group)[..4],
         ["(retracted)", "(retracted)", "three", "four"]
     );
+}
+
+#[test]
+fn a_paired_server_that_does_not_listen_is_told_of_news() {
+    /// The pause after which the next is 30 seconds.
+    const QUIET: Duration = Duration::from_secs(16);
+    const SOON: Duration = Duration::from_secs(20);
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let laptop = dev.add_paired(&a, "laptop");
+    let mut command = dev.process("laptop").command.clone();
+    command.retain(|word| !word.starts_with("--peer-listen"));
+    dev.kill("laptop");
+    dev.run("laptop", command);
+    let last_met = || laptop.ok(&["peer", "list"])["peers"][0]["last"]["time"].as_u64();
+    // Its pauses double while there is no news, so wait for the end of a long one.
+    let mut times = [0; 2];
+    eventually("a long pause has ended", || {
+        if let Some(time) = last_met().filter(|it| *it != times[1]) {
+            times = [times[1], time];
+        }
+        times[0] > 0 && times[1] - times[0] >= QUIET.as_millis() as u64
+    });
+    let written = Instant::now();
+    a.post(group, "news");
+    eventually("the laptop has it", || laptop.records(group) == ["news"]);
+    assert!(written.elapsed() < SOON, "{:?}", written.elapsed());
 }

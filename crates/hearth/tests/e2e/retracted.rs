@@ -227,9 +227,7 @@ fn an_import_brings_back_no_rejected_post_that_was_retracted_since() {
     assert_eq!(new.records(group), ["kept"]);
 }
 
-/// It signs no retraction for a rejected post, so the host has nothing to tell.
 #[test]
-#[should_panic = "known issue"]
 fn an_import_brings_back_no_rejected_post_that_retract_all_erased() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
@@ -240,7 +238,29 @@ fn an_import_brings_back_no_rejected_post_that_retract_all_erased() {
     let export = dev.dir().join("export").to_str().unwrap().to_owned();
     a.ok(&["export-records", &export]);
     a.ok(&["retract-all", group]);
+    a.run(&["flush"]);
     let new = recovered(&mut dev, &a, "new");
     new.ok(&["import-records", &export]);
-    assert!(new.records(group).is_empty(), "known issue");
+    dev.until_erased("new", TEXT);
+    assert!(new.records(group).is_empty());
+}
+
+#[test]
+fn an_import_brings_back_no_rejected_post_whose_second_sending_was_retracted() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.texts(group);
+    b.ok(&["ban", group, &a.did()]);
+    let rejected = a.expect(REJECTED, &["post", group, "general", TEXT]);
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    a.ok(&["export-records", &export]);
+    b.ok(&["unban", group, &a.did()]);
+    a.ok(&["join", group]);
+    let again = a.ok(&["resend", &rejected.text("id")]);
+    a.ok(&["retract", &again.text("uri")]);
+    a.run(&["flush"]);
+    let new = recovered(&mut dev, &a, "new");
+    new.ok(&["import-records", &export]);
+    eventually("it is erased", || new.records(group).is_empty());
 }

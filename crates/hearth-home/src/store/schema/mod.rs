@@ -45,6 +45,15 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("8-retractions.sql"),
         ],
     ),
+    (
+        9,
+        &[
+            // Tombstones that a revoked device's retraction does not keep.
+            include_str!("9-tombstones.sql"),
+            // Freeing another device's edit from its `after`.
+            include_str!("9-unchaining.sql"),
+        ],
+    ),
 ];
 const OLDEST: u32 = FORMATS[0].0;
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;
