@@ -103,7 +103,8 @@ impl Applier {
                 self.herald
                     .announce(|observer| observer.applied(shard, &applied));
                 self.strangers.charge(shard, applied.strangers);
-                if let Some(Waiter::Proposal(origin)) = waiter {
+                if let Some(Waiter::Proposal(origin, grant)) = waiter {
+                    drop(grant);
                     let groups = applied.groups.iter().filter(|_| origin.attest);
                     let added =
                         groups.filter_map(|(id, entries)| self.addition(shard, *id, entries));
@@ -120,7 +121,7 @@ impl Applier {
                     self.background.try_send(()).ok();
                 }
                 // The replica is being rebuilt, so the answers must come from another.
-                if let Some(Waiter::Proposal(origin)) = waiter {
+                if let Some(Waiter::Proposal(origin, _)) = waiter {
                     replies.push(origin, Fate::NotLeader);
                 }
             }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::herald::Herald;
 use super::proposal::{Fate, Origin, Proposals, Replies, Succession};
-use super::strangers::Strangers;
+use super::strangers::{Grant, Strangers};
 use super::{Lane, Node, Status, clock, peers};
 
 /// The name of a parcel that holds a [`Packet`].
@@ -45,7 +45,7 @@ pub(super) enum Input {
 
 /// Who waits for a token to come back.
 pub(super) enum Waiter {
-    Proposal(Origin),
+    Proposal(Origin, Grant),
     Read(oneshot::Sender<Result<(), Refusal>>),
 }
 
@@ -159,15 +159,16 @@ impl Driver {
                 replies.push(origin, Fate::OutOfTurn);
                 continue;
             }
-            let strangers = self.strangers.allowance(shard);
+            let size_bytes = proposal.runs.iter().map(|run| run.len()).sum();
+            let grant = self.strangers.grant(shard, size_bytes);
             let command = Command::encode_in(
                 self.consensus.catalog().epoch() as u32,
                 self.consensus.stamp(shard),
-                strangers,
+                grant.rejections,
                 proposal.live,
                 proposal.runs.iter().map(|run| &run[..]),
             );
-            let token = self.token_for(Waiter::Proposal(origin));
+            let token = self.token_for(Waiter::Proposal(origin, grant));
             if self.consensus.propose(shard, command, token) {
                 self.succession.note_taken(origin);
             }
@@ -258,7 +259,7 @@ impl Driver {
         for event in events {
             match event {
                 Event::Refused(token, refusal) => match self.waiters.remove(&token) {
-                    Some(Waiter::Proposal(origin)) => {
+                    Some(Waiter::Proposal(origin, _)) => {
                         self.succession.note_refused(origin);
                         replies.push(origin, refusal.into());
                     }

@@ -1,10 +1,11 @@
 //! The strangers' allowance. Verdicts are kept for good, and anyone can make a key, so a shard
 //! stores only a few rejections a second of people who never joined. The rest are told to retry.
 //!
-//! The leader writes what is left into each command, so that all replicas decide alike, and is
-//! charged once the command is applied. Commands in flight together can overdraw the allowance,
-//! and the debt is then paid off before any more is given.
+//! The leader writes a part of what is left into each command, so that all replicas decide alike.
+//! That part is set aside until the command is applied, so commands in flight together cannot spend
+//! it twice. Every replica is charged for what it applies, since it may lead next.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
@@ -15,26 +16,106 @@ use parking_lot::Mutex;
 const BURST: f64 = 256.0;
 /// What it earns each second.
 const PER_SECOND: f64 = 4.0;
+/// No edit is shorter than this.
+const LEAST_EDIT_BYTES: usize = 16;
 
-/// What each shard had left, and when. One that is missing has all.
+/// Each shard's account.
 #[derive(Default)]
-pub(super) struct Strangers(Mutex<HashMap<ShardId, (f64, Instant)>>);
+pub(super) struct Strangers(Mutex<HashMap<ShardId, Account>>);
+
+struct Account {
+    /// What was left at `charged`. A replay applies hours in a moment, so there is never a debt.
+    left: f64,
+    charged: Instant,
+    /// How many grants are alive, and their sum.
+    grants: usize,
+    granted: u16,
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Self {
+            left: BURST,
+            charged: Instant::now(),
+            grants: 0,
+            granted: 0,
+        }
+    }
+}
+
+impl Account {
+    fn left_now(&self) -> f64 {
+        (self.left + self.charged.elapsed().as_secs_f64() * PER_SECOND).min(BURST)
+    }
+}
+
+/// What is set aside for one command. Drop it once that is charged or refused.
+pub(super) struct Grant {
+    strangers: Arc<Strangers>,
+    shard: ShardId,
+    /// How many rejections of strangers the command may store.
+    pub(super) rejections: u16,
+}
 
 impl Strangers {
-    /// How many rejections of strangers the shard's next command may store.
-    pub(super) fn allowance(&self, shard: ShardId) -> u16 {
-        self.0.lock().get(&shard).map_or(BURST, left_now) as u16
+    /// The grant for a command with runs of this size. It takes the less of what is free the more
+    /// commands are in flight, so that a busy shard has some for each.
+    pub(super) fn grant(self: &Arc<Self>, shard: ShardId, size_bytes: usize) -> Grant {
+        let mut accounts = self.0.lock();
+        let account = accounts.entry(shard).or_default();
+        let free = (account.left_now() as u16).saturating_sub(account.granted);
+        account.grants += 1;
+        let share = usize::from(free).div_ceil(account.grants);
+        let rejections = share.min(size_bytes / LEAST_EDIT_BYTES) as u16;
+        account.granted += rejections;
+        Grant {
+            strangers: self.clone(),
+            shard,
+            rejections,
+        }
     }
 
     pub(super) fn charge(&self, shard: ShardId, stored: u16) {
         if stored > 0 {
             let mut accounts = self.0.lock();
-            let left = accounts.get(&shard).map_or(BURST, left_now);
-            accounts.insert(shard, (left - f64::from(stored), Instant::now()));
+            let account = accounts.entry(shard).or_default();
+            account.left = (account.left_now() - f64::from(stored)).max(0.0);
+            account.charged = Instant::now();
         }
     }
 }
 
-fn left_now((left, then): &(f64, Instant)) -> f64 {
-    (left + then.elapsed().as_secs_f64() * PER_SECOND).min(BURST)
+impl Drop for Grant {
+    fn drop(&mut self) {
+        let mut accounts = self.strangers.0.lock();
+        let account = accounts.entry(self.shard).or_default();
+        account.grants -= 1;
+        account.granted -= self.rejections;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHARD: ShardId = ShardId(0);
+
+    #[test]
+    fn each_of_a_busy_shards_commands_has_a_part_of_the_allowance() {
+        let strangers = Arc::new(Strangers::default());
+        let mut in_flight = std::collections::VecDeque::new();
+        for count in 0..200 {
+            in_flight.push_back(strangers.grant(SHARD, 1 << 20));
+            in_flight.pop_front_if(|_| count >= 16);
+            assert!(in_flight.iter().map(|it| it.rejections).sum::<u16>() <= 256);
+        }
+        assert!(in_flight.iter().all(|it| it.rejections > 0));
+    }
+
+    #[test]
+    fn a_replay_leaves_no_debt() {
+        let strangers = Strangers::default();
+        (0..100).for_each(|_| strangers.charge(SHARD, 256));
+        assert!(strangers.0.lock()[&SHARD].left_now() >= 0.0);
+    }
 }

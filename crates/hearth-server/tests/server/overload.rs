@@ -145,6 +145,33 @@ async fn strangers_cannot_fill_the_verdict_table() {
 }
 
 #[tokio::test]
+async fn strangers_who_come_at_once_get_no_more_than_the_allowance() {
+    let cluster = Cluster::start(3).await;
+    let group = cluster.connect(1).await.found(&Member::new()).await;
+    let mut senders = Vec::new();
+    for node in [1, 2, 3].repeat(4) {
+        let runs = Member::new().backlog(group, 1, 256);
+        senders.push((cluster.connect(node).await, runs));
+    }
+    let began = std::time::Instant::now();
+    for (client, runs) in &mut senders {
+        client.send_runs(runs).await;
+    }
+    let mut stored = 0;
+    for (client, _) in &mut senders {
+        if let Outcome::Answers(answers) = &client.outcomes(1).await[0] {
+            stored += (answers
+                .iter()
+                .filter(|it| matches!(it, Answer::Rejected(_))))
+            .count();
+        }
+    }
+    // A new leader may give the allowance out again before it has applied what the last one did.
+    let most = 2 * 256 + 4 * (began.elapsed().as_secs() as usize + 1);
+    assert!(stored <= most, "{stored} were stored");
+}
+
+#[tokio::test]
 async fn a_crowd_on_one_node_slows_its_groups_backlog_on_another() {
     let cluster = Cluster::start(3).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
