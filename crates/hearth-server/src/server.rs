@@ -24,7 +24,7 @@ use crate::metrics::Tally;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
 use crate::priority::Priority;
 use crate::read::{
-    self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns,
+    self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns, UnservedWatch,
 };
 use crate::rekeying::KeyWatch;
 
@@ -72,6 +72,7 @@ impl Service for Host {
             self.reads.epoch().part(),
             Box::new(KeyWatch::new(self.reads.clone())),
             Box::new(Guide::new(self.node.clone())),
+            Box::new(UnservedWatch::new(self.reads.clone())),
             Box::new(submitter),
             Box::new(Session::new(caller.clone())),
             self.lookout.part(doubts),

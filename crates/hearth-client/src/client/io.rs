@@ -82,6 +82,12 @@ impl Client {
         self.session.link.is_patient(socket)
     }
 
+    /// Whether this socket is being dialled to get away from the server in use. If its address is a
+    /// name for several, a driver should not always try those in the same order.
+    pub fn seeks_another(&self, socket: Socket) -> bool {
+        self.session.link.seeks_another(socket)
+    }
+
     /// The server's machine has accepted a socket's connection, though it has yet to say hello. A
     /// driver that says so keeps the client from taking a busy server for a dead one.
     pub fn reached(&mut self, socket: Socket) {
@@ -192,7 +198,10 @@ impl Client {
                 "its key is not this host's; check the server's address",
             ));
         }
-        if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
+        let in_use = self.session.hello.as_ref().and_then(|it| it.node);
+        if self.seeks_another(socket) && in_use.is_some() && in_use == hello.node {
+            self.closed(socket, "it is the node in use".into());
+        } else if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
             self.session.events.push_back(Event::Connected { server });
             self.switch(Some(hello));
         }
@@ -261,7 +270,8 @@ impl Client {
                 }
                 session.link.ponged(session.now_ms, beat.token);
             }
-            ServerMessage::CutOff(_) => session.link.cut_off(),
+            ServerMessage::CutOff(_) => session.link.cut_off(session.now_ms, &mut session.rng),
+            ServerMessage::Unserved(_) => session.link.unserved(session.now_ms, &mut session.rng),
             ServerMessage::Slow(_) => session.link.advise_any(session.now_ms, &mut session.rng),
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}

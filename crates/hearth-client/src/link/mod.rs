@@ -10,9 +10,11 @@
 //! *reached* its server is given much longer than one that has not.
 //!
 //! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
+//! It does the same when the server says that it [cannot serve](escape) some group.
 
 mod attempt;
 mod current;
+mod escape;
 
 use std::collections::VecDeque;
 
@@ -23,6 +25,7 @@ use rand::{Rng, rngs::SmallRng};
 use self::attempt::Attempt;
 pub(crate) use self::current::Owed;
 use self::current::{Current, crowding_ms};
+use self::escape::Escape;
 use crate::count;
 
 /// How long an attempt to connect runs alone before the next server is tried beside it. It doubles
@@ -76,6 +79,7 @@ pub(crate) struct Link {
     /// The attempt on an advised server.
     advised: Option<Attempt>,
     next_advice_ms: u64,
+    escape: Escape,
     next_server: usize,
     /// The servers that were dialled in this round. The others come first.
     tried: Vec<usize>,
@@ -100,6 +104,7 @@ impl Link {
             attempts: Vec::new(),
             advised: None,
             next_advice_ms: 0,
+            escape: Escape::default(),
             next_server: first_server,
             tried: Vec::new(),
             next_dial_ms: 0,
@@ -149,6 +154,24 @@ impl Link {
             let other = server + rng.random_range(1..self.servers);
             self.advise(now_ms, other % self.servers);
         }
+    }
+
+    /// The server in use said that it cannot serve some group.
+    pub(crate) fn unserved(&mut self, now_ms: u64, rng: &mut SmallRng) {
+        // If it is suspect anyway, the others are being tried already.
+        if let Some(in_use) = self.server().filter(|_| self.attempts.is_empty())
+            && let Some(server) = self.escape.told(now_ms, in_use, self.servers, rng)
+        {
+            self.drop_advice();
+            count!("dials.unserved");
+            self.advised = Some(self.dial(now_ms, server));
+            self.next_advice_ms = now_ms + ADVICE_MS;
+        }
+    }
+
+    /// Whether this attempt is of use only if it reaches another server than the one in use.
+    pub(crate) fn seeks_another(&self, socket: Socket) -> bool {
+        self.advised.as_ref().is_some_and(|it| it.socket == socket)
     }
 
     pub(crate) fn start(&mut self) {
@@ -263,7 +286,7 @@ impl Link {
 
     /// Forgets a socket. Returns whether that leaves the client without a connection.
     pub(crate) fn closed(&mut self, now_ms: u64, socket: Socket, rng: &mut SmallRng) -> bool {
-        if self.advised.as_ref().is_some_and(|it| it.socket == socket) {
+        if self.seeks_another(socket) {
             self.drop_advice();
             return false;
         }
@@ -367,9 +390,13 @@ impl Link {
     }
 
     /// The server in use said that it is cut off from the others.
-    pub(crate) fn cut_off(&mut self) {
-        if let Some(current) = &mut self.current {
-            current.cut_off = self.servers > 1;
+    pub(crate) fn cut_off(&mut self, now_ms: u64, rng: &mut SmallRng) {
+        let Some(current) = &mut self.current else {
+            return;
+        };
+        current.cut_off = self.servers > 1;
+        if self.servers == 1 && current.owed == Owed::Watch {
+            self.unserved(now_ms, rng);
         }
     }
 

@@ -195,6 +195,7 @@ impl Connection {
     fn dial(&mut self, socket: Socket, server: usize) {
         let dialling = Arc::new(Dialling {
             is_patient: self.client.is_patient(socket),
+            is_shuffled: self.client.seeks_another(socket),
             has_reached: false.into(),
         });
         let (network, how) = (self.network.clone(), dialling.clone());

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
 use hearth_core::{Blob, limits, wire};
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
@@ -87,6 +88,8 @@ impl Dial for Tcp {
 pub(super) struct Dialling {
     /// Whether nobody waits for it.
     pub(super) is_patient: bool,
+    /// Whether a name's addresses are tried in any order.
+    pub(super) is_shuffled: bool,
     /// Whether the server's machine has accepted the connection.
     pub(super) has_reached: AtomicBool,
 }
@@ -169,8 +172,20 @@ impl Network {
         self.open_as(address, &Dialling::default()).await
     }
 
+    /// The same, but a name's addresses are tried in any order, since the first may be of no use.
+    pub async fn open_any(&self, address: &Address) -> io::Result<WebSocket> {
+        let how = Dialling {
+            is_shuffled: true,
+            ..Dialling::default()
+        };
+        self.open_as(address, &how).await
+    }
+
     pub(super) async fn open_as(&self, address: &Address, how: &Dialling) -> io::Result<WebSocket> {
-        let places = self.dialer.resolve(address).await?;
+        let mut places = self.dialer.resolve(address).await?;
+        if how.is_shuffled {
+            places.shuffle(&mut rand::rng());
+        }
         first_to_answer(
             places
                 .into_iter()

@@ -312,6 +312,31 @@ fn a_server_that_says_it_is_slow_is_left() {
 }
 
 #[test]
+fn progress_in_one_group_does_not_excuse_a_server_that_cannot_serve_another() {
+    for second in [Health::Stranded, Health::Dead, Health::Frozen] {
+        let mut world = World::following(Host::new(), Following::default());
+        world.health = [Health::Stranded, second, Health::Up];
+        let waited_ms = world.until(|world| world.servers().last() == Some(&2));
+        assert!(waited_ms < 7_000, "{second:?}: {waited_ms}");
+        let dials = world.dials;
+        world.run(60_000);
+        assert_eq!(world.dials, dials);
+    }
+}
+
+#[test]
+fn a_group_that_no_server_can_serve_costs_few_dials_and_stops_no_other() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.health = [Health::Stranded; 3];
+    for _ in 0..600 {
+        world.post("ann", "hello");
+        assert!(world.drain() < 100);
+        world.run(1_000);
+    }
+    assert!((10..30).contains(&world.dials), "{}", world.dials);
+}
+
+#[test]
 fn a_returning_backlog_waits_to_be_greeted_until_a_member_writes() {
     let mut world = World::offline();
     world.health[0] = Health::Frozen;

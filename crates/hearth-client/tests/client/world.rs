@@ -27,6 +27,8 @@ pub(crate) enum Health {
     Suspended,
     /// Keeps edits unanswered, and says so with each pong.
     Queueing,
+    /// Works, but says with each head that there is another group which it cannot serve.
+    Stranded,
 }
 
 struct Line {
@@ -425,6 +427,10 @@ impl World {
                 }
                 ClientMessage::Unfollow(_) => line.follow = None,
                 ClientMessage::Probe(Probe { group, token, .. }) if health != Health::CutOff => {
+                    let other = ServerMessage::Unserved(Unserved {
+                        group: GroupId([7; 20]),
+                    });
+                    said.extend((health == Health::Stranded).then_some(other));
                     said.push(ServerMessage::Head(Head {
                         group,
                         token,

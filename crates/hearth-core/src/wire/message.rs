@@ -119,6 +119,8 @@ messages! {
         CutOff(Beat) = "#cutOff",
         /// The node keeps being held up while others are not, so another would serve the client better.
         Slow(Beat) = "#slow",
+        /// The server cannot serve a group that the client has just asked about, and another may.
+        Unserved(Unserved) = "#unserved",
         /// Says where the host's nodes are.
         Servers(Servers) = "#servers",
         /// Answers a `#catchUp`.
@@ -308,6 +310,13 @@ pub struct Ended {
     pub group: GroupId,
     /// The reason.
     pub problem: Problem,
+}
+
+/// A group that a server cannot serve, for a reason that is not overload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unserved {
+    /// The group.
+    pub group: GroupId,
 }
 
 /// A call on the WebSocket.

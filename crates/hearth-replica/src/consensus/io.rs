@@ -168,7 +168,8 @@ pub struct Route {
     /// Whether this node may answer reads from its state, which may be stale. It may not if it
     /// has no replica, or one that has yet to catch up after being new or in doubt.
     pub answers: bool,
-    /// Whether it follows a leader, and is a second or more behind in applying what is committed.
+    /// Whether it follows a leader, and is a second or more behind in applying what is committed, or
+    /// its disk cannot take what the leader has.
     pub lags: bool,
 }
 
@@ -176,6 +177,11 @@ impl Route {
     /// Whether readers are best served from this node's own state.
     pub fn serves(self) -> bool {
         self.answers && !self.lags
+    }
+
+    /// Whether this node hears of what is committed, as far as it can tell.
+    pub fn is_in_step(self) -> bool {
+        self.leader.is_some() && !self.lags
     }
 }
 

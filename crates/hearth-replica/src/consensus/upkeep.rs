@@ -5,7 +5,8 @@ use hearth_store::wal::Job;
 
 use super::Consensus;
 use super::config::{BEAT_MS, SILENCE_MS};
-use super::packet::Fitness;
+use super::packet::{Ailment, Fitness};
+use super::replica::{Replica, is_hung};
 use super::writer::key;
 use crate::NodeId;
 use crate::catalog::Duty;
@@ -96,6 +97,17 @@ impl Consensus {
         let (peers, now_ms) = (&self.host.peers, self.host.now_ms);
         let is_fit = |peer: &NodeId| peers.fitness(*peer, now_ms) > Fitness::Unfit;
         self.is_crawling() && peers.all.keys().any(is_fit)
+    }
+
+    /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint.
+    /// The node may then follow its leaders, but is no part of any majority to count on.
+    pub fn is_held_up(&self) -> bool {
+        let host = &self.host;
+        let is_stuck = |replica: &Replica| {
+            replica.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS
+                || replica.ailment() == Some(Ailment::Stalled)
+        };
+        host.is_disk_full() || is_hung(host) || self.replicas.values().any(is_stuck)
     }
 
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.

@@ -75,10 +75,10 @@ impl<'a> Foundings<'a> {
             return Some((shard, ticket));
         } else if !ticket.founds {
             // A node that is cut off from the catalog cannot know that the group is unknown: its own
-            // copy may be old, or lost with its disk. `no_majority` sends the client to another node.
-            let why = match self.node.route(ShardId::CATALOG).leader {
-                Some(_) => Wait::UnknownGroup,
-                None => Wait::NoMajority,
+            // copy may be old, or lost with its disk. Nor can one whose disk takes no more of it.
+            let why = match self.node.route(ShardId::CATALOG).is_in_step() {
+                true => Wait::UnknownGroup,
+                false => Wait::NoMajority,
             };
             courier.answer(ticket, retry(why, RETRY_DELAY_MS));
         } else if self.waiting.len() >= FOUNDINGS {

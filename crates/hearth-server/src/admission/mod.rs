@@ -43,6 +43,7 @@ use hearth_core::wire::Submit;
 use inbox::Inbox;
 use pace::Pacer;
 pub use submitter::Submitter;
+pub(crate) use submitter::group_of;
 
 use crate::Config;
 use crate::api::xrpc::{self, Failure};

@@ -252,6 +252,11 @@ struct Outline {
     urgent: bool,
 }
 
+/// The group that a run is for, or founds.
+pub(crate) fn group_of(run: &[u8]) -> Option<GroupId> {
+    Outline::of(run).ok().map(|outline| outline.group)
+}
+
 impl Outline {
     fn of(run: &[u8]) -> Result<Self, Invalid> {
         #[derive(Deserialize)]

@@ -2,7 +2,8 @@
 //!
 //! Every node is asked at once. Each answers from its own cache, or else asks the owner, if the
 //! owner is connected to it. So an owner who is offline costs one round trip between nodes, not a
-//! timeout. Readers who miss the same body share one flight.
+//! timeout. Readers who miss the same body share one flight. A node that cannot be heard is asked by
+//! way of [another](super::detour).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,10 +17,12 @@ use hearth_core::Cid;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_replica::NodeId;
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::detour::{AskOnward, Seeker, ask_while_heard};
 use super::{Bodies, Origin, Shown};
 use crate::door::Fetched;
 use crate::node::Request;
@@ -50,13 +53,21 @@ impl Flights {
 }
 
 /// One node's question to another.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Ask {
     origin: Origin,
     wanted: Vec<Shown>,
+    /// Whose question it is, if the sender only passes it on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) seeker: Option<NodeId>,
 }
 
 impl Ask {
+    /// How long a node that was asked may be silent.
+    pub(super) fn patience(&self) -> Duration {
+        self.owner_wait() + (NODE_WAIT - OWNER_WAIT)
+    }
+
     fn owner_wait(&self) -> Duration {
         match self.wanted.iter().any(|shown| shown.part.is_some()) {
             true => PARTS_WAIT,
@@ -91,7 +102,12 @@ impl Bodies {
         }
         if !wanted.is_empty() {
             // A task of its own, since the reader who started it may leave.
-            tokio::spawn(self.clone().fly(Ask { origin, wanted }, result));
+            let ask = Ask {
+                origin,
+                wanted,
+                seeker: None,
+            };
+            tokio::spawn(self.clone().fly(ask, result));
         }
         let mut bodies = Fetched::default();
         for (reference, flight) in joined {
@@ -108,27 +124,33 @@ impl Bodies {
 
     async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Fetched>>) {
         let (peers, owner_wait) = (self.node.peers(), ask.owner_wait());
-        let patience = owner_wait + (NODE_WAIT - OWNER_WAIT);
+        let (me, patience) = (self.node.id(), ask.patience());
         let mut found = Fetched::default();
-        // To wait out a frozen node would make every round too slow for a body that has just come back.
-        let remote = |node| {
-            let reply = peers
-                .ask_within(patience, node, &ask)
-                .map(Result::unwrap_or_default);
-            let heard = async move {
-                tokio::select! {
-                    bodies = reply => bodies,
-                    () = peers.until_quiet(node) => Vec::new(),
-                }
-            };
-            heard.boxed()
-        };
-        let mut replies: FuturesUnordered<_> = peers.linked().into_iter().map(remote).collect();
+        let mut heard = peers.linked();
+        heard.retain(|node| peers.is_heard(*node));
+        let direct = |node: &NodeId| ask_while_heard(peers, patience, *node, &ask).boxed();
+        let mut replies: FuturesUnordered<_> = heard.iter().map(direct).collect();
+        for to in self.node.addresses().into_keys() {
+            if to != me
+                && heard.binary_search(&to).is_err()
+                && let Some(&via) = heard.choose(&mut rand::rng())
+            {
+                let onward = AskOnward {
+                    to,
+                    ask: ask.clone(),
+                };
+                replies.push(
+                    async move { ask_while_heard(peers, patience, via, &onward).await }.boxed(),
+                );
+            }
+        }
         count!("bodies_sought", ask.wanted.len());
         count!("bodies_asked_of_nodes", ask.wanted.len() * replies.len());
-        let me = self.node.id();
         let here = self.ask_owners(
-            me,
+            Seeker {
+                node: me,
+                via: None,
+            },
             ask.origin.shard,
             ask.origin.group,
             &ask.wanted,
@@ -149,7 +171,7 @@ impl Bodies {
         });
         let cacheable: Vec<_> = cacheable.collect();
         result.send(Arc::new(found)).ok();
-        let Ask { origin, wanted } = ask;
+        let Ask { origin, wanted, .. } = ask;
         if !cacheable.is_empty() {
             let refill = move |this: &Self| this.refill_any(origin, cacheable);
             self.read(Line::Bodies, refill).await.ok();
@@ -161,9 +183,13 @@ impl Bodies {
         }
     }
 
-    pub(super) async fn answer(self: Arc<Self>, asker: NodeId, ask: Ask) -> Vec<Body> {
+    pub(super) async fn answer(self: Arc<Self>, from: NodeId, ask: Ask) -> Vec<Body> {
         let owner_wait = ask.owner_wait();
-        let Ask { origin, wanted } = ask;
+        let seeker = Seeker {
+            node: ask.seeker.unwrap_or(from),
+            via: ask.seeker.and(Some(from)),
+        };
+        let Ask { origin, wanted, .. } = ask;
         if !self.is_in(origin.epoch) {
             return Vec::new();
         }
@@ -182,7 +208,7 @@ impl Bodies {
             missing.retain(|shown| !here.contains_key(&shown.reference));
             found = here.into_values().collect();
         }
-        let supplied = self.ask_owners(asker, shard, group, &missing, owner_wait);
+        let supplied = self.ask_owners(seeker, shard, group, &missing, owner_wait);
         found.extend(supplied.await);
         found
     }

@@ -12,6 +12,7 @@
 mod blank;
 mod caught_up;
 mod debts;
+mod detour;
 mod epoch;
 mod fetch;
 mod holders;
@@ -146,6 +147,7 @@ impl Bodies {
             .on_request(move |_, ask| this.clone().has_post(ask));
         let this = bodies.clone();
         node.peers().on_request(move |_, vet| this.clone().vet(vet));
+        detour::serve(node.peers());
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, share| this.clone().take_share(share));

@@ -10,10 +10,11 @@ use std::time::Duration;
 use foldhash::HashSet;
 use hearth_core::wire::call::Body;
 use hearth_core::{Did, GroupId, PublicKey};
-use hearth_replica::{NodeId, ShardId};
+use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use super::detour::Seeker;
 use super::holders::Offer;
 use super::{Bodies, Shown};
 use crate::node::Request;
@@ -33,11 +34,11 @@ impl Request for Vet {
 }
 
 impl Bodies {
-    /// Those of `wanted` that this node's own connections supply within `wait`. The node `asker`
+    /// Those of `wanted` that this node's own connections supply within `wait`. The `seeker`
     /// holds the group.
     pub(super) async fn ask_owners(
         &self,
-        asker: NodeId,
+        seeker: Seeker,
         shard: ShardId,
         group: GroupId,
         wanted: &[Shown],
@@ -57,8 +58,8 @@ impl Bodies {
                 group,
                 devices: devices.into_iter().collect(),
             };
-            let vetted = timeout_at(deadline, self.node.peers().ask(asker, &vet)).await;
-            let good: HashSet<_> = vetted.into_iter().flatten().flatten().collect();
+            let vetted = timeout_at(deadline, seeker.vet(self.node.peers(), vet)).await;
+            let good: HashSet<_> = vetted.into_iter().flatten().collect();
             offers.retain(|offer| good.contains(&offer.device()));
         }
         self.holders.ask(group, wanted, offers, deadline).await

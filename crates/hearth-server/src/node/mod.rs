@@ -89,7 +89,7 @@ pub trait Observer: Send + Sync {
 /// How the node's replicas stand.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
-    /// Whether every shard has a leader, and every replica here votes and answers.
+    /// Whether every shard has a leader, every replica here votes and answers, and the disk keeps up.
     pub ready: bool,
     /// Each replica on this node.
     pub replicas: BTreeMap<ShardId, ReplicaStatus>,

@@ -84,13 +84,15 @@ impl Peers {
         on_both_lanes.map(|pair| pair[0]).collect()
     }
 
+    /// Whether `node` is another that is linked, and seems neither frozen nor cut off.
+    pub(crate) fn is_heard(&self, node: NodeId) -> bool {
+        let outlets = self.outlets.read();
+        (outlets.get(&(node, Lane::Quick))).is_some_and(|it| !it.is_quiet())
+    }
+
     /// Waits until `node` seems frozen or cut off.
     pub(crate) async fn until_quiet(&self, node: NodeId) {
-        let is_heard = || {
-            let outlets = self.outlets.read();
-            (outlets.get(&(node, Lane::Quick))).is_some_and(|it| !it.is_quiet())
-        };
-        while is_heard() {
+        while self.is_heard(node) {
             tokio::time::sleep(QUIET_PERIOD).await;
         }
     }

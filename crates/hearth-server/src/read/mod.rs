@@ -16,7 +16,9 @@ mod replica;
 mod rounds;
 mod session;
 mod source;
+mod stranded;
 mod turns;
+mod unserved;
 pub(crate) mod xrpc;
 
 use std::sync::Arc;
@@ -34,6 +36,7 @@ pub(crate) use self::rounds::Rounds;
 pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
 pub(crate) use self::turns::{Line, Turns, patiently};
+pub(crate) use self::unserved::UnservedWatch;
 use crate::api::{Part, Service};
 use crate::door::access;
 use crate::epoch::Epoch;

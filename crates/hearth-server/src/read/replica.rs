@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 
 use super::answer::Answerer;
 use super::fresh::{Confirmations, Confirmed};
+use super::stranded::Stranded;
 use super::{Asker, Line, Passes, Place, Turns, access};
 use crate::bodies::Bodies;
 use crate::door::access::unreadable;
@@ -39,6 +40,7 @@ pub(crate) struct Replicas {
     confirmations: Mutex<HashMap<ShardId, Arc<Confirmations>>>,
     peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
     turns: Turns,
+    pub(super) stranded: Arc<Stranded>,
     /// Where confirmations run.
     runtime: Handle,
 }
@@ -52,6 +54,7 @@ impl Replicas {
     ) -> Arc<Self> {
         Arc::new(Self {
             passes: Passes::of_node(&node),
+            stranded: Stranded::start(node.clone()),
             node,
             bodies,
             dialer,

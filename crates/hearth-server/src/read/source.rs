@@ -70,6 +70,22 @@ impl Source {
         matches!(self, Self::Node(replicas) if replicas.answers_for(group))
     }
 
+    /// Whether [`Source::is_unserved`] holds for any group. It may err towards yes, and is quick.
+    pub(super) fn may_have_unserved(&self) -> bool {
+        match self {
+            Self::Node(replicas) => replicas.stranded.has_any(),
+            Self::Relay(routes) => routes.has_excuses(),
+        }
+    }
+
+    /// Whether this process cannot serve `group`, though another may.
+    pub(super) fn is_unserved(&self, group: &GroupId) -> bool {
+        match self {
+            Self::Node(replicas) => replicas.stranded.has(group),
+            Self::Relay(routes) => routes.is_unserved(group),
+        }
+    }
+
     /// Ends once the operator bars some of a group's bodies, after this call. A relay hears of that
     /// only from its upstream.
     pub(crate) fn until_barred(&self, group: GroupId) -> BoxFuture<'static, ()> {

@@ -3,6 +3,7 @@
 //! A client that sends any gets an upstream connection of its own, so the node's credit, fair
 //! shares and requests for bodies work as if the relay were not there. The relay keeps nothing: if
 //! that connection fails it tells the client to reconnect, and the client's outbox sends again.
+//! The client's own pings end at the relay, so the relay must watch that connection for it.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -21,18 +22,27 @@ use hearth_core::wire::{
     Answers, Beat, ClientMessage, Outcome, Problem, ProblemCode, ServerMessage, Submit,
 };
 use hearth_core::{Wait, limits};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep};
 use tokio_websockets::Message;
 
 use crate::api::xrpc::{Failure, input};
 use crate::api::{Outgoing, Part};
 use crate::read::Caller;
-use crate::upstream::{Routes, Upstream};
+use crate::upstream::{Lane, Routes, Upstream};
 
 /// The client is not read while this many bytes wait to go upstream.
 const UNSENT_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
 /// An upstream that was sent something and says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(5);
+/// The same if it owes no answer, the relay's own links find it silent too, and another is not. A
+/// reader may be waiting for a body that only this client has.
+const SILENCE_SHUNNED: Duration = Duration::from_secs(1);
+/// How often a connection upstream is looked at.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// It is pinged after this long without a message, while it owes answers.
+const QUIET_OWING: Duration = Duration::from_secs(3);
+/// The same while it owes none. A proxy would close it after a minute.
+const QUIET: Duration = Duration::from_secs(15);
 /// More passes than this take so long to check that other connections are moved off the thread.
 const QUICK_PASSES: usize = 16;
 /// How long a plain XRPC submission waits for its answers, once the upstream has it.
@@ -84,6 +94,7 @@ impl Forwarder {
                 }
                 Stage::Open(pipe) => {
                     self.unsent.drain(..).try_for_each(|it| pipe.queue(it))?;
+                    pipe.watch(cx, self.unanswered_runs > 0, &self.upstreams)?;
                     if pipe.poll_flush(cx)?.is_ready() {
                         self.unsent_bytes = 0;
                     }
@@ -157,6 +168,9 @@ struct Pipe {
     socket: WebSocket,
     /// Runs from when something is sent until a message comes. A sign of life starts it again.
     silence: Option<Pin<Box<Sleep>>>,
+    /// When the last message came.
+    heard: Instant,
+    looks: Interval,
 }
 
 impl Pipe {
@@ -166,10 +180,17 @@ impl Pipe {
             match upstream.connect().await {
                 Err(problem) => failure = Some(problem),
                 Ok((socket, operator)) => {
+                    // The shared link notices at once if the upstream freezes or is cut off.
+                    let shared = upstream.clone();
+                    tokio::spawn(async move { shared.link(Lane::Calls).await.ok() });
+                    let mut looks = interval_at(Instant::now() + LOOK_PERIOD, LOOK_PERIOD);
+                    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
                     let mut pipe = Self {
                         upstream,
                         socket,
                         silence: None,
+                        heard: Instant::now(),
+                        looks,
                     };
                     pipe.queue(ClientMessage::Vouch(operator.into()).encode())?;
                     return Ok(pipe);
@@ -180,13 +201,41 @@ impl Pipe {
     }
 
     fn queue(&mut self, bytes: Vec<u8>) -> Result<(), Problem> {
-        let ping = self.silence.is_none().then(|| {
-            self.silence = Some(Box::pin(sleep(SILENCE)));
-            ClientMessage::Ping(Beat { token: 0 }).encode()
-        });
-        let mut messages = [bytes].into_iter().chain(ping).map(Message::binary);
-        let queued = messages.try_for_each(|message| self.socket.start_send_unpin(message));
+        self.send(bytes)?;
+        self.ping()
+    }
+
+    /// Starts the wait for a sign of life, unless one is under way.
+    fn ping(&mut self) -> Result<(), Problem> {
+        if self.silence.is_some() {
+            return Ok(());
+        }
+        self.silence = Some(Box::pin(sleep(SILENCE)));
+        self.send(ClientMessage::Ping(Beat { token: 0 }).encode())
+    }
+
+    fn send(&mut self, bytes: Vec<u8>) -> Result<(), Problem> {
+        let queued = self.socket.start_send_unpin(Message::binary(bytes));
         queued.map_err(|_| self.lost())
+    }
+
+    /// Pings an upstream that has been quiet, or has failed elsewhere, and gives up on a frozen one.
+    fn watch(&mut self, cx: &mut Context, owes: bool, all: &Routes) -> Result<(), Problem> {
+        while self.looks.poll_tick(cx).is_ready() {
+            let quiet = if owes { QUIET_OWING } else { QUIET };
+            if let Some(silence) = &self.silence {
+                if !owes
+                    && silence.deadline() + SILENCE_SHUNNED <= Instant::now() + SILENCE
+                    && self.upstream.is_shunned()
+                    && all.to_any().iter().any(|it| !it.is_shunned())
+                {
+                    return Err(self.lost());
+                }
+            } else if self.heard.elapsed() >= quiet || self.upstream.has_failed_since(self.heard) {
+                self.ping()?;
+            }
+        }
+        Ok(())
     }
 
     fn poll_flush(&mut self, cx: &mut Context) -> Poll<Result<(), Problem>> {
@@ -203,14 +252,22 @@ impl Pipe {
                 }
                 continue;
             }
-            self.silence = None;
+            (self.silence, self.heard) = (None, Instant::now());
             let bytes = Bytes::from(message.into_payload());
             match ServerMessage::decode(&bytes)? {
                 None | Some(ServerMessage::Pong(_)) => {}
-                Some(ServerMessage::Error(problem)) => return Poll::Ready(Err(problem)),
-                Some(message) => {
-                    if lacks_majority(&message) {
+                Some(ServerMessage::Error(problem)) => {
+                    if problem.is_outage() {
                         self.upstream.fault();
+                    }
+                    return Poll::Ready(Err(problem));
+                }
+                Some(message) => {
+                    match &message {
+                        ServerMessage::Unserved(it) => self.upstream.excuse(Some(it.group)),
+                        ServerMessage::CutOff(_) => self.upstream.excuse(None),
+                        _ if lacks_majority(&message) => self.upstream.fault(),
+                        _ => {}
                     }
                     return Poll::Ready(Ok((bytes, message)));
                 }

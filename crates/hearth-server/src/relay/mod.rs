@@ -25,7 +25,7 @@ use self::lookout::Lookout;
 use crate::Tls;
 use crate::api::{Limits, Listener, Part, Service};
 use crate::feed::SendThreads;
-use crate::read::{self, Caller, Origin, Reads, Session, Source};
+use crate::read::{self, Caller, Origin, Reads, Session, Source, UnservedWatch};
 use crate::rekeying::KeyWatch;
 use crate::spare::Spare;
 use crate::upstream::{Routes, Upstream};
@@ -138,6 +138,8 @@ impl Service for Front {
             self.reads.epoch().part(),
             Box::new(KeyWatch::new(self.reads.clone())),
             Box::new(forwarder),
+            // It is shown no submission: the word on those comes through the forwarder.
+            Box::new(UnservedWatch::new(self.reads.clone())),
             Box::new(Session::new(caller)),
             Box::new(self.lookout.clone()),
         ]

@@ -57,6 +57,8 @@ struct Waiting {
     groups: HashMap<GroupId, mpsc::Sender<ServerMessage>>,
     /// How many frames have come.
     frames: u64,
+    /// Whether the server has said that there is something which it cannot serve.
+    has_excuse: bool,
 }
 
 impl Link {
@@ -85,6 +87,16 @@ impl Link {
 
     pub(super) fn is_open(&self) -> bool {
         !self.outgoing.is_closed()
+    }
+
+    /// Whether the server has given an excuse since this was last asked.
+    pub(super) fn take_excuse(&self) -> bool {
+        std::mem::take(&mut self.waiting.lock().has_excuse)
+    }
+
+    /// Ends its subscriptions, so that their pumps take the link that has replaced it.
+    pub(super) fn retire(&self) {
+        self.waiting.lock().groups.clear();
     }
 
     pub(super) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
@@ -349,9 +361,19 @@ async fn deliver(
         }
         Ok(())
     };
+    let excuse = |group| {
+        waiting.lock().has_excuse = true;
+        vigil.excuse(group);
+        Ok(())
+    };
     let group = match &message {
         ServerMessage::Reply(response) => return answer(response.token, message),
-        ServerMessage::Head(head) => return answer(head.token, message),
+        ServerMessage::Head(head) => {
+            vigil.excuses.lock().served(&head.group);
+            return answer(head.token, message);
+        }
+        ServerMessage::Unserved(unserved) => return excuse(Some(unserved.group)),
+        ServerMessage::CutOff(_) => return excuse(None),
         ServerMessage::Range(range) => return answer(range.token, message),
         ServerMessage::Replicas(located) => return answer(located.token, message),
         ServerMessage::Frame(frame) => {

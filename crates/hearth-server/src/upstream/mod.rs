@@ -4,6 +4,7 @@
 //! It is spoken to in the clients' own protocol, on a connection that first shows the operator's
 //! pass. So a relay cannot tell a node from another relay, and relays chain.
 
+mod excuses;
 mod link;
 mod routes;
 mod vigil;
@@ -15,6 +16,8 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::StreamExt;
 use hearth_client::{Address, Network, WebSocket};
+use hearth_core::GroupId;
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Call, Hello, Pass, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -31,6 +34,8 @@ const DIAL_WAIT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(200);
 /// How long it is then no alternative to an upstream that is only slow.
 const UNREACHABLE: Duration = Duration::from_secs(1);
+/// The least time between two tries to replace a link whose server cannot serve something.
+const REPLACE: Backoff = Backoff::new(1_000, 30_000);
 /// A failure to connect is logged only after this long without any.
 const QUIET_LOG: Duration = Duration::from_secs(10);
 /// The first views that one upstream is asked for at once. The rest wait here, where they end with
@@ -67,8 +72,18 @@ pub(crate) struct Upstream {
 enum Slot {
     #[default]
     Empty,
-    Linked(Arc<Link>),
+    Linked(Linked),
     Failed(Instant, Problem),
+}
+
+struct Linked {
+    link: Arc<Link>,
+    /// The node at its other end, unless that is a relay.
+    node: Option<u16>,
+    /// When the address was last dialled for this lane.
+    dialled: Instant,
+    /// How often in a row that was to find a better server.
+    tries: u32,
 }
 
 impl Upstream {
@@ -99,6 +114,21 @@ impl Upstream {
     /// Makes this the last to be tried.
     pub(crate) fn fault(&self) {
         *self.vigil.faulted.lock() = Some(Instant::now());
+    }
+
+    /// The same, because it said that it cannot serve this group, or any.
+    pub(crate) fn excuse(&self, group: Option<GroupId>) {
+        self.vigil.excuse(group);
+    }
+
+    /// Whether it has been made the last to be tried since `then`.
+    pub(crate) fn has_failed_since(&self, then: Instant) -> bool {
+        self.vigil.faulted.lock().is_some_and(|at| at > then)
+    }
+
+    /// Whether it is silent, or says that it is slow.
+    pub(crate) fn is_shunned(&self) -> bool {
+        self.vigil.is_shunned()
     }
 
     /// Does `work`, which waits on this upstream, unless that goes silent while one of `others` has not.
@@ -159,7 +189,11 @@ impl Upstream {
     }
 
     async fn dial(&self) -> anyhow::Result<(WebSocket, Hello)> {
-        let mut socket = self.network.open(&self.address).await?;
+        let seeks_another = self.vigil.excuses.lock().are_recent();
+        let mut socket = match seeks_another {
+            true => self.network.open_any(&self.address).await?,
+            false => self.network.open(&self.address).await?,
+        };
         let first = socket.next().await.context("it hung up")??;
         let Some(ServerMessage::Hello(hello)) = ServerMessage::decode(first.as_payload())? else {
             anyhow::bail!("it did not say hello");
@@ -171,21 +205,50 @@ impl Upstream {
     /// The shared connection for `lane`.
     pub(crate) async fn link(&self, lane: Lane) -> Result<Arc<Link>, Problem> {
         let mut slot = self.lanes[lane as usize].lock().await;
-        match &*slot {
-            Slot::Linked(link) if link.is_open() => return Ok(link.clone()),
+        match &mut *slot {
+            Slot::Linked(linked) if linked.link.is_open() => {
+                self.replace_if_due(linked).await;
+                return Ok(linked.link.clone());
+            }
             Slot::Failed(at, problem) if at.elapsed() < REDIAL => return Err(problem.clone()),
             _ => {}
         }
-        let link = self.greet().await.map(|(socket, hello)| {
-            let is_relay = hello.node.is_none();
-            let operator = self.passes.answer(hello.challenge);
-            Link::start(socket, operator, is_relay, self.vigil.clone())
+        let greeted = self.greet().await;
+        let failed = |problem: &Problem| *slot = Slot::Failed(Instant::now(), problem.clone());
+        let (socket, hello) = greeted.inspect_err(failed)?;
+        let (node, link) = (hello.node, self.start_link(socket, hello));
+        *slot = Slot::Linked(Linked {
+            link: link.clone(),
+            node,
+            dialled: Instant::now(),
+            tries: 0,
         });
-        *slot = match &link {
-            Ok(link) => Slot::Linked(link.clone()),
-            Err(problem) => Slot::Failed(Instant::now(), problem.clone()),
+        Ok(link)
+    }
+
+    fn start_link(&self, socket: WebSocket, hello: Hello) -> Arc<Link> {
+        let operator = self.passes.answer(hello.challenge);
+        Link::start(socket, operator, hello.node.is_none(), self.vigil.clone())
+    }
+
+    /// The address may stand for several servers. So if the one that was reached cannot serve
+    /// something, it is dialled again, ever more rarely, until another answers.
+    async fn replace_if_due(&self, linked: &mut Linked) {
+        let waited_ms = linked.dialled.elapsed().as_millis() as u64;
+        if waited_ms < REPLACE.ms(linked.tries) || !linked.link.take_excuse() {
+            return;
+        }
+        linked.tries = match waited_ms < 2 * REPLACE.most_ms {
+            true => linked.tries.saturating_add(1),
+            false => 0,
         };
-        link
+        linked.dialled = Instant::now();
+        if let Ok((socket, hello)) = self.greet().await
+            && (hello.node.is_none() || hello.node != linked.node)
+        {
+            linked.node = hello.node;
+            std::mem::replace(&mut linked.link, self.start_link(socket, hello)).retire();
+        }
     }
 
     /// Makes a call for `asker`, whose access the server that answers will judge.

@@ -73,6 +73,18 @@ impl Routes {
         !holds(upstream) && holds(&self.to(group)[0])
     }
 
+    /// Whether any upstream has just said that there is something which it cannot serve.
+    pub(crate) fn has_excuses(&self) -> bool {
+        (self.upstreams.iter()).any(|it| it.vigil.excuses.lock().are_recent())
+    }
+
+    /// Whether an upstream has just said that it cannot serve `group`, and no other is left to try.
+    pub(crate) fn is_unserved(&self, group: &GroupId) -> bool {
+        let mut all = self.upstreams.iter();
+        (all.clone()).any(|it| it.vigil.excuses.lock().is_recent(group))
+            && all.all(|it| !it.has_greeted() || it.vigil.excuses.lock().stands(group))
+    }
+
     /// The last answer about `group`. The question is asked again if that is due.
     fn holders(self: &Arc<Self>, group: GroupId) -> Vec<u16> {
         if self.upstreams.len() == 1 {

@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 use hearth_client::{count, now_ms};
+use hearth_core::GroupId;
 use hearth_core::backoff::{Backoff, RetryBudget};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+
+use super::excuses::Excuses;
 
 /// How long an upstream may be silent while something waits on it.
 const SUSPICION: Backoff = Backoff::new(300, 2_400);
@@ -24,6 +27,7 @@ pub(super) struct Vigil {
     budget: Mutex<RetryBudget>,
     /// When it last failed, or answered that it could not confirm its state.
     pub(super) faulted: Mutex<Option<Instant>>,
+    pub(super) excuses: Mutex<Excuses>,
     shunned_until: Mutex<Instant>,
     alarm: Notify,
 }
@@ -33,6 +37,7 @@ impl Default for Vigil {
         Self {
             budget: Mutex::new(RetryBudget::new(CALM_MS)),
             faulted: Mutex::new(None),
+            excuses: Mutex::default(),
             shunned_until: Mutex::new(Instant::now()),
             alarm: Notify::new(),
         }
@@ -61,7 +66,13 @@ impl Vigil {
         self.alarm.notify_waiters();
     }
 
-    fn is_shunned(&self) -> bool {
+    /// It said that it cannot serve this group, or any.
+    pub(super) fn excuse(&self, group: Option<GroupId>) {
+        *self.faulted.lock() = Some(Instant::now());
+        self.excuses.lock().note(group);
+    }
+
+    pub(super) fn is_shunned(&self) -> bool {
         Instant::now() < *self.shunned_until.lock()
     }
 

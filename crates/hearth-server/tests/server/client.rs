@@ -22,14 +22,14 @@ fn new_device() -> Device {
     Device::granted(&root, key)
 }
 
-struct Peer {
+pub(crate) struct Peer {
     connection: Connection,
     device: Device,
 }
 
 impl Peer {
     /// A new member, who tries the first server first.
-    fn new(network: Network) -> Self {
+    pub(crate) fn new(network: Network) -> Self {
         let config = Config {
             first_server: Some(0),
             ..Config::default()
@@ -40,13 +40,18 @@ impl Peer {
         Self { connection, device }
     }
 
-    async fn next(&mut self) -> Event {
+    pub(crate) async fn next(&mut self) -> Event {
         let event = timeout(DEADLINE, self.connection.next()).await.unwrap();
         assert!(!matches!(event, Event::Fault { .. }), "{event:?}");
         event
     }
 
-    fn write(&mut self, group: Option<GroupId>, action: Action, body: Option<&str>) -> EditId {
+    pub(crate) fn write(
+        &mut self,
+        group: Option<GroupId>,
+        action: Action,
+        body: Option<&str>,
+    ) -> EditId {
         let writing = Writing {
             body: body.map(|text| text.as_bytes().to_vec().into()),
             ..Writing::new(action, 1)
@@ -55,12 +60,12 @@ impl Peer {
         client.write(&self.device, group, writing).unwrap()
     }
 
-    fn post(&mut self, group: Group, text: &str) -> EditId {
+    pub(crate) fn post(&mut self, group: Group, text: &str) -> EditId {
         self.write(Some(group.id), group.post(text.as_bytes()), Some(text))
     }
 
     /// Waits until at most `left` edits are pending. Returns the numbers of the others.
-    async fn drain_to(&mut self, left: usize) -> Vec<(EditId, Seq)> {
+    pub(crate) async fn drain_to(&mut self, left: usize) -> Vec<(EditId, Seq)> {
         let mut saved = Vec::new();
         loop {
             let client = self.connection.client();
@@ -94,7 +99,7 @@ impl Peer {
         Group { id, channel }
     }
 
-    fn follow(&mut self, group: Group, start: Start) {
+    pub(crate) fn follow(&mut self, group: Group, start: Start) {
         let following = Following {
             start,
             member: Some(self.device.clone()),
@@ -103,10 +108,15 @@ impl Peer {
         self.connection.client().follow(group.id, following);
     }
 
-    /// Ten posts below `before`, as of now.
-    async fn read(&mut self, group: Group, before: Option<u32>) -> Vec<PostView> {
+    /// Waits until the view holds all that is saved now.
+    pub(crate) async fn sync(&mut self, group: Group) {
         let mine = self.connection.client().sync(group.id);
         while !matches!(self.next().await, Event::Current { ticket, .. } if ticket >= mine) {}
+    }
+
+    /// Ten posts below `before`, as of now.
+    async fn read(&mut self, group: Group, before: Option<u32>) -> Vec<PostView> {
+        self.sync(group).await;
         loop {
             match self.connection.client().posts(group.id, 0, before, 10) {
                 Some(window) if window.settled => return window.posts,

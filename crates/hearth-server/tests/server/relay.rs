@@ -1,8 +1,7 @@
 //! Relays, alone and in chains.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
 use hearth_client::{Config, Connection, Event, Following, Network};
@@ -13,15 +12,13 @@ use hearth_core::wire::{
 use hearth_core::{Action, Cid, Device, Did, Hash, PostUri, SecretKey};
 use hearth_server::relay::{Relay, RelayConfig, RelayCredentials};
 use serde_json::from_value;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::calls::newest;
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
 use crate::support::{Client, Cluster, DEADLINE, eventually, http};
+use crate::wire::Wire;
 
 pub(crate) fn network(addresses: &[SocketAddr]) -> Network {
     let addresses = addresses.iter().map(|it| it.to_string().parse().unwrap());
@@ -50,55 +47,6 @@ impl Cluster {
             key: SecretKey::from_seed(&from_value::<Hash>(file["seed"].clone()).unwrap().0),
             grant: from_value(file["grant"].clone()).unwrap(),
         }
-    }
-}
-
-/// A way to a server that counts the bytes coming back, and can fall silent without closing.
-struct Wire {
-    address: SocketAddr,
-    carries: watch::Sender<bool>,
-    down_bytes: Arc<AtomicUsize>,
-}
-
-impl Wire {
-    async fn to(server: SocketAddr) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let wire = Self {
-            address: listener.local_addr().unwrap(),
-            carries: watch::Sender::new(true),
-            down_bytes: Arc::default(),
-        };
-        let (carries, down_bytes) = (wire.carries.subscribe(), wire.down_bytes.clone());
-        tokio::spawn(async move {
-            while let Ok((near, _)) = listener.accept().await {
-                let far = TcpStream::connect(server).await.unwrap();
-                let ((from_near, to_near), (from_far, to_far)) =
-                    (near.into_split(), far.into_split());
-                tokio::spawn(carry(from_near, to_far, carries.clone(), Arc::default()));
-                tokio::spawn(carry(
-                    from_far,
-                    to_near,
-                    carries.clone(),
-                    down_bytes.clone(),
-                ));
-            }
-        });
-        wire
-    }
-}
-
-async fn carry(
-    mut from: impl AsyncRead + Unpin,
-    mut to: impl AsyncWrite + Unpin,
-    mut carries: watch::Receiver<bool>,
-    carried_bytes: Arc<AtomicUsize>,
-) -> Option<()> {
-    let mut buffer = vec![0; 64 << 10];
-    loop {
-        let count = from.read(&mut buffer).await.ok().filter(|it| *it > 0)?;
-        carries.wait_for(|carries| *carries).await.ok()?;
-        carried_bytes.fetch_add(count, Relaxed);
-        to.write_all(&buffer[..count]).await.ok()?;
     }
 }
 

@@ -217,8 +217,18 @@ impl Client {
             .unwrap();
     }
 
-    /// The next message, or `None` once the connection has closed.
+    /// The next message, or `None` once the connection has closed. This client never moves, so it
+    /// passes over `#unserved`.
     pub(crate) async fn receive(&mut self) -> Option<ServerMessage> {
+        loop {
+            match self.receive_any().await? {
+                ServerMessage::Unserved(_) => {}
+                message => return Some(message),
+            }
+        }
+    }
+
+    pub(crate) async fn receive_any(&mut self) -> Option<ServerMessage> {
         loop {
             let message = timeout(DEADLINE, self.socket.next()).await.unwrap()?.ok()?;
             if message.is_binary() {

@@ -250,6 +250,27 @@ fn a_follower_that_cannot_apply_leaves_reads_to_others_unless_it_has_no_leader()
 }
 
 #[test]
+fn a_follower_that_is_short_of_room_knows_that_it_is_behind_and_held_up() {
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        let is_held_up = |cluster: &Cluster, id| cluster.view(id).unwrap().is_held_up();
+        let route = |cluster: &Cluster| cluster.view(B).unwrap().route(SHARD);
+        // There is room for a checkpoint, but none for commands.
+        cluster.set_free_bytes(B, Some(20_000));
+        write_many(cluster, A, 10);
+        cluster.wait(10_000);
+        write(cluster, A);
+        cluster.wait(500);
+        assert!(!route(cluster).serves() && !route(cluster).is_in_step());
+        assert!(is_held_up(cluster, B) && !is_held_up(cluster, A));
+        cluster.heal();
+        cluster.wait_until("it has caught up", |cluster| {
+            route(cluster).serves() && !is_held_up(cluster, B)
+        });
+    });
+}
+
+#[test]
 fn a_checkpoint_waits_for_space_and_the_node_stays_up() {
     with_3_and_5(|cluster| {
         for id in cluster.ids() {

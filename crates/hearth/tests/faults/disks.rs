@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use hearth_core::Wait;
+use hearth_core::{Action, Wait};
 
 use crate::scene::{Fault, Line, Scene, files, pass_seconds, wait_for, wait_until};
 
@@ -13,6 +13,7 @@ stories! {
     each_kind_of_file_is_cut_short,
     each_kind_of_file_goes_missing,
     nearly_full_disks_refuse_writes_until_there_is_room,
+    one_nearly_full_disk_keeps_no_client_waiting,
     the_leaders_disk_fills_to_the_last_byte,
     a_failed_sync_stops_the_node,
     a_leader_whose_disk_stalls_gives_way,
@@ -89,6 +90,28 @@ fn nearly_full_disks_refuse_writes_until_there_is_room(replicas: usize) {
     drop(fillers);
     member.await_saved(&post);
     scene.progress();
+    scene.finish();
+}
+
+fn one_nearly_full_disk_keeps_no_client_waiting(replicas: usize) {
+    let Some(mut scene) = Scene::on_volumes(replicas) else {
+        return;
+    };
+    let (group, full) = (scene.group(), replicas - 1);
+    let member = scene.member(&Line::default(), full);
+    let filler = files::fill(scene.data(full).parent().unwrap(), 200 * MIB);
+    wait_until("it to say that it is not ready", || {
+        !scene.cluster.nodes[full].is_ready()
+    });
+    scene.progress();
+    let saved = scene.saved(group);
+    wait_until("it to give a fresh answer", || {
+        let read = scene.read(full, group, None);
+        !read.stale && read.seq >= saved
+    });
+    let founded_since = scene.found(1)[0];
+    member.save(founded_since.id, Action::Join { invitation: None });
+    drop(filler);
     scene.finish();
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Election {
     abstains_until_ms: u64,
     /// When the leader was last heard from.
     pub(super) heard_ms: u64,
+    /// The index of its last item, as it last said.
+    pub(super) leader_last: u64,
     /// Since when there has been no leader.
     pub(super) vacant_since_ms: Option<u64>,
     /// When to campaign. Set exactly while there is no leader.

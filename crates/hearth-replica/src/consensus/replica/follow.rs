@@ -94,7 +94,7 @@ impl Replica {
         if (term, leader.0) != (self.raft.term, self.raft.leader_id) {
             self.raft.become_follower(term, leader.0);
         }
-        self.election.heard_ms = host.now_ms;
+        (self.election.heard_ms, self.election.leader_last) = (host.now_ms, notice.last);
         match standing {
             Standing::Member { id, commit, need } if id == self.id() => {
                 if !self.check_acknowledged(host, commit) {

@@ -50,6 +50,10 @@ const MAX_FORMER: usize = 16;
 /// A follower whose write-ahead log takes this long over one job leaves reads to others.
 const HUNG_MS: u64 = 3_000;
 
+pub(super) fn is_hung(host: &Host) -> bool {
+    host.writer.busy_ms(host.now_ms) >= HUNG_MS
+}
+
 pub(super) struct Replica {
     shard: ShardId,
     raft: Raft<Log>,
@@ -389,7 +393,8 @@ impl Replica {
 
     pub(super) fn route(&self, host: &Host) -> Route {
         // It then acknowledges nothing, and so does not hear of what is committed.
-        let is_hung = host.writer.busy_ms(host.now_ms) >= HUNG_MS;
+        let is_stopped =
+            is_hung(host) || host.is_disk_full() && self.election.leader_last > self.log().last();
         Route {
             leader: self.leader(),
             answers: host.vouched
@@ -397,7 +402,7 @@ impl Replica {
                 && self.custody == Custody::Whole
                 && self.is_in_epoch(host)
                 && self.fetch.is_none(),
-            lags: (self.feed.lags || is_hung) && self.leader().is_some() && !self.is_leading(),
+            lags: (self.feed.lags || is_stopped) && self.leader().is_some() && !self.is_leading(),
         }
     }
 

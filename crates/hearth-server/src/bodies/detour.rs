@@ -1,0 +1,84 @@
+//! Asking a node by way of a third, so that one broken link hides no owner.
+
+use std::time::Duration;
+
+use hearth_core::wire::call::Body;
+use hearth_core::{Did, PublicKey};
+use hearth_replica::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::fetch::Ask;
+use super::owners::Vet;
+use crate::node::{Peers, Request};
+
+/// The node whose flight it is, as a node that was asked can reach it.
+#[derive(Clone, Copy)]
+pub(super) struct Seeker {
+    pub(super) node: NodeId,
+    /// The node that passed its question on.
+    pub(super) via: Option<NodeId>,
+}
+
+/// Has the receiver put the sender's question to the node `to`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskOnward {
+    pub(super) to: NodeId,
+    pub(super) ask: Ask,
+}
+
+impl Request for AskOnward {
+    const NAME: &'static str = "fetch bodies onward";
+    type Reply = Vec<Body>;
+}
+
+/// The same on the way back. Only the seeker's replica is known to have every revocation that counts.
+#[derive(Serialize, Deserialize)]
+struct VetOnward {
+    to: NodeId,
+    vet: Vet,
+}
+
+impl Request for VetOnward {
+    const NAME: &'static str = "vet devices onward";
+    type Reply = Vec<(Did, PublicKey)>;
+}
+
+impl Seeker {
+    /// The devices that it finds good.
+    pub(super) async fn vet(self, peers: &Peers, vet: Vet) -> Vec<(Did, PublicKey)> {
+        let to = self.node;
+        let good = match self.via {
+            Some(via) => peers.ask(via, &VetOnward { to, vet }).await,
+            None => peers.ask(to, &vet).await,
+        };
+        good.unwrap_or_default()
+    }
+}
+
+/// Has this node pass on others' questions.
+pub(super) fn serve(peers: &std::sync::Arc<Peers>) {
+    let own = peers.clone();
+    peers.on_request(move |from, AskOnward { to, mut ask }| {
+        let peers = own.clone();
+        ask.seeker = Some(from);
+        async move { ask_while_heard(&peers, ask.patience(), to, &ask).await }
+    });
+    let own = peers.clone();
+    peers.on_request(move |_, VetOnward { to, vet }| {
+        let peers = own.clone();
+        async move { peers.ask(to, &vet).await.unwrap_or_default() }
+    });
+}
+
+/// To wait out a frozen node would make every round too slow for a body that has just come back.
+pub(super) async fn ask_while_heard(
+    peers: &Peers,
+    patience: Duration,
+    node: NodeId,
+    request: &impl Request<Reply = Vec<Body>>,
+) -> Vec<Body> {
+    tokio::select! {
+        bodies = peers.ask_within(patience, node, request) => bodies.unwrap_or_default(),
+        () = peers.until_quiet(node) => Vec::new(),
+    }
+}

@@ -1,0 +1,51 @@
+//! What an upstream has said that it cannot serve.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use hearth_core::GroupId;
+use tokio::time::Instant;
+
+/// An upstream that is in use repeats its word within this long, or it no longer holds.
+const REPEATED: Duration = Duration::from_secs(8);
+/// One that is not in use is taken at its last word for this long.
+const REMEMBERED: Duration = Duration::from_secs(60);
+/// The most groups that are remembered. Past that all are forgotten, and named again.
+const GROUPS: usize = 1 << 16;
+
+/// When one upstream last said `#unserved` or `#cutOff`.
+#[derive(Default)]
+pub(super) struct Excuses {
+    latest: Option<Instant>,
+    /// For each group that it has named, and has confirmed no head of since.
+    groups: HashMap<GroupId, Instant>,
+}
+
+impl Excuses {
+    pub(super) fn note(&mut self, group: Option<GroupId>) {
+        if self.groups.len() >= GROUPS {
+            self.groups.clear();
+        }
+        let now = *self.latest.insert(Instant::now());
+        self.groups.extend(group.map(|group| (group, now)));
+    }
+
+    pub(super) fn served(&mut self, group: &GroupId) {
+        self.groups.remove(group);
+    }
+
+    /// Whether it has just given any.
+    pub(super) fn are_recent(&self) -> bool {
+        self.latest.is_some_and(|at| at.elapsed() < REPEATED)
+    }
+
+    /// Whether it has just given one for `group`.
+    pub(super) fn is_recent(&self, group: &GroupId) -> bool {
+        (self.groups.get(group)).is_some_and(|at| at.elapsed() < REPEATED)
+    }
+
+    /// Whether its last word on `group` was one.
+    pub(super) fn stands(&self, group: &GroupId) -> bool {
+        (self.groups.get(group)).is_some_and(|at| at.elapsed() < REMEMBERED)
+    }
+}
