@@ -10,7 +10,7 @@ if ! cmp -s "$here/requirements.txt" "$venv/requirements.txt"; then
   cp "$here/requirements.txt" "$venv"
 fi
 
-if [[ -z ${HEARTH:-} && ${1:-short} =~ ^(short|long|aftermath)$ ]]; then
+if [[ -z ${HEARTH:-} && ${1:-short} =~ ^(short|long|aftermath|lasting)$ ]]; then
   (cd "$here/.." && cargo build --package hearth)
   HEARTH=${CARGO_TARGET_DIR:-$here/../target}/debug/hearth
 fi
@@ -24,5 +24,10 @@ if (($# == 0)); then
   "$venv/bin/mypy"
   "$venv/bin/pytest" --quiet
   set -- short
+fi
+if [[ $1 == lasting ]]; then
+  # It mounts a file system, which ends with this namespace however the run does.
+  ((EUID == 0)) || as_root=--map-root-user
+  exec unshare --mount ${as_root:-} "$venv/bin/python" -m hearthcheck "$@"
 fi
 exec "$venv/bin/python" -m hearthcheck "$@"

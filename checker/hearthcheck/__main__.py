@@ -17,7 +17,8 @@ from .aftermath import seeds
 from .check import check
 from .history import History
 from .model.formats import Device
-from .run import disks
+from .run import disks, lasting
+from .run.cluster import Stuck
 from .run.epochs import DISASTERS
 from .run.session import Plan, run_against, run_own
 
@@ -62,6 +63,9 @@ def parser() -> argparse.ArgumentParser:
     aftermath.add_argument("--jobs", type=int, default=4, help="how many seeds run at a time")
     aftermath.add_argument("--keep", action="store_true", help="keep the files of clean seeds too")
     aftermath.add_argument("--hearth", type=Path, default=os.environ.get("HEARTH"))
+    lasts = modes.add_parser("lasting", help="every client is served while one fault lasts")
+    lasts.add_argument("--fault", action="append", choices=lasting.FAULTS, help="only this one")
+    lasts.add_argument("--hearth", type=Path, default=os.environ.get("HEARTH"))
     return top
 
 
@@ -104,6 +108,19 @@ def kept_history(options: argparse.Namespace) -> History:
     return history
 
 
+def outlast(options: argparse.Namespace) -> int:
+    folder, failed = Path(tempfile.mkdtemp(prefix="hearthcheck-lasting-")), False
+    faults = options.fault or lasting.FAULTS
+    try:
+        asyncio.run(lasting.run_lasting(options.hearth.resolve(), folder / "cluster", faults))
+    except* Stuck as stuck:
+        print(f"BROKEN: {stuck.exceptions}\nThe logs are in {folder}")
+        failed = True
+    else:
+        shutil.rmtree(folder)
+    return int(failed)
+
+
 def main() -> int:
     options = parser().parse_args()
     if options.mode == "search":
@@ -123,6 +140,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(clock).3f %(message)s")
     logging.root.handlers[0].addFilter(stamp)
+    if options.mode == "lasting":
+        return outlast(options)
     folder = Path(tempfile.mkdtemp(prefix=f"hearthcheck-{options.seed}-"))
     print(f"Seed {options.seed}, in {folder}", flush=True)
     broken = False

@@ -175,12 +175,15 @@ class Cluster:
         upstreams = [node.url for node in self.nodes]
         for number, port in enumerate(self._relay_ports, 1):
             name, address = f"relay-{number}", f"{self._network}.254:{port}"
-            command = [self.hearth, "relay", "run", f"--credentials={self._relay_credentials}"]
-            command += [f"--listen={address}", *(f"--upstream={url}" for url in upstreams)]
+            command = self.relay_command(address, upstreams)
             self.relays.append(Process(name, command, self.folder / f"{name}.log"))
             self.relays[-1].start()
             self.world.urls[name] = f"ws://{address}"
             upstreams = [f"ws://{address}"]
+
+    def relay_command(self, address: str, upstreams: Sequence[str]) -> list[str]:
+        command = [self.hearth, "relay", "run", f"--credentials={self._relay_credentials}"]
+        return [*command, f"--listen={address}", *(f"--upstream={url}" for url in upstreams)]
 
     async def add_node(self) -> Node:
         node = self._plan_node()
