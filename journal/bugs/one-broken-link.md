@@ -1,0 +1,20 @@
+# A client stays on a node that cannot serve some of its groups
+
+**Found by** models testing for hangs, in `one-broken-link`, `balancer-keeps-cut-off-node` and `relay-keeps-cut-off-node`. Views stayed stale and retractions
+pending for as long as the fault lasted, with a majority in reach.
+
+**The cause:** the client had one clock for progress, which any frame of any group reset. With one address it never dialled again, and a relay kept each client's
+connection, and its own, on the node that it had first reached.
+
+**The fix:** the server says `#unserved` of a group that it is asked about and cannot serve (`read/stranded.rs` has the rule). The client then tries one other address, or the same,
+on a back-off of its own that other groups' progress does not reset. A relay ranks that upstream last, dials its address again, passes the word to the client that wrote, and says it itself
+when no upstream is left.
+
+**Why not a clock for each group in the client:** it cannot tell a broken link from a slow shard, and that guess is what made the storm of dials. The node can, by asking its peers who leads.
+
+**Tests:** `server/links.rs`, `progress_in_one_group_does_not_excuse_a_server_that_cannot_serve_another`, `a_group_that_no_server_can_serve_costs_few_dials_and_stops_no_other`, and `checker/run.sh lasting`.
+
+**The cost:** while most replicas of a shard are dead, the clients that use it move about once a minute, after a few quicker tries, though no node can help them.
+
+**A wrong guess:** the first version gave no word in answer to `#catchUp`. A relay behind a balancer then kept that one link on the bad node, and a reader who was one entry behind stayed stale.
+The stories passed; the outside checker's new `disk` fault found it.
