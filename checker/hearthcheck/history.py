@@ -95,6 +95,8 @@ class History:
     """A history lies in one epoch."""
     survived: dict[bytes, int] = field(default_factory=dict)
     """After a disaster, the last entry of each group that was left."""
+    revocations: list[bytes] = field(default_factory=list)
+    """After a disaster, the revocations of keys that the host may have saved before it."""
     unix_zero: float = field(default_factory=lambda: time.time() - time.monotonic())
     """The Unix time at which the history's clock showed 0."""
     texts: dict[str, bytes] = field(default_factory=dict)

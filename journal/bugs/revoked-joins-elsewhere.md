@@ -19,5 +19,4 @@ pair of nodes every ten seconds. A sync between a member's servers makes one cal
 **What was given up:** a node cannot put the revocation into another group's log, since only a member's key can sign an entry. Refusing the
 run at the door would hide verdicts that it already has. The catalog would need its majority.
 
-**Still open,** in a group whose own log lacks the revocation: a feed that is already open at a relay goes on; a sealed group ignores the mark,
-since the key's saved edits may be returning; and a backup lacks the list. A node that is cut off when the revocation is saved hears of it when it is linked again.
+**Left:** [restore-forgets-revoked](restore-forgets-revoked.md) has three gaps in this fix. A node that is cut off when the revocation is saved hears of it when it is linked again.

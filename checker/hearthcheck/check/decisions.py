@@ -78,6 +78,9 @@ class Decisions:
         given = present(reason=rejection["reason"], cause=rejection.get("cause"))
         times = [log[seq - 1].time, log[seq].time if seq < len(log) else 1 << 53]
         outcomes = [outcome for time in times for outcome in self.outcomes(edit, time)]
+        # A node marks the runs of a key that it knows to be revoked, and no seal puts those off.
+        if cause := self.replay.group.bars.get(("revokeKey", edit.author, edit.key)):
+            outcomes.append({"reason": "key_revoked", "cause": cause})
         if self.facts.may_recall_revoking(edit.author, edit.key):
             outcomes.append({"reason": "key_revoked"})
         if given not in outcomes and seq < last:

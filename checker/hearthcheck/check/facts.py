@@ -34,6 +34,7 @@ class Facts:
         self.group, self.report, self.expect = group, report, report.expect
         self.epoch = history.epoch
         self.edits = {edit.id: edit for edit in history.edits if edit.group == group}
+        self._old_revocations = [self.edits[id] for id in history.revocations if id in self.edits]
         self.answers = [answer for answer in history.answers if answer.edit in self.edits]
         self.calls = [call for call in history.calls if call.group == group]
         self.feeds = [feed for feed in history.feeds if feed.group == group]
@@ -73,10 +74,9 @@ class Facts:
 
     def may_recall_revoking(self, author: str | None, key: bytes | None) -> bool:
         """Whether a node may know of this key's revocation from a log that has since been lost."""
-        return self.epoch > 1 and any(
+        return any(
             edit.author == author and edit.action["revokeKey"]["key"] == key
-            for edit in self.edits.values()
-            if "revokeKey" in edit.action
+            for edit in self._old_revocations
         )
 
     def is_leavers_offer(self, call: Call, output: Map) -> bool:

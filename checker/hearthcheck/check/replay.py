@@ -22,6 +22,8 @@ class Replay:
 
     def run(self) -> None:
         for entry, encoded in zip(self.facts.log, self.facts.encoded, strict=True):
+            if edit := self.facts.edits.get(entry.id):
+                self.group.note_tightening(entry, edit)
             self.group.apply(entry)
             self.tree.append(encoded)
             for look in self._due.pop(entry.seq, []):

@@ -9,7 +9,15 @@ from dataclasses import dataclass
 from typing import Any
 
 from .formats import Map, choice, labelled, present, verifies
-from .seal import MAY_BE_RETURNING, closes, outlasts_a_closing, tightens
+from .seal import (
+    CAN_BE_UNDONE,
+    MAY_BE_RETURNING,
+    Tightened,
+    closes,
+    outlasts_a_closing,
+    subjects,
+    tightens,
+)
 from .state import (
     HIDDEN,
     MINUTE_MS,
@@ -60,6 +68,10 @@ class Edit:
     after: bytes | None
     action: Map
 
+    @property
+    def created(self) -> int:
+        return int.from_bytes(self.id[:8])
+
     def names(self) -> list[bytes]:
         """The edits that its action names."""
         _, fields = choice(self.action)
@@ -95,6 +107,17 @@ class Group:
         """By action, author and target: the entry that set the bar, if it was saved."""
         self.turns: dict[tuple[str, int], int] = {}
         """By author and channel: when they last posted under slow mode."""
+        self.tightened = Tightened()
+
+    def note_tightening(self, entry: Entry, edit: Edit) -> None:
+        """Call it before `entry`, which saves `edit`, is applied."""
+        if entry.seq == 1 or "seal" not in self.state.core:
+            return
+        decision, now = Decision(self, edit, entry.time, ()), entry.time * 1000
+        others = now if "abandon" in entry.effect else min(edit.created, now)
+        for subject in subjects(edit.author, decision.name, decision.fields):
+            if decision.tightens():
+                self.tightened.note(subject, edit.key, edit.created, others)
 
     def apply(self, entry: Entry) -> None:
         self.state.apply(entry)
@@ -136,7 +159,11 @@ class Group:
 
     def decide(self, edit: Edit, time: int, rejected: Container[bytes]) -> Map:
         """The edit's effect now. Raises `Rejected` or `Waiting` if it has none."""
-        name, fields = choice(Decision(self, edit, time, rejected).effect())
+        decision = Decision(self, edit, time, rejected)
+        name, fields = choice(decision.effect())
+        for subject in subjects(edit.author, decision.name, decision.fields):
+            is_early = edit.created < self.tightened.least(subject, edit.key)
+            refuse_if(is_early and not decision.tightens(), "conflict")
         invites = self.state.core.get("invites", [])
         ends = [it["id"] for it in invites if not self.invites_after(it["maker"], name, fields)]
         return {name: fields | {"ends": ends} if ends else fields}
@@ -170,22 +197,22 @@ class Decision:
             return self.past_the_seal()
         if outlasts_a_closing(self.core, self.name, self.fields):
             raise Waiting
-        if seal["ended"] and not closes(self.name, self.fields):
-            return self.past_the_seal()
-        if seal["ended"]:
-            passes = True
-        elif self.name == "timeout":
-            until, _ = self.group.member(self.fields["member"])[TIMEOUT] or (0, None)
-            passes = self.end("until") > max(until, self.time)
-        else:
-            passes = tightens(self.core, self.name, self.fields)
         try:
-            if passes:
+            if seal["ended"] or self.tightens():
                 return self.past_the_seal()
         except Rejected as rejection:
-            if rejection.reason not in MAY_BE_RETURNING:
+            if rejection.reason == "no_change" and self.name in CAN_BE_UNDONE and self.tightens():
+                return {"abandon": {"edit": self.edit.id}}
+            may_lack = not seal["ended"] or closes(self.name, self.fields)
+            if not (may_lack and rejection.reason in MAY_BE_RETURNING):
                 raise
         raise Waiting
+
+    def tightens(self) -> bool:
+        if self.name != "timeout":
+            return tightens(self.core, self.name, self.fields)
+        until, _ = self.group.member(self.fields["member"])[TIMEOUT] or (0, None)
+        return bool(self.end("until") > max(until, self.time))
 
     def seal_step(self) -> Map:
         """Of an awaited member's report that names no device, or the end by the owner's root."""

@@ -8,6 +8,8 @@ from .formats import Map, choice
 CLOSING = {"profile", "roles", "invite", "remove", "ban"}
 """Whoever has one of these permissions is waited for."""
 TIGHTENING = ("banAndHide", "remove", "leave", "revokeInvite", "clearReaction")
+CAN_BE_UNDONE = ("ban", "banAndHide", "hide", "assignRole", "setDoor", "limitChannel")
+"""Under a seal, such an edit that tightens is saved void instead of being found needless."""
 MAY_BE_RETURNING = ("not_member", "not_permitted", "no_such_member")
 """An edit waits for the seal instead of being rejected for these."""
 
@@ -99,3 +101,32 @@ def tightens(core: Map, name: str, fields: Map) -> bool:
             is_slower = "slow" not in fields or fields["slow"] >= max([1, *olds])
             return fields.get("readOnly") is not False and is_slower
     return name in TIGHTENING
+
+
+def subjects(author: str, name: str, fields: Map) -> list[tuple[object, ...]]:
+    """What an edit sets that another can tighten, or loosen without naming it."""
+    match name:
+        case "join" | "requestJoin" | "leave":
+            return [("standing", author)]
+        case "approve" | "remove" | "ban" | "banAndHide":
+            return [("standing", fields["member"])]
+        case "timeout" | "assignRole" | "hide":
+            return [(name, *map(fields.get, ("member", "role", "post")))]
+        case "setDoor" | "limitChannel":
+            return [(it, fields.get("channel")) for it in fields if it != "channel"]
+    return []
+
+
+class Tightened:
+    """What new edits have tightened under a seal, and from when an edit may loosen it again."""
+
+    def __init__(self) -> None:
+        self._limits: dict[tuple[object, ...], tuple[bytes, int, int]] = {}
+
+    def least(self, subject: tuple[object, ...], key: bytes) -> int:
+        last, own, others = self._limits.get(subject, (key, 0, 0))
+        return own if key == last else others
+
+    def note(self, subject: tuple[object, ...], key: bytes, own: int, others: int) -> None:
+        _, _, earlier = self._limits.get(subject, (key, 0, 0))
+        self._limits[subject] = key, max(own, self.least(subject, key)), max(others, earlier)

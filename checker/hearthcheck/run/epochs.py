@@ -63,8 +63,13 @@ class Disaster:
 
     def begin_history(self) -> History:
         before = self.before
+        rejected = {it.edit for it in before.answers if "rejected" in (it.answer or {})}
+        revocations = {it.id for it in before.edits if "revokeKey" in it.action} - rejected
         self.world.history = History(
-            texts=dict(before.texts), uncached=list(before.uncached), edits=list(before.edits)
+            texts=dict(before.texts),
+            uncached=list(before.uncached),
+            edits=list(before.edits),
+            revocations=sorted({*revocations, *before.revocations}),
         )
         return self.world.history
 

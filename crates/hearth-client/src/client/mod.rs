@@ -170,7 +170,12 @@ impl Client {
         (self.session.outbox).expect_again((group, author), edit, key, turn);
     }
 
-    /// Says that an edit waits for one that is lost. It holds up no other any more, unless it is a
+    /// Says that an edit names one which the host does not have, so that others may pass it.
+    pub fn lacks(&mut self, group: GroupId, author: Did, id: EditId) {
+        self.session.outbox.lacks((group, author), id);
+    }
+
+    /// Says that an edit has waited too long for one that is lost. It holds up no other any more, unless it is a
     /// change to private: that holds back posts and revisions until it is settled.
     pub fn strand(&mut self, group: GroupId, author: Did, id: EditId) {
         self.session.outbox.strand((group, author), id);

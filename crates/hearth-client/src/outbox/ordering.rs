@@ -42,6 +42,10 @@ impl Outbox {
         self.with_order(pair, |order| order.add_apart(id, edit, key, turn));
     }
 
+    pub(crate) fn lacks(&mut self, pair: Pair, id: EditId) {
+        self.with_order(pair, |order| order.lacks(id));
+    }
+
     pub(crate) fn strand(&mut self, pair: Pair, id: EditId) {
         self.with_order(pair, |order| order.strand(id));
     }

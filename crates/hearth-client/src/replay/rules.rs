@@ -128,6 +128,10 @@ impl Ledger for Rules {
         self.last.as_ref().map_or(0, |last| last.seq)
     }
 
+    fn lacks_rejections(&self) -> bool {
+        true
+    }
+
     fn page(&mut self, key: PageKey) -> Result<&Page, Infallible> {
         assert!(!matches!(key, PageKey::Timeline(..)), "no rule reads these");
         self.tables.page(key)

@@ -40,6 +40,11 @@ pub trait Ledger {
         Ok(Vec::new())
     }
 
+    /// Whether it was built from the log alone, which has no trace of rejected edits.
+    fn lacks_rejections(&self) -> bool {
+        false
+    }
+
     /// Whether one more rejection of someone who never joined may be stored, which counts it. If
     /// not, they are told to retry, so that strangers cannot fill the table of verdicts.
     fn has_room_for_stranger(&mut self) -> bool {

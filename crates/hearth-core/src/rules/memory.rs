@@ -14,6 +14,8 @@ pub struct MemoryLedger {
     pub entries: Vec<Entry>,
     /// Every page that an entry has touched.
     pub pages: HashMap<PageKey, Page>,
+    /// Whether it is given only the edits that were saved, as in an audit.
+    pub lacks_rejections: bool,
     untouched: Option<Page>,
     verdicts: HashMap<EditId, Decided>,
     authors: HashMap<Did, Author>,
@@ -26,6 +28,10 @@ impl Ledger for MemoryLedger {
 
     fn head(&self) -> Seq {
         self.entries.len() as Seq
+    }
+
+    fn lacks_rejections(&self) -> bool {
+        self.lacks_rejections
     }
 
     fn page(&mut self, key: PageKey) -> Result<&Page, Infallible> {

@@ -155,6 +155,7 @@ fn admit_edit<L: Ledger>(
                 seal::note(ledger, &entry)?;
             }
             strangers::note(ledger, &entry, rules)?;
+            returning::abandoned::note(ledger, &entry, rules);
             save(ledger, signer, entry)?
         }
         Err(Halt::Rejected(_)) if let Some(rejection) = overruled => {

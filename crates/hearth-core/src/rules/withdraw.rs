@@ -6,6 +6,7 @@
 
 use super::decide::{Case, Halt, Ruling, ensure, unless};
 use super::{Barred, Decided, Ledger, Made, STRANGER_DELAY_MS, strangers};
+use crate::page::Awaited;
 use crate::{Action, EditId, Effect, PublicKey, Reason, Standing, Wait};
 
 impl<L: Ledger> Case<'_, L> {
@@ -63,8 +64,7 @@ impl<L: Ledger> Case<'_, L> {
 
     /// Stops a key that is marked as revoked, as an entry of this group would.
     ///
-    /// A sealed group goes by its own log alone: what the key saved before its revocation may be on
-    /// its way back.
+    /// It may still give a seal what that waits for: its own report, or a closing that is known to be lost.
     pub(super) fn not_marked(&mut self, action: &Action) -> Ruling<(), L> {
         if !self.signer.is_revoked || matches!(action, Action::Recall { .. }) {
             return Ok(());
@@ -72,8 +72,18 @@ impl<L: Ledger> Case<'_, L> {
         if self.ledger.head() == 0 {
             return Err(Halt::Waiting(None));
         }
-        if (self.core()?.seal.as_ref()).is_some_and(|it| it.ended.is_none()) {
-            return Ok(());
+        let (id, did, key, rules) = (self.id, self.signer.did, self.signer.key, self.rules);
+        if let Some(seal) = self.core()?.seal.as_deref() {
+            let awaits = |key| seal.awaited.contains(&Awaited { did, key });
+            let passes = match action {
+                // Version 3 went by the group's own log alone.
+                _ if rules < 4 => seal.ended.is_none(),
+                Action::Report { .. } => awaits(Some(key)) && !awaits(None),
+                _ => seal.missing.iter().any(|it| it.id == id),
+            };
+            if passes {
+                return Ok(());
+            }
         }
         let tombstone = self.tombstone(Barred::Key(self.signer.key))?;
         Err((Reason::KeyRevoked.by(tombstone.and_then(|it| it.cause))).into())

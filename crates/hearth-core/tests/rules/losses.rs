@@ -192,6 +192,7 @@ impl Host {
     /// An audit sees only the saved edits, and must come to the same entries.
     pub(crate) fn audit(&self) {
         let mut ledger = self.backup.clone();
+        ledger.lacks_rejections = true;
         let take_hosts = |ledger: &mut MemoryLedger| {
             let rest = self.ledger.entries[ledger.entries.len()..].iter();
             for entry in rest.take_while(|it| it.is_hosts()) {

@@ -656,3 +656,103 @@ fn a_missing_closing_passes_its_seal_with_no_proof_though_it_tightens_nothing() 
     assert!(matches!(host.replay(&second), Answer::Saved(_)));
     assert_eq!(host.seal(), None);
 }
+
+#[test]
+fn an_unban_with_no_proof_does_not_undo_the_ban_of_another_who_came_after_it() {
+    let mut host = Host::new();
+    host.keep("owner", ban("bob", true));
+    host.back_up();
+    // The first one's clock is ahead, so their times are in the wrong order.
+    let ahead_us = (host.now_ms + 500) * 1000;
+    let written = host.write_at("owner", ahead_us, None, ban("bob", false));
+    let attestations = Vec::new();
+    let mut unban = Kept {
+        written,
+        attestations,
+    };
+    host.take_back(&mut unban);
+    let again = host.keep("mod", ban("bob", true));
+    host.restore_sealed();
+
+    assert!(is_sealed(host.replay(&unban)));
+    host.replay(&again);
+    host.report_moderators();
+    assert!(is_rejected(host.replay(&unban), Reason::Conflict));
+    assert_eq!(host.standing("bob"), Some(Standing::Banned));
+    host.keep("owner", ban("bob", false));
+}
+
+#[test]
+fn what_is_tightened_under_a_seal_yields_only_to_later_edits() {
+    let mut host = Host::new();
+    let (role, member) = (host.moderators, did("ann"));
+    let assign = |on| Action::AssignRole { role, member, on };
+    let timeout = |lasts| Action::Timeout {
+        member,
+        until: 0,
+        lasts: Some(lasts),
+    };
+    let actions = [
+        assign(true),
+        timeout(0),
+        assign(false),
+        timeout(60_000),
+        assign(true),
+    ];
+    let lost = actions.map(|it| host.draft("owner", it));
+    host.restore_sealed();
+    for tighter in &lost[2..4] {
+        assert!(matches!(host.replay(tighter), Answer::Saved(_)));
+    }
+    host.report_moderators();
+    host.report("ann");
+    for earlier in &lost[..2] {
+        assert!(is_rejected(host.replay(earlier), Reason::Conflict));
+    }
+    assert!(matches!(host.replay(&lost[4]), Answer::Saved(_)));
+    assert!(is_rejected(
+        host.attempt("owner", assign(true)),
+        Reason::NoChange
+    ));
+}
+
+#[test]
+fn a_device_that_is_revoked_in_another_group_has_no_say_under_a_seal() {
+    let mut host = Host::new();
+    host.restore_sealed();
+    let mut as_thief = |action| {
+        let mut kept = host.draft("owner", action);
+        kept.written.run = format::admitted::mark_revoked(&kept.written.run);
+        host.replay(&kept)
+    };
+    assert!(is_rejected(as_thief(ban("mod", true)), Reason::KeyRevoked));
+    let end = Action::EndSeal {
+        epoch: 2,
+        waive: Box::new([Waiver::Member(did("mod"))].into_iter().collect()),
+        by: None,
+    };
+    assert!(is_rejected(as_thief(end), Reason::KeyRevoked));
+    assert!(host.awaited().contains(&did("mod")));
+}
+
+#[test]
+fn nothing_waits_for_a_lost_post_that_its_own_author_has_abandoned() {
+    let mut host = Host::new();
+    let mut post = host.posts("ann");
+    let edit = post.written.id;
+    let (reply, emoji) = (host.reply(Some(edit)), "🔥".into());
+    let mut reply = host.keep("bob", reply);
+    let reaction = Action::React {
+        post: edit,
+        emoji,
+        on: true,
+    };
+    let mut reaction = host.keep("bob", reaction);
+    host.restore();
+
+    host.keep("mod", Action::Abandon { edit });
+    assert!(matches!(host.submit(&mut reply), Answer::Retry(_)));
+    host.keep("ann", Action::Abandon { edit });
+    assert!(is_rejected(host.submit(&mut post), Reason::Abandoned));
+    assert!(host.take_back(&mut reply) && !host.take_back(&mut reaction));
+}

@@ -181,14 +181,16 @@ impl Returns {
 }
 
 impl Parcel {
-    /// Each wave has its answers before the next is sent. Edits with no attestation
+    /// Each wave has its answers before the next is sent. An abandonment must precede the edit that it stops.
+    /// Edits with no attestation
     /// are judged as new, so they follow the others. A retraction that overtook its post would leave
     /// the replies with no parent, and a revocation would undo what its key signed.
     fn wave(&self) -> u8 {
         match self.stored.edit.action {
-            Action::RevokeKey { .. } => 3,
-            Action::Retract { .. } => 2,
-            _ => u8::from(self.grounds.is_none()),
+            Action::Abandon { .. } => 0,
+            Action::RevokeKey { .. } => 4,
+            Action::Retract { .. } => 3,
+            _ => 1 + u8::from(self.grounds.is_none()),
         }
     }
 
@@ -357,7 +359,7 @@ impl Home {
             each.collect::<Result<Vec<_>, Error>>()
         });
         let mut parcels = parcels.await?;
-        parcels.retain(|(it, _)| with_posts || it.wave() == 0 && it.stored.uri().is_none());
+        parcels.retain(|(it, _)| with_posts || it.wave() <= 1 && it.stored.uri().is_none());
         parcels.sort_by_key(|(it, _)| it.wave());
         for wave in parcels.chunk_by(|a, b| a.0.wave() == b.0.wave()) {
             self.send_wave((group, author), epoch, wave).await?;

@@ -103,6 +103,8 @@ struct Batch {
 enum Sending {
     Stop(Stored),
     Hold(Stored),
+    /// A lost edit is to be sent again, by a round of its member's return.
+    Return(GroupId, Did, EditId),
     /// All that this epoch put in doubt is on disk, and these members have some of it.
     Reopened(Option<u32>, Vec<(GroupId, Did)>),
     Erase(GroupId, PostUri),
@@ -178,6 +180,11 @@ impl Home {
                     pairs
                         .into_iter()
                         .for_each(|(group, author)| link.resume_return(group, author));
+                }
+                Sending::Return(group, author, id) => {
+                    link.cancel(group, &author, id);
+                    link.returns.hurry((group, author));
+                    self.changed.notify_waiters();
                 }
                 Sending::Hold(stored) => link.send(&stored, None, true)?,
             }
@@ -393,6 +400,11 @@ fn settle(
 ) -> Result<Option<Sending>, Error> {
     edits::settle(db, id, fate)?;
     returning::remove(db, id)?;
+    if let Fate::Decided(Verdict::Saved(_)) = fate
+        && let Some((stored, lost)) = returning::abandoned_by(db, id)?
+    {
+        return Ok(Some(Sending::Return(stored.group, stored.author, lost)));
+    }
     if let Fate::Decided(Verdict::Rejected(rejection)) = fate
         && let Some(stored) = edits::get(db, id)?
     {

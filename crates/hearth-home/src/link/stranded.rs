@@ -49,6 +49,9 @@ impl Link {
         for ((group, author), ids) in stopped {
             self.client().set_aside(group, &author, &ids);
         }
+        for ((group, author), id) in self.waits.take_lacking() {
+            self.client().lacks(group, author, id);
+        }
         for id in self.waits.take_stranded() {
             if let Some((group, author)) = self.waits.pair_of(&id) {
                 self.client().strand(group, author, id);

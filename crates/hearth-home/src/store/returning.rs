@@ -1,15 +1,15 @@
 //! The edits that the host may have lost, and those that wait for one which it did lose.
 
-use hearth_core::{Did, EditId, GroupId, limits};
+use hearth_core::{Action, Did, EditId, GroupId, limits};
 use rusqlite::Connection;
 
-use super::edits::{self, Fate, LOST};
+use super::edits::{self, Fate, LOST, Stored};
 use super::{did, execute, rows};
 use crate::Error;
 
 /// Whether an edit is still to be sent. One that waits in vain is not, once its member has sent it
-/// again as a new one, or dismissed it.
-const WANTED: &str = "(refusal IS NULL OR refusal = ?1 AND NOT dismissed)";
+/// again as a new one, or dismissed it, until that is [abandoned](abandoned_by).
+const WANTED: &str = "(refusal IS NULL OR refusal = ?1 AND dismissed <> 1)";
 
 /// An edit in [`page`].
 pub(crate) struct Returning {
@@ -48,6 +48,24 @@ pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
 pub(crate) fn strand(db: &Connection, id: EditId) -> Result<(), Error> {
     edits::settle(db, id, &Fate::Refused(LOST.into()))?;
     add(db, id)
+}
+
+/// Gives a saved edit and the lost one that it abandons, if it does. That is to be sent once more, since
+/// others' edits that name it wait until the host has rejected it.
+pub(crate) fn abandoned_by(db: &Connection, id: EditId) -> Result<Option<(Stored, EditId)>, Error> {
+    let sql = "SELECT 1 FROM edits WHERE id = ? AND withdraws AND post IS NULL";
+    if !db.prepare_cached(sql)?.exists([id.0])? {
+        return Ok(None);
+    }
+    let Some(stored) = edits::get(db, id)? else {
+        return Ok(None);
+    };
+    let Action::Abandon { edit } = stored.edit.action else {
+        return Ok(None);
+    };
+    let sql = "UPDATE edits SET dismissed = 2 WHERE id = ? AND author = ? AND refusal = ?";
+    let is_lost = execute(db, sql, (edit.0, stored.author.as_str(), LOST))? > 0;
+    Ok(is_lost.then_some((stored, edit)))
 }
 
 /// An edit has a verdict in this epoch, or can get none.

@@ -153,7 +153,7 @@ pub(crate) fn saved_lately(
 
 /// A withdrawal is left out: dismissing one of those is a choice about signing it again.
 pub(crate) fn dismiss(db: &Connection, author: &Did, id: EditId) -> Result<(), Error> {
-    let sql = "UPDATE edits SET dismissed = 1
+    let sql = "UPDATE edits SET dismissed = max(dismissed, 1)
                WHERE id = ? AND author = ? AND seq IS NULL AND NOT pending AND NOT withdraws";
     execute(db, sql, (id.0, author.as_str())).map(drop)
 }

@@ -21,7 +21,7 @@ use super::shared::{Filter, SharedFrame, size_bytes_of};
 use super::{Clearance, Feed, Seat, State, retry};
 use crate::api::Outgoing;
 use crate::door::{Admitted, Doubt, Exclusion};
-use crate::read::{Caller, Line, Passes};
+use crate::read::{Caller, Line, Passes, Source};
 
 /// A feed's readers past this many are its crowd.
 pub(super) const FEW_READERS: usize = 8;
@@ -47,6 +47,8 @@ pub(crate) struct Follower {
     /// The same for their probes, once they are let in. To tell it is dear, so it is left behind
     /// while no exclusion comes after it.
     cleared: watch::Sender<Option<Seq>>,
+    /// The feed's doubts when the reader was last judged.
+    doubts: usize,
     /// What `cleared` holds.
     last_cleared: Option<Seq>,
     /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
@@ -67,6 +69,8 @@ enum Step {
     CatchUp(Seq, Admitted),
     /// Check the reader's access again.
     Check(Option<Exclusion>),
+    /// The same, for a reason that is no entry of this group.
+    Doubt,
 }
 
 impl Follower {
@@ -88,6 +92,7 @@ impl Follower {
             cursor: order.after,
             checked: 0,
             cleared: watch::Sender::new(None),
+            doubts: 0,
             last_cleared: None,
             bodies_after: 0,
             is_confirmed: false,
@@ -126,6 +131,7 @@ impl Follower {
             }
             rung.await;
         };
+        self.doubts = self.feed().doubts.load(Relaxed);
         self.checked = match public_at {
             Some(head) => head,
             None => self.access().await?,
@@ -158,6 +164,7 @@ impl Follower {
                         self.filter.bodies && self.is_confirmed && self.cursor >= self.bodies_after;
                     return Box::pin(self.read_log(last, admitted, bodies)).await;
                 }
+                Step::Doubt => Box::pin(self.clear_doubts()).await?,
                 Step::Check(exclusion) => {
                     if let Err(problem) = Box::pin(self.check_again(exclusion)).await {
                         self.shut_out = Some(problem.clone());
@@ -190,8 +197,12 @@ impl Follower {
                 };
                 // A revocation in another group leaves no entry in this one.
                 let has_news = self.cursor < buffer.head();
-                if has_news && !buffer.exclusions().is_public() && self.is_revoked() {
-                    return Ok(Step::Check(None));
+                if has_news && !buffer.exclusions().is_public() {
+                    if self.is_revoked() {
+                        return Ok(Step::Check(None));
+                    } else if self.doubts != feed.doubts.load(Relaxed) {
+                        return Ok(Step::Doubt);
+                    }
                 }
                 self.checked = admitted.until();
                 if self.last_cleared < Some(buffer.exclusions().newest()) {
@@ -237,6 +248,21 @@ impl Follower {
             return Err(lagging());
         }
         self.checked = seq;
+        Ok(())
+    }
+
+    /// A server has readers of its own, whom it judges again when its feed is interrupted. A node
+    /// knows the revoked devices itself, so only a relay has to ask.
+    async fn clear_doubts(&mut self) -> Result<(), Problem> {
+        if self.caller.is_vouched() {
+            return Err(ProblemCode::Unavailable
+                .because("a member's device may have been revoked; follow the group again"));
+        }
+        let doubts = self.feed().doubts.load(Relaxed);
+        if matches!(self.caller.reads.source, Source::Relay(_)) {
+            self.access().await?;
+        }
+        self.doubts = doubts;
         Ok(())
     }
 

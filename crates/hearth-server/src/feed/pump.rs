@@ -168,6 +168,8 @@ impl Pump<'_> {
                 }
             };
             self.feed.supplier.send_replace(None);
+            // That is how a supplier tells of a revocation, and the next would not tell of an earlier one.
+            self.feed.doubts.fetch_add(1, Relaxed);
             match outcome {
                 Ok(()) => {}
                 Err(Halt::Supplier(problem)) => {
@@ -193,6 +195,7 @@ impl Pump<'_> {
         feed.supplier
             .send_replace(Some(Supplier::Here(replica.clone())));
         feed.checkpoint_due.store(true, Relaxed);
+        let mut revoked = self.reads.revoked_devices();
         while replica.answers() {
             let started = Instant::now();
             self.enter(replica.epoch())?;
@@ -214,6 +217,9 @@ impl Pump<'_> {
                         .await?
                 }
             };
+            if frame.is_some() && self.reads.has_revoked_member(feed.group, &mut revoked) {
+                feed.doubts.fetch_add(1, Relaxed);
+            }
             self.publish(Vec::from_iter(frame), checkpoint)?;
             if self.head < head {
                 continue;

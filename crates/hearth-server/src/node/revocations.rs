@@ -6,7 +6,8 @@
 //! which replica has heard, and nothing here needs the catalog.
 //!
 //! Only a saved revocation is listed, so strangers add nothing. The list only grows. It is stored
-//! before any checkpoint, so a crash loses none that the write-ahead log would not bring again.
+//! before any checkpoint, so a crash loses none that the write-ahead log would not bring again. State
+//! that came without the list, from a backup or an earlier release, is searched before the node serves.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
@@ -17,9 +18,11 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::join_all;
-use hearth_core::{Did, Effect, PublicKey};
-use hearth_replica::machine::Applied;
+use hearth_core::rules::{ClosingAt, LastClosing};
+use hearth_core::{Did, Effect, Entry, PublicKey};
+use hearth_replica::machine::{Applied, Machine};
 use hearth_replica::{NodeId, ShardId};
+use hearth_store::state::GroupReader;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -28,10 +31,14 @@ use super::{Message, Node, Observer, Request};
 
 /// The file in the data folder. Each line is a DID and a key.
 const FILE: &str = "revoked-devices";
+/// A line that says that those before it hold all that the node's state had.
+const WHOLE: &str = "whole";
 /// The most that are listed for one member. Any more hold only in the groups that save them.
 const MEMBER_KEYS: usize = 256;
 /// The most in one reply.
 const PART_DEVICES: usize = 2048;
+/// How many entries of a log are searched at a time.
+const READ_ENTRIES: usize = 8192;
 /// How often a node looks for a peer to ask.
 const TICK: Duration = Duration::from_millis(100);
 /// How often it asks a peer whose link has stayed up. A full link may have dropped a message.
@@ -49,6 +56,8 @@ pub(crate) struct Revocations {
     has_any: AtomicBool,
     /// How many of the list the file has. It is locked while that is written.
     stored: Mutex<usize>,
+    /// Whether the file was known to hold all that the node's state has.
+    was_whole: bool,
 }
 
 #[derive(Default)]
@@ -69,16 +78,54 @@ impl Revocations {
             let (did, key) = line.split_once(' ')?;
             Some((did.parse().ok()?, key.parse().ok()?))
         };
+        let text = String::from_utf8_lossy(&bytes);
+        let is_other = |line: &&str| !line.is_empty() && parse(line).is_none();
         let this = Self {
+            was_whole: text.lines().rfind(is_other) == Some(WHOLE),
             path,
             order: rand::random(),
             list: Default::default(),
             has_any: false.into(),
             stored: 0.into(),
         };
-        let read = this.add(String::from_utf8_lossy(&bytes).lines().filter_map(parse));
+        let read = this.add(text.lines().filter_map(parse));
         *this.stored.lock() = read.len();
         Ok(this)
+    }
+
+    /// Lists what the groups in `machine` have revoked, unless that has been done. A shard that cannot
+    /// be read is rebuilt from peers, who send their lists too.
+    pub(super) fn make_whole(&self, machine: &Machine) {
+        if self.was_whole {
+            return;
+        }
+        let mut is_whole = true;
+        for shard in machine.flushed().into_keys() {
+            let groups = machine.groups(shard);
+            is_whole &= groups.is_ok();
+            for group in groups.unwrap_or_default() {
+                let found = machine.group(shard, group).and_then(|it| revoked_in(&it));
+                is_whole &= found.map(|devices| self.add(devices)).is_ok();
+            }
+        }
+        // On a full disk the list holds from memory, and the next start searches again.
+        if is_whole && self.store().is_ok() {
+            self.append(&format!("\n{WHOLE}")).ok();
+        }
+    }
+
+    /// How long the list is.
+    pub(crate) fn count(&self) -> usize {
+        self.list.read().in_order.len()
+    }
+
+    /// Those that were listed after the first `count`, which is brought up to date.
+    pub(crate) fn since(&self, count: &mut usize) -> Vec<Revoked> {
+        if !self.has_any.load(Ordering::Acquire) {
+            return Vec::new();
+        }
+        let all = &self.list.read().in_order;
+        all[std::mem::replace(count, all.len())..].to_vec()
     }
 
     /// Whether `did` is known to have revoked `key`.
@@ -115,12 +162,16 @@ impl Revocations {
         }
         // Each begins its own line, since the last one may be torn.
         let lines = String::from_iter(new.iter().map(|(did, key)| format!("\n{did} {key}")));
+        self.append(&lines)?;
+        *stored += new.len();
+        Ok(())
+    }
+
+    fn append(&self, lines: &str) -> io::Result<()> {
         let mut file = (OpenOptions::new().create(true).append(true)).open(&self.path)?;
         file.write_all(lines.as_bytes())?;
         file.sync_all()?;
-        crate::files::sync_name(&self.path)?;
-        *stored += new.len();
-        Ok(())
+        crate::files::sync_name(&self.path)
     }
 
     /// The next part of the list, and the place after it.
@@ -131,6 +182,35 @@ impl Revocations {
         let count = skipped + part.len();
         (part.copied().collect(), Place { order, count })
     }
+}
+
+fn revoked_by(entry: &Entry) -> Option<Revoked> {
+    match entry.effect {
+        Effect::RevokeKey { key } => Some((entry.author, key)),
+        _ => None,
+    }
+}
+
+/// The devices that a group's log has revoked. They are among its closings, which version 1 of the
+/// rules did not chain, so its part of the log is read whole.
+fn revoked_in(group: &GroupReader) -> Result<Vec<Revoked>, hearth_store::Error> {
+    let Some(checkpoint) = group.checkpoint(0)? else {
+        return Ok(Vec::new());
+    };
+    let (mut closings, mut next) = (Vec::new(), group.memo(&LastClosing)?);
+    while let Some(seq) = next {
+        closings.push(seq);
+        next = group.memo(&ClosingAt(seq))?.and_then(|it| it.1);
+    }
+    closings.reverse();
+    let mut found = Vec::from_iter(group.entries(&closings)?.iter().filter_map(revoked_by));
+    let mut read = 0;
+    while read < checkpoint.seq && checkpoint.upgrades.rules_at(read + 1) == 1 {
+        let (_, part) = group.log(read, READ_ENTRIES)?;
+        found.extend(part.entries().iter().filter_map(revoked_by));
+        read = part.entries().last().map_or(checkpoint.seq, |it| it.seq);
+    }
+    Ok(found)
 }
 
 /// Revocations that the sender has just applied.
@@ -159,10 +239,7 @@ struct Lister(Arc<Node>);
 impl Observer for Lister {
     fn applied(&self, _: ShardId, applied: &Applied) {
         let entries = applied.groups.iter().flat_map(|(_, it)| it.entries());
-        let revoked = entries.filter_map(|entry| match entry.effect {
-            Effect::RevokeKey { key } => Some((entry.author, key)),
-            _ => None,
-        });
+        let revoked = entries.filter_map(revoked_by);
         let (node, added) = (&self.0, self.0.revocations.add(revoked));
         if !added.is_empty() {
             node.peers.send_to_all(node.peers.linked(), &News(added));

@@ -89,6 +89,7 @@ impl Opened {
                 folder.path.display()
             )
         })?;
+        revocations.make_whole(&machine);
         let node = Arc::new(Node {
             peers: Arc::new(Peers::new(credentials.id, Handle::current())),
             credentials,

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use aws_lc_rs::hmac;
 use hearth_core::wire::{Hello, Pass, Problem, ProblemCode};
-use hearth_core::{Blob, Device, Did, Hash, PublicKey, SecretKey, Warrant, cbor};
+use hearth_core::{Blob, Device, Did, GroupId, Hash, PublicKey, SecretKey, Warrant, cbor};
 use parking_lot::RwLock;
 
 use crate::credentials::Secret;
@@ -277,6 +277,30 @@ impl Passes {
             return Asker::Operator;
         }
         Asker::Member(Arc::new(pass))
+    }
+}
+
+impl super::Reads {
+    /// How many revoked devices this node knows of.
+    pub(crate) fn revoked_devices(&self) -> usize {
+        match &self.passes.orders {
+            Orders::Node(node) => node.revocations.count(),
+            Orders::Relay(_) => 0,
+        }
+    }
+
+    /// Whether a device that was revoked after the first `seen` may still be a member's by the log of
+    /// `group`, which this node holds. It brings `seen` up to date.
+    pub(crate) fn has_revoked_member(&self, group: GroupId, seen: &mut usize) -> bool {
+        let Orders::Node(node) = &self.passes.orders else {
+            return false;
+        };
+        node.revocations.since(seen).iter().any(|(did, key)| {
+            let shard = node.catalog().shard_of(&group);
+            let reader = shard.and_then(|it| node.machine().group(it, group).ok());
+            let is_member = reader.and_then(|it| it.is_member(did, *key).ok());
+            is_member.is_none_or(|(_, is_member)| is_member)
+        })
     }
 }
 

@@ -119,19 +119,22 @@ async fn a_peer_who_asks_is_told_of_a_revocation_in_another_group() {
     }
 }
 
-/// Only nodes hear of it, and a relay judges a follower again only at an entry of the group's.
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn a_revocation_in_another_group_ends_a_feed_that_is_open_at_a_relay() {
     let mut paths = Paths::private().await;
     let (devices, relay) = (paths.join_with_device().await, paths.addresses[2]);
     let mut reader = Reader::as_member(relay, after(paths.group, 0), &devices[1]).await;
+    let mut other = Reader::as_member(relay, after(paths.group, 0), &devices[0]).await;
     reader.reach(1).await;
+    other.reach(1).await;
     paths.revoke_elsewhere(&devices).await;
-    paths.until_refused(relay, &devices[1]).await;
+    for address in paths.addresses {
+        paths.until_refused(address, &devices[1]).await;
+    }
     let (_, seq) = paths.writer.post(&paths.owner, paths.group, TEXT).await;
-    reader.reach(seq).await;
-    panic!("known issue: the revoked device was sent a later post");
+    other.reach(seq).await;
+    assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
+    assert!(reader.cursor < seq);
 }
 
 /// To a node and to a client, whoever passes bytes on is the same as the operator's own proxy.

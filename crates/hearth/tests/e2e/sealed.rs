@@ -319,3 +319,29 @@ fn a_post_waits_for_a_change_to_private_that_is_listed_as_lost() {
     });
     assert!(saved(&private) < saved(&post));
 }
+
+#[test]
+fn the_owner_ends_a_seal_and_waives_an_absent_moderator() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_with(&[&moderator]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    let away = moderator.did();
+    dev.back_up_host();
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+
+    eventually("only they are awaited", || {
+        wanted(&owner, group) == [&*away]
+    });
+    let invite = owner.queue(&["invite", "create", group]);
+    let post = owner.queue(&["post", group, "general", "we are back"]);
+    eventually("it waits", || owner.edit(&invite)["why"] == "sealed");
+    owner.ok(&["group", "unseal", group]);
+    assert_eq!(owner.verdict(&post)["status"], "saved");
+    assert_eq!(owner.edit(&invite)["status"], "pending");
+    owner.ok(&["group", "unseal", group, "--waive", &away]);
+    assert_eq!(owner.verdict(&invite)["status"], "saved");
+    assert_eq!(wanted(&owner, group), [""; 0]);
+}

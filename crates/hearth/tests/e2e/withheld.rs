@@ -88,6 +88,38 @@ fn a_lost_reply_is_not_rejected_and_once_dismissed_returns_from_no_device() {
 }
 
 #[test]
+fn a_reply_returns_once_the_lost_post_that_it_answers_is_dismissed() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let thanker = b.housemate("thanker");
+    let group = &b.found_with(&[&a, &thanker]);
+    dev.back_up_host();
+    let question = a.post(group, "who?");
+    let reply = b.ok(&["post", group, "general", "me", "--reply-to", &question]);
+    let thanks = thanker.ok(&[
+        "post",
+        group,
+        "general",
+        "thanks",
+        "--reply-to",
+        &reply.text("uri"),
+    ]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    eventually("it is stranded", || b.edit(&reply)["status"] == "lost");
+    let edit = reply.text("id").parse().unwrap();
+    b.api().call(&api::Dismiss { edit }).unwrap();
+    eventually("the other is back", || {
+        thanker.edit(&thanks)["status"] == "saved"
+    });
+    eventually("it has a verdict", || {
+        b.edit(&reply)["reason"] == "abandoned"
+    });
+    assert_eq!(b.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
 fn a_reply_whose_parent_returns_void_is_stored_as_it_was_signed() {
     let mut dev = Dev::start();
     let (owner, author) = dev.members();

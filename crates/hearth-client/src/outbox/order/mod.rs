@@ -264,6 +264,13 @@ impl Order {
         }
     }
 
+    /// An edit names one that the host does not have. It may not be sent again to be told so.
+    pub(super) fn lacks(&mut self, id: EditId) {
+        if let Some(&place) = self.places.get(&id) {
+            self.is_stale |= self.entry_mut(place).told.replace(Jam::Missing) != Some(Jam::Missing);
+        }
+    }
+
     /// An edit has waited so long for a lost one that nothing more is to wait for it. But no text may
     /// pass a change to private, which can still be saved.
     pub(super) fn strand(&mut self, id: EditId) {

@@ -123,3 +123,16 @@ fn a_change_to_private_that_is_given_up_for_lost_holds_back_only_texts() {
     world.drain();
     world.seq_of(post);
 }
+
+#[test]
+fn an_edit_that_was_set_aside_before_the_host_said_what_it_lacks_is_passed() {
+    let mut world = World::offline();
+    let (group, owner) = (world.host.group, device("owner").author);
+    let stray = world.write("owner", Action::RevokeInvite { invite: MISSING });
+    let later = world.write("owner", channel("new"));
+    world.client.set_aside(group, &owner, &[stray].into());
+    world.client.lacks(group, owner, stray);
+    world.client.connect();
+    world.drain();
+    world.seq_of(later);
+}

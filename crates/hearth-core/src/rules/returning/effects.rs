@@ -260,7 +260,7 @@ impl<L: Ledger> Case<'_, L> {
         }
     }
 
-    /// A reply whose parent is void stands alone.
+    /// A reply whose parent is void or abandoned stands alone.
     fn post_again(
         &mut self,
         channel: EditId,
@@ -268,7 +268,7 @@ impl<L: Ledger> Case<'_, L> {
         parent: Option<EditId>,
     ) -> Ruling<Effect, L> {
         let channel = self.needs_channel(channel)?;
-        let parent = parent.map(|id| self.needs(id)).transpose()?;
+        let parent = parent.map(|id| self.awaits(id)).transpose()?.flatten();
         let parent = as_post(parent).ok().map(|(at, _)| at.index);
         let index = self.page(PageKey::Count(channel))?.count();
         let index = index.expect("a count's key holds a count");

@@ -6,11 +6,13 @@
 //! which the edit that was admitted last prevails, whichever returns last. One that does not prevail
 //! is saved as a *void* entry, which changes nothing.
 
+pub(super) mod abandoned;
 mod effects;
 mod invites;
 mod met;
 mod reactions;
 mod standing;
+pub(super) mod tightened;
 mod trail;
 
 pub(super) use self::met::{is_claim_met, is_met};
@@ -27,7 +29,7 @@ impl Entry {
 }
 
 /// No edit can name itself, so this means nothing else, and readers of any version can apply it.
-fn void(edit: EditId) -> Effect {
+pub(super) fn void(edit: EditId) -> Effect {
     Effect::Abandon { edit, seal: None }
 }
 
@@ -85,14 +87,22 @@ impl<L: Ledger> Case<'_, L> {
     /// what it sets.
     pub(super) fn follow_returned(&mut self, edit: &Edit, effect: &Effect) -> Ruling<(), L> {
         self.check_invite(effect)?;
-        self.mark_anew(edit)
+        self.mark_anew(edit, *effect == void(self.id))
     }
 
-    /// Waits for an edit that this one cannot do without. It was saved too, so a rejection can only
-    /// be of a copy that came without its attestation, and will be overruled.
+    /// Waits for an edit that this one cannot do without.
     fn needs(&mut self, id: EditId) -> Ruling<Named, L> {
+        Ok(self.awaits(id)?.ok_or(Reason::DependencyRejected)?)
+    }
+
+    /// Waits for an edit that was saved too, unless it is abandoned. Any other rejection can only be
+    /// of a copy that came without its attestation, and will be overruled.
+    fn awaits(&mut self, id: EditId) -> Ruling<Option<Named>, L> {
         match self.decided(&id)? {
-            Some(Decided::Saved { seq, made }) => Ok(Named { seq, made }),
+            Some(Decided::Saved { seq, made }) => Ok(Some(Named { seq, made })),
+            other if abandoned::is_abandoned(self.ledger, id, other).map_err(Halt::Storage)? => {
+                Ok(None)
+            }
             _ => Err(Halt::Waiting(Some(id))),
         }
     }

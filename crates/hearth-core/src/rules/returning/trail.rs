@@ -9,6 +9,7 @@ use std::cmp::Ordering;
 use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
+use super::tightened;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo, seal};
 use crate::{Action, Did, Edit, EditId, Reason, Seq, text};
@@ -243,7 +244,7 @@ impl<L: Ledger> Case<'_, L> {
     ///
     /// Any member can keep a signed run and send it without its attestation. So an edit may not lift
     /// what a returned one imposed, if it was written before that.
-    pub(super) fn mark_anew(&mut self, edit: &Edit) -> Ruling<(), L> {
+    pub(super) fn mark_anew(&mut self, edit: &Edit, is_void: bool) -> Ruling<(), L> {
         let may_lift = matches!(
             edit.action,
             Action::Join { .. }
@@ -260,6 +261,12 @@ impl<L: Ledger> Case<'_, L> {
             let old = self.trail(subject)?;
             let is_old = old.returned_from_ms() > Some(edit.created_us / 1000);
             ensure(!(may_lift && is_old), Reason::Conflict)?;
+            // Whatever was tightened has a trail, so most edits need no second look.
+            if self.rules >= tightened::SINCE_RULES
+                && (old.placed > 0 || self.core()?.seal.is_some())
+            {
+                self.keep_tight(subject, edit, is_void)?;
+            }
             let new = Trail {
                 placed_ms: self.now_ms,
                 anew: true,

@@ -65,7 +65,7 @@ pub fn before_run<L: Ledger>(
 fn is_revoked<L: Ledger>(ledger: &mut L, run: &OpenRun) -> Result<bool, L::Error> {
     let (did, key) = (run.run.author, run.run.key);
     let is_missing = state(ledger)?.is_some_and(|it| it.misses_revocation_of(did, key));
-    Ok(is_missing || ledger.tombstone(&did, &Barred::Key(key))?.is_some())
+    Ok(run.is_revoked || is_missing || ledger.tombstone(&did, &Barred::Key(key))?.is_some())
 }
 
 /// The step that must follow a run: the one that takes from the seal what the run has met, or that

@@ -3,6 +3,7 @@
 use crate::page::{Core, Seal};
 use crate::rules::Ledger;
 use crate::rules::decide::{Case, Halt, Ruling};
+use crate::rules::returning::{tightened, void};
 use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
 
 /// How long an edit that meets a seal is told to stay away.
@@ -54,6 +55,19 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
     }
 }
 
+/// Whether another edit can set back what this one sets, without naming it.
+fn can_be_undone(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Hide { .. }
+            | Action::AssignRole { .. }
+            | Action::SetDoor { .. }
+            | Action::LimitChannel { .. }
+    )
+}
+
 impl<L: Ledger> Case<'_, L> {
     /// Decides a new edit by `usual` rules, unless the seal is in its way.
     pub(in crate::rules) fn past_the_seal(
@@ -79,16 +93,24 @@ impl<L: Ledger> Case<'_, L> {
         if is_in_doubt && (lasts || !is_ended && !is_missing && !self.tightens(action)?) {
             return Err(sealed());
         }
-        if is_ended && !lasts && action.closes(did).is_none() {
-            return usual(self);
-        }
+        let may_lack = !is_ended || lasts || action.closes(did).is_some();
         match usual(self) {
+            // It may answer a lost edit that the seal holds, so it must leave a trace.
+            Err(Halt::Rejected(it))
+                if it.reason == Reason::NoChange
+                    && self.rules >= tightened::SINCE_RULES
+                    && can_be_undone(action)
+                    && self.tightens(action)? =>
+            {
+                Ok(void(id))
+            }
             // The joining or the role that it lacks may be on its way back.
             Err(Halt::Rejected(it))
-                if matches!(
-                    it.reason,
-                    Reason::NotMember | Reason::NotPermitted | Reason::NoSuchMember
-                ) =>
+                if may_lack
+                    && matches!(
+                        it.reason,
+                        Reason::NotMember | Reason::NotPermitted | Reason::NoSuchMember
+                    ) =>
             {
                 Err(sealed())
             }
@@ -109,7 +131,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Whether an action can only take something from someone.
-    fn tightens(&mut self, action: &Action) -> Ruling<bool, L> {
+    pub(in crate::rules) fn tightens(&mut self, action: &Action) -> Ruling<bool, L> {
         Ok(match *action {
             Action::Ban { on, .. } | Action::Hide { on, .. } => on,
             Action::Approve { on, .. } | Action::AssignRole { on, .. } => !on,

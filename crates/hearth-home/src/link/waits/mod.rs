@@ -119,6 +119,7 @@ pub(super) struct Waits {
     unreviewed: BTreeSet<EditId>,
     review_due: Option<Instant>,
     stopped: Vec<(Pair, EditId)>,
+    lacking: Vec<(Pair, EditId)>,
     stranded: Vec<EditId>,
     woken: BTreeMap<EditId, bool>,
 }
@@ -240,6 +241,11 @@ impl Waits {
     /// The edits to take out of the client.
     pub(super) fn take_stopped(&mut self) -> Vec<(Pair, EditId)> {
         std::mem::take(&mut self.stopped)
+    }
+
+    /// The edits that were found to name a missing one. The client need not have heard that from the host.
+    pub(super) fn take_lacking(&mut self) -> Vec<(Pair, EditId)> {
+        std::mem::take(&mut self.lacking)
     }
 
     /// The edits to list as lost.
@@ -407,6 +413,9 @@ impl Waits {
 
     fn block(&mut self, now: Instant, id: EditId, awaited: Awaited, ahead: Option<EditId>) {
         self.park(now, id, awaited, Cause::Needs(ahead));
+        if let Awaited::Edit(_) = awaited {
+            self.lacking.push((self.waiters[&id].pair, id));
+        }
     }
 
     fn park(&mut self, now: Instant, id: EditId, awaited: Awaited, cause: Cause) {

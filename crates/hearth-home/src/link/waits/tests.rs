@@ -297,3 +297,11 @@ fn a_scout_finds_what_no_poll_shows_and_wakes_its_queue() {
     scene.run(Duration::from_secs(1));
     assert_eq!(scene.order, [0, 1]);
 }
+
+#[test]
+fn the_client_is_told_of_an_edit_that_is_parked_for_a_missing_one() {
+    let mut scene = Scene::new([Some(FOREIGN), None]);
+    scene.run(2 * GRACE);
+    let lacking = scene.waits.take_lacking().into_iter();
+    assert!(lacking.map(|(_, it)| number(it)).eq([0]));
+}

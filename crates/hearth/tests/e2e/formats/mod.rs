@@ -239,6 +239,18 @@ fn a_nodes_folder_and_a_members_export_give_the_same_roots_verdicts_and_bodies()
 }
 
 #[test]
+fn the_devices_that_a_releases_groups_revoked_are_listed_for_the_whole_host() {
+    for (mut dev, _) in releases() {
+        dev.add_lone_node(NODE);
+        dev.start_node();
+        let list = fs::read_to_string(dev.process(NODE).dir.join("data/revoked-devices"));
+        let list = list.unwrap();
+        let (searched, _) = list.split_once("whole").expect("the search is noted");
+        assert_eq!(searched.matches("did:").count(), 1, "{list}");
+    }
+}
+
+#[test]
 fn a_personal_servers_folder_is_whole_and_its_outbox_drains() {
     for (mut dev, mut expected) in releases() {
         // The first release left a text in the view until its retraction was saved.

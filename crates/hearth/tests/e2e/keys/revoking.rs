@@ -163,3 +163,21 @@ fn a_revision_is_refused_while_a_retraction_is_in_doubt_and_kept_once_that_is_vo
         dev.files_holding("home-a", "second thoughts").is_empty()
     });
 }
+
+#[test]
+fn a_device_whose_revocation_is_in_the_backup_stays_out_after_a_restore() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let stolen = dev.add_home("stolen");
+    let key = &add_device(&a, &stolen);
+    a.ok(&["device", "revoke", key]);
+    dev.back_up_host();
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    ["home-b", "stolen"]
+        .iter()
+        .for_each(|it| dev.until_noticed(it));
+
+    let group = &found_private(&b);
+    assert_eq!(stolen.rejected(&["join", group]), "key_revoked");
+}
