@@ -6,6 +6,6 @@
 - **Cause.** A tombstone did not say what it rested on, so it could not be lifted safely, and a sync compared nothing that showed a missing record. Only a log entry or a carried edit's verdict told of a revoked key.
 - **Fix.** A tombstone is firm once the host has said so. Any other is void when all its retractions are rejected as `key_revoked` (`store/records.rs`). An edit whose record is missing then differs in a sync,
   and is fetched again. The newest version is also fetched from the host, and the host is asked about the keys of retractions that only a peer has given (`owning/undoing.rs`).
-- **Tests:** e2e `thieves`. One of them shows a further bug that this mends: a thief's rejected retraction let an import bring back a post that a good device had retracted.
+- **Tests:** e2e `thieves`. One of them passed before the fix too: it guards against lifting a tombstone that a good device's retraction needs.
 - **Cost.** Personal server format 9. A query every 2 s, and two calls to the host for each such key, ever more rarely.
 - **Limits.** Older versions, and posts that no cache holds, return only from a device that has them. The host is asked only about someone who is still in the group.

@@ -5,7 +5,7 @@ use foldhash::HashSet;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{self, Body, BodyRef, GetBodies, GetLog, GetVerdicts, GetView};
 use hearth_core::{
-    Blob, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Record, Seq, Signed,
+    Blob, ChannelNo, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Record, Seq, Signed,
 };
 
 use super::access::{Access, Clearance, first_members};
@@ -35,7 +35,7 @@ impl<L: Line> Session<L> {
             }
             | Question::Verdicts { group, .. }
             | Question::Frames { group, .. }
-            | Question::View { group }
+            | Question::View { group, .. }
             | Question::Bodies { group, .. }) = question
             else {
                 return Err(Invalid::Shape("its question names no group").into());
@@ -65,7 +65,10 @@ impl<L: Line> Session<L> {
                     self.send(&access.bodies(group, clearance, &posts, epoch).await?)
                         .await?
                 }
-                Question::View { .. } => self.send(&access.view(group, clearance).await).await?,
+                Question::View { channels, .. } => {
+                    self.send(&access.view(group, clearance, channels).await)
+                        .await?
+                }
                 Question::Done { .. } => unreachable!("it ends the turn"),
             }
         }
@@ -102,10 +105,14 @@ impl<S: Site> Access<'_, S> {
         let kind = std::mem::discriminant;
         last.take_if(|(of, was, _)| (*of, kind(was)) != (group, kind(&clearance)));
         if last.is_none() {
-            let own = match self.entrusts(clearance) {
+            let mut own = match self.entrusts(clearance) {
                 true => self.site.queued(group).await?,
                 false => Vec::new(),
             };
+            let has_text = |it: &Stamp| it.has(Stamp::BODY);
+            if own.iter().any(has_text) && self.site.shuts_out(group, self.peer.did).await? {
+                own.retain(|it| !has_text(it));
+            }
             *last = Some((group, clearance, self.offer(group, clearance, &own)));
         }
         Ok(&last.as_ref().expect("just made").2)
@@ -242,7 +249,12 @@ impl<S: Site> Access<'_, S> {
 
     /// The host's own answer, with no bodies. It may be newer than the host's word on the peer, so
     /// that is asked for again.
-    async fn view(&mut self, group: GroupId, clearance: Clearance) -> Option<call::View> {
+    async fn view(
+        &mut self,
+        group: GroupId,
+        clearance: Clearance,
+        mut newest: Vec<ChannelNo>,
+    ) -> Option<call::View> {
         let core = self
             .site
             .with(|client, _| client.view(group)?.core().cloned());
@@ -251,7 +263,10 @@ impl<S: Site> Access<'_, S> {
             .into_iter()
             .chain(first_members(&core))
             .collect();
-        let newest = (0..CHANNELS).take(core.channels.len()).collect();
+        if newest.is_empty() {
+            newest = (0..).take(core.channels.len()).collect();
+        }
+        newest.truncate(CHANNELS);
         let view = self
             .site
             .call(GetView {

@@ -28,7 +28,7 @@ use std::io;
 
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Device, EditId, GroupId, Hash, Invalid, Receipt};
+use hearth_core::{Device, Did, EditId, GroupId, Hash, Invalid, Receipt};
 
 pub use self::access::warm_members;
 pub use self::card::{Card, Endpoint, is_foreign, is_global};
@@ -84,6 +84,10 @@ pub trait Site: Sync {
     ) -> impl Future<Output = Result<M::Output, Problem>> + Send;
     /// The member's edits to a group that have no verdict.
     fn queued(&self, group: GroupId) -> impl Future<Output = io::Result<Vec<Stamp>>> + Send;
+    /// Whether the member has banned or removed someone, by an edit that their view does not show yet.
+    fn shuts_out(&self, _: GroupId, _: Did) -> impl Future<Output = io::Result<bool>> + Send {
+        async { Ok(false) }
+    }
     /// The member's edits with these ids, up to [`BATCH_BYTES`]; without their bodies if `bare`.
     fn items(&self, ids: Vec<EditId>, bare: bool)
     -> impl Future<Output = io::Result<Batch>> + Send;

@@ -2,8 +2,8 @@
 
 use hearth_core::format::run::grant_claim;
 use hearth_core::{
-    Blob, Claim, Device, Did, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, PostAt, PublicKey,
-    Seq, Signature, cbor, limits,
+    Blob, ChannelNo, Claim, Device, Did, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, PostAt,
+    PublicKey, Seq, Signature, cbor, limits,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -67,8 +67,12 @@ pub(super) enum Question {
     Verdicts { group: GroupId, ids: Vec<EditId> },
     /// For the frames that follow an entry.
     Frames { group: GroupId, after: Seq },
-    /// For the newest pages, under the host's signature.
-    View { group: GroupId },
+    /// For the newest pages of these channels, or else of the first, under the host's signature.
+    View {
+        group: GroupId,
+        #[serde(default)]
+        channels: Vec<ChannelNo>,
+    },
     /// For the bodies of posts, as a view of `epoch` places them.
     Bodies {
         group: GroupId,
@@ -268,7 +272,8 @@ impl<L: Line> Session<L> {
         let count = match &question {
             Question::Items { ids, .. } | Question::Verdicts { ids, .. } => ids.len(),
             Question::Bodies { posts, .. } => posts.len(),
-            Question::Ranges { .. } | Question::Frames { .. } | Question::View { .. } => 0,
+            Question::View { channels, .. } => channels.len(),
+            Question::Ranges { .. } | Question::Frames { .. } => 0,
             &Question::Done { taken, left } => {
                 self.tally.given = self.tally.given.saturating_add(taken);
                 self.tally.left = self.tally.left.saturating_add(left);

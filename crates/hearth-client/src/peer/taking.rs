@@ -4,7 +4,8 @@
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
 use hearth_core::{
-    Action, ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PostAt, Receipt, Signed, limits,
+    Action, ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Signed,
+    limits,
 };
 
 use super::access::{Access, Clearance, first_members};
@@ -14,8 +15,8 @@ use crate::{Client, View};
 
 /// Questions of one kind about one group. What is left waits for the next session.
 const ROUNDS: usize = 32;
-/// The channels whose newest pages and missing bodies are asked for.
-pub(super) const CHANNELS: ChannelNo = 16;
+/// The channels whose newest pages are asked for in one session.
+pub(super) const CHANNELS: usize = 64;
 /// A view that gains this many entries from one answer may be far enough behind to jump.
 const FAR_ENTRIES: u64 = 4096;
 
@@ -86,10 +87,10 @@ impl<L: Line> Session<L> {
                 }
                 entries += gained;
             }
-            let lacks = |client: &Client| client.view(group).is_some_and(lacks_pages);
-            let wants_view =
-                !asked_for_view && (entries >= FAR_ENTRIES || site.with(|client, _| lacks(client)));
-            if wants_view && let Some(view) = self.ask(Question::View { group }).await? {
+            let lacking = site.with(|client, _| client.view(group).and_then(lacking_pages));
+            let wants_view = !asked_for_view && (entries >= FAR_ENTRIES || lacking.is_some());
+            let channels = lacking.unwrap_or_default();
+            if wants_view && let Some(view) = self.ask(Question::View { group, channels }).await? {
                 entries = site.with(|client, _| {
                     client
                         .offer_view(group, &view)
@@ -211,11 +212,12 @@ impl<L: Line> Session<L> {
     }
 
     async fn take_bodies(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {
-        for channel in 0..CHANNELS {
-            let posts = site.with(|client, _| unavailable(client, group, channel));
-            if posts.is_empty() {
-                continue;
-            }
+        let missing = site.with(|client, _| all_unavailable(client, group));
+        for posts in missing
+            .chunks(limits::CALL_ITEMS)
+            .take(ROUNDS)
+            .map(Vec::from)
+        {
             let epoch = site.with(|client, _| client.view(group)?.epoch());
             let bodies: Vec<Body> = self
                 .ask(Question::Bodies {
@@ -244,17 +246,26 @@ fn edits_in(frame: &Frame) -> impl Iterator<Item = EditId> {
         .map(|entry| entry.id)
 }
 
-/// Whether a view cannot show the newest post of a channel, or the first members.
-fn lacks_pages(view: &View) -> bool {
-    let Some(core) = view.core() else {
-        return false;
-    };
-    let newest = (0..CHANNELS)
-        .take(core.channels.len())
-        .flat_map(|it| view.pages_for(it, None, 1));
-    newest
-        .chain(first_members(core))
-        .any(|key| view.page(key).is_none())
+/// Some of the channels whose newest post a view cannot show, open ones first. There is no list if it
+/// can show them all, and the first members too.
+fn lacking_pages(view: &View) -> Option<Vec<ChannelNo>> {
+    let core = view.core()?;
+    let lacks = |keys: Vec<PageKey>| keys.into_iter().any(|key| view.page(key).is_none());
+    let all = (0..).take(core.channels.len());
+    let mut channels = Vec::from_iter(all.filter(|&it| lacks(view.pages_for(it, None, 1))));
+    channels.sort_by_key(|&it| core.channels[usize::from(it)].closed.is_some());
+    channels.truncate(CHANNELS);
+    (!channels.is_empty() || lacks(first_members(core))).then_some(channels)
+}
+
+/// The posts that the view holds without their bodies: the newest of each channel first.
+fn all_unavailable(client: &mut Client, group: GroupId) -> Vec<PostAt> {
+    let core = client.view(group).and_then(View::core);
+    let channels = (0..).take(core.map_or(0, |it| it.channels.len()));
+    let ranked = channels.flat_map(|it| unavailable(client, group, it).into_iter().enumerate());
+    let mut ranked = Vec::from_iter(ranked);
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, post)| post).collect()
 }
 
 /// The newest posts of a channel that the view holds without their bodies, newest first.

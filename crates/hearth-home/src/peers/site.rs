@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::Client;
 use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Item, Site, Stamp};
+use hearth_client::{Client, View};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Class, Device, EditId, GroupId, Receipt};
+use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
@@ -59,6 +59,17 @@ impl Site for Resident {
             .db
             .read(move |db| stamps::queued(db, &did, group))
             .await?)
+    }
+
+    async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {
+        let did = self.member.did;
+        let seq = (self.home.link.lock().client().view(group)).map_or(0, View::seq);
+        let unseen = (self.home.db).read(move |db| edits::unseen_deeds(db, &did, group, seq));
+        Ok(unseen.await?.iter().any(|it| match it.edit.action {
+            Action::Ban { member, on } => on && member == peer,
+            Action::BanAndHide { member } | Action::Remove { member } => member == peer,
+            _ => false,
+        }))
     }
 
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {

@@ -349,6 +349,17 @@ pub(crate) fn shaping(
     select(db, sql, (author.as_str(), group.0, seq))
 }
 
+/// A member's edits to a group, other than to posts, that a view at `seq` does not show but may come to.
+pub(crate) fn unseen_deeds(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    seq: Seq,
+) -> Result<Vec<Stored>, Error> {
+    let sql = "WHERE author = ? AND grp = ? AND post IS NULL AND (pending OR seq > ?)";
+    select(db, sql, (author.as_str(), group.0, seq))
+}
+
 /// The founding of a group by a member, and the channel that was made with it.
 pub(crate) fn founding(
     db: &Connection,

@@ -225,3 +225,46 @@ fn a_peer_has_a_quota_which_its_retractions_may_pass() {
         a.ok(&["status"])["pending"] == 0
     });
 }
+
+#[test]
+fn a_peer_is_given_no_text_by_a_member_who_has_just_banned_them() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_private_with(&[&b]);
+    let banned = &b.did();
+    a.add_peer(&b);
+    for member in [&a, &b] {
+        member.fresh(&["members", group]);
+    }
+    // He is not there to be given the first post until the ban is written.
+    dev.kill("home-b");
+    dev.go_offline("home-a");
+    a.queue(&["post", group, "general", "a secret from before"]);
+    a.queue(&["ban", group, banned]);
+    a.queue(&["post", group, "general", "a secret from after"]);
+    dev.restart_offline("home-b");
+    eventually("he carries the ban", || {
+        a.run(&["peer", "sync"]);
+        b.carrying() != 0
+    });
+    assert!(dev.files_holding("home-b", "a secret").is_empty());
+}
+
+#[test]
+fn a_peer_brings_the_texts_of_every_channel() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let names = Vec::from_iter((0..18).map(|it| format!("room{it}")));
+    let create = |name: &String| drop(b.ok(&["channel", "create", group, name]));
+    names.iter().for_each(create);
+    a.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    b.ok(&["post", group, &names[17], "the bridge is out"]);
+    a.add_peer(&b);
+    eventually("it is shown", || {
+        a.ok(&["peer", "sync"]);
+        let read = a.ok(&["read", group, &names[17]]);
+        read.column("posts", "text") == ["the bridge is out"]
+    });
+}
