@@ -14,7 +14,7 @@ use rusqlite::Connection;
 use tokio::sync::{mpsc, oneshot};
 
 use super::journal::{self, Journal};
-use super::{ballast, schema};
+use super::{ballast, schema, slots};
 use crate::Error;
 
 const QUEUED_JOBS: usize = 1024;
@@ -212,9 +212,23 @@ impl Writer {
 
     /// What was committed stands even if this fails, and the next commit tries again.
     fn tend_journal(&mut self) {
+        if self.journal.is_tainted
+            && let Err(error) = self.finish_erasing()
+        {
+            roll_back(&self.db);
+            return tracing::error!("could not erase all that was retracted: {error}");
+        }
         if let Err(error) = self.journal.tend() {
             tracing::error!("could not wipe the database's journal: {error}");
         }
+    }
+
+    fn finish_erasing(&self) -> Result<(), Error> {
+        while in_savepoint(&self.db, slots::wipe_more)? {
+            journal::take_request(&self.db)?;
+            commit(&self.db)?;
+        }
+        commit(&self.db)
     }
 }
 

@@ -17,16 +17,26 @@ use crate::Error;
 use crate::folder::private;
 
 /// Run at every start. The table is never on disk, and is undone with its transaction.
-pub(super) const WATCH: &str = "CREATE TEMP TABLE erasing (now PRIMARY KEY) WITHOUT ROWID;";
+pub(super) const WATCH: &str = "CREATE TEMP TABLE erasing (now PRIMARY KEY, bytes) WITHOUT ROWID;";
 /// The most room that is kept: enough to erase the largest view.
 const ROOM_BYTES: u64 = 16 << 20;
+const PAGE_BYTES: usize = 4096;
 const ROOM_STEP_BYTES: u64 = 1 << 20;
 const CHUNK_BYTES: usize = 64 << 10;
 static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
 
 /// Has the journal wiped once this transaction is committed, and before anyone is told that it is.
 pub(crate) fn wipe_after_commit(db: &Connection) -> Result<(), Error> {
-    execute(db, "INSERT OR IGNORE INTO erasing VALUES (1)", []).map(drop)
+    execute(db, "INSERT OR IGNORE INTO erasing VALUES (1, 0)", []).map(drop)
+}
+
+/// The same, for a transaction that would erase `size` bytes more. Returns whether half of the room
+/// that is kept holds all that it erases.
+pub(super) fn has_room_to_erase(db: &Connection, size: usize) -> Result<bool, Error> {
+    let sql = "INSERT INTO erasing VALUES (1, ?1)
+               ON CONFLICT DO UPDATE SET bytes = bytes + ?1 RETURNING bytes <= ?2";
+    let params = (size + PAGE_BYTES, ROOM_BYTES / 2);
+    Ok((db.prepare_cached(sql)?).query_row(params, |row| row.get(0))?)
 }
 
 /// Whether this transaction asked for that.

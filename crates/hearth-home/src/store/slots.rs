@@ -7,6 +7,7 @@
 
 use rusqlite::{Connection, MAIN_DB, OptionalExtension, Params};
 
+use super::{execute, journal};
 use crate::Error;
 
 /// Names a slot.
@@ -32,23 +33,48 @@ pub(super) fn fill(db: &Connection, bytes: &[u8]) -> Result<Slot, Error> {
     Ok(slot)
 }
 
-/// Runs a statement that deletes rows and returns their `slot, size`, and erases those slots.
+/// Runs a statement that deletes rows and returns their `slot, size`, and erases those slots. What
+/// the journal has no room for is left to [`wipe_more`].
 pub(super) fn erase(db: &Connection, delete: &str, params: impl Params) -> Result<(), Error> {
-    match vacate(db, delete, params)? {
-        true => super::journal::wipe_after_commit(db),
-        false => Ok(()),
+    for (slot, size) in listed(db, delete, params)? {
+        match journal::has_room_to_erase(db, size)? {
+            true => free(db, slot, size)?,
+            false => drop(execute(
+                db,
+                "INSERT INTO unwiped VALUES (?, ?)",
+                (slot, size),
+            )?),
+        }
     }
+    Ok(())
 }
 
-/// The same, but the journal may keep a copy. Returns whether there were any.
-pub(super) fn vacate(db: &Connection, delete: &str, params: impl Params) -> Result<bool, Error> {
-    let slots = super::rows(db, delete, params, |row| Ok((row.get(0)?, row.get(1)?)))?;
-    for &(slot, size) in &slots {
-        overwrite(db, slot, &vec![0; size])?;
-        let sql = "INSERT INTO free_slots (room, slot) VALUES (?, ?)";
-        super::execute(db, sql, (room_for(size), slot))?;
+/// Erases as much of what was left as one transaction may. Returns whether anything was left.
+pub(super) fn wipe_more(db: &Connection) -> Result<bool, Error> {
+    let left = listed(db, "SELECT slot, size FROM unwiped LIMIT 4096", [])?;
+    for (place, &(slot, size)) in left.iter().enumerate() {
+        if !journal::has_room_to_erase(db, size)? && place > 0 {
+            break;
+        }
+        execute(db, "DELETE FROM unwiped WHERE slot = ?", [slot])?;
+        free(db, slot, size)?;
     }
-    Ok(!slots.is_empty())
+    Ok(!left.is_empty())
+}
+
+/// The same as [`erase`], but all at once, and the journal may keep a copy.
+pub(super) fn vacate(db: &Connection, delete: &str, params: impl Params) -> Result<(), Error> {
+    (listed(db, delete, params)?.into_iter()).try_for_each(|(slot, size)| free(db, slot, size))
+}
+
+fn listed(db: &Connection, sql: &str, params: impl Params) -> Result<Vec<(Slot, usize)>, Error> {
+    super::rows(db, sql, params, |row| Ok((row.get(0)?, row.get(1)?)))
+}
+
+fn free(db: &Connection, slot: Slot, size: usize) -> Result<(), Error> {
+    overwrite(db, slot, &vec![0; size])?;
+    let sql = "INSERT INTO free_slots (room, slot) VALUES (?, ?)";
+    execute(db, sql, (room_for(size), slot)).map(drop)
 }
 
 fn overwrite(db: &Connection, slot: Slot, bytes: &[u8]) -> Result<(), Error> {

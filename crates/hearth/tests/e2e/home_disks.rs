@@ -6,6 +6,7 @@ use std::io::{Write as _, stderr};
 
 use hearth_load::cluster::Volume;
 
+use crate::attachments::file;
 use crate::harness::{Cli, Dev, Fields, eventually, post};
 
 const HOME: &str = "small";
@@ -140,4 +141,20 @@ fn on_a_full_disk_it_takes_and_sends_the_retractions_of_a_paired_server() {
     eventually("they are in no block", || {
         volume.copies_of("regret ").unwrap() == 0
     });
+}
+
+#[test]
+fn on_a_full_disk_it_retracts_more_files_than_its_journal_has_room_for() {
+    let Some((volume, _dev, a)) = start_on(128 << 20) else {
+        return;
+    };
+    let (group, folder) = (&a.found_with(&[]), tempfile::tempdir().unwrap());
+    for number in 0..5 {
+        let photo = file(&folder, &format!("regret-{number}"), 4_700_000);
+        a.ok(&["post", group, "general", "look", "--attach", &photo]);
+    }
+    fill(&a);
+    a.ok(&["retract-all", group]);
+    assert_eq!(a.texts(group), ["(retracted)"; 5]);
+    assert_eq!(volume.copies_of("regret-").unwrap(), 0);
 }

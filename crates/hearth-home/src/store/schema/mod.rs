@@ -50,6 +50,8 @@ const FORMATS: &[(u32, &[&str])] = &[
         &[
             // Tombstones that a revoked device's retraction does not keep.
             include_str!("9-tombstones.sql"),
+            // Erasing more at once than the journal has room for.
+            include_str!("9-unwiped.sql"),
             // Freeing another device's edit from its `after`.
             include_str!("9-unchaining.sql"),
         ],
