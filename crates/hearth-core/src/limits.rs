@@ -26,6 +26,8 @@ pub const CLIENT_MESSAGE_BYTES: usize = 1 << 20;
 pub const SERVER_MESSAGE_BYTES: usize = 16 << 20;
 /// Ids, pages, posts or bodies asked for in one call.
 pub const CALL_ITEMS: usize = 1000;
+/// Members whose bodies one connection can offer. A personal server has no more.
+pub const HELD_MEMBERS: usize = 100_000;
 /// Bytes in the name of a group, channel, role or list.
 pub const NAME_BYTES: usize = 200;
 /// Bytes in a group's description.
@@ -77,6 +79,8 @@ pub const REVISIONS: usize = 1000;
 pub const EMOJIS: usize = 32;
 /// Different reactions on a post, with those that bans hide.
 pub const HELD_EMOJIS: usize = 512;
+/// Reactions in one reactors page: twice what its 1,024 members can show on a post.
+pub const PAGE_REACTORS: usize = 1 << 16;
 
 /// How long a view stays fresh after it sent a probe that was answered.
 pub const FRESH_MS: u64 = 10_000;

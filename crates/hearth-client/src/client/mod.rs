@@ -3,6 +3,7 @@
 mod barring;
 mod io;
 mod peer;
+mod seeking;
 
 use std::collections::{BTreeMap, BTreeSet};
 

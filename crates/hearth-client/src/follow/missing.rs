@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{Absence, Absent, BodyRef};
-use hearth_core::{Cid, EditId, PostUri};
+use hearth_core::{Cid, EditId, PostUri, limits};
 
 use crate::count;
 
@@ -28,8 +28,8 @@ const LISTED: usize = 1 << 17;
 const POLLED: usize = 4096;
 /// The misses after which a body is taken to be nowhere, for now.
 const MISSES: u8 = 5;
-/// Bodies in one call, so that the largest reply fits in a message.
-const CALL_BODIES: usize = 200;
+/// Bodies in one call. A reply has room for so many of the largest, so none is ever cut short.
+const CALL_BODIES: usize = limits::SERVER_MESSAGE_BYTES / 2 / limits::BODY_BYTES;
 /// Calls at once, so that one slow holder does not hold up the rest.
 const CALLS: usize = 8;
 
@@ -43,6 +43,9 @@ struct Wanted {
     misses: u8,
     /// Whether it was last said to be withdrawn or replaced.
     is_gone: bool,
+    /// The tokens of the last call for it, and of the last that the host answered without it.
+    asked: u64,
+    answered: u64,
 }
 
 #[derive(Default)]
@@ -75,6 +78,32 @@ impl Missing {
         self.list(now_ms, body).due_ms = Some(now_ms);
         self.due.insert((now_ms, body.uri.post));
         false
+    }
+
+    /// Lists a body, and has it asked for at once unless that has been done since `ticket`.
+    pub(super) fn want_since(&mut self, now_ms: u64, body: BodyRef, ticket: u64) {
+        self.want(now_ms, body);
+        let wanted = self.by_post.get_mut(&body.uri.post).expect("just listed");
+        if let Some(due_ms) = wanted.due_ms.as_mut().filter(|_| wanted.asked < ticket) {
+            self.due.remove(&(*due_ms, body.uri.post));
+            *due_ms = now_ms.min(*due_ms);
+            self.due.insert((*due_ms, body.uri.post));
+        }
+    }
+
+    /// Whether the host was asked for a body after `ticket`, and could not get it.
+    pub(super) fn is_nowhere(&self, body: BodyRef, ticket: u64) -> bool {
+        let wanted = self.by_post.get(&body.uri.post);
+        wanted.is_some_and(|it| it.body == body && it.answered > ticket)
+    }
+
+    /// The reply to a call has all the bodies that can be had.
+    pub(super) fn answered(&mut self, token: u64) {
+        for post in self.calls.get(&token).into_iter().flatten() {
+            if let Some(wanted) = self.by_post.get_mut(post).filter(|it| it.asked == token) {
+                wanted.answered = token;
+            }
+        }
     }
 
     /// Lists a body that a frame lacked.
@@ -118,6 +147,8 @@ impl Missing {
             noticed_ms: None,
             misses: 0,
             is_gone: false,
+            asked: 0,
+            answered: 0,
         };
         self.forget(&body.uri.post);
         self.by_post.entry(body.uri.post).or_insert(wanted)
@@ -167,6 +198,7 @@ impl Missing {
                     0 => count!("bodies_asked.first"),
                     _ => count!("bodies_asked.again"),
                 }
+                wanted.asked = token;
                 refs.push(wanted.body);
             }
         }

@@ -20,7 +20,9 @@ use hearth_core::wire::call::{Body, BodyRef, GetBodies};
 use hearth_core::wire::{
     Call, ClientMessage, Follow, Pass, PostStatus, Probe, Problem, ProblemCode, Reply, Unfollow,
 };
-use hearth_core::{ChannelNo, Device, GroupId, Invalid, PageKey, PublicKey, Seq, limits};
+use hearth_core::{
+    ChannelNo, Content, Device, GroupId, Invalid, PageKey, PostAt, PostUri, PublicKey, Seq, limits,
+};
 
 pub(crate) use self::frames::founds;
 use self::freshness::Freshness;
@@ -194,14 +196,15 @@ impl Follower {
         if !self.load(&keys) {
             return None;
         }
-        let more = self.view.reactor_pages_for(channel, before, limit);
+        let (limit, more) = self.view.countable(channel, before, limit);
         let mut settled =
             more.is_empty() || self.options.light || self.load(&[keys, more].concat());
         let mut posts = self.view.posts(channel, before, limit);
         // A window whose bodies could not all be held at once would never settle.
         let mut room = self.options.max_body_bytes / 2;
         let too_old = posts.iter().rposition(|post| {
-            let cost = Bodies::cost(post.body.as_ref().map_or(0, |body| body.len()));
+            let index = post.index;
+            let cost = Bodies::cost(self.view.body_bytes(PostAt { channel, index }));
             room.checked_sub(cost).map(|left| room = left).is_none()
         });
         posts.drain(..too_old.map_or(0, |place| place + 1));
@@ -213,6 +216,28 @@ impl Follower {
         }
         settled |= session.hello.is_none();
         Some(Window { posts, settled })
+    }
+
+    pub(crate) fn seek(
+        &mut self,
+        session: &Session,
+        ticket: u64,
+        bodies: &[(PostUri, Content)],
+    ) -> Vec<bool> {
+        // Otherwise the last to come would push out the first before the caller has seen them.
+        let mut room = self.options.max_body_bytes / 2;
+        let seek = |&(uri, Content { cid, size }): &(PostUri, Content)| {
+            let body = BodyRef { uri, cid };
+            let is_nowhere = self.missing.is_nowhere(body, ticket);
+            if !is_nowhere {
+                room = room.saturating_sub(Bodies::cost(size as usize));
+            }
+            if is_nowhere || room > 0 {
+                self.missing.want_since(session.now_ms, body, ticket);
+            }
+            is_nowhere
+        };
+        bodies.iter().map(seek).collect()
     }
 
     /// Keeps a body if it is one that is missing.
@@ -230,6 +255,10 @@ impl Follower {
     pub(crate) fn reply(&mut self, session: &mut Session, token: u64, reply: Reply) {
         if self.loading.awaits(token) {
             return self.loaded(session, reply);
+        }
+        // A refusal, or a stale reply, says nothing of whether a body can be had.
+        if matches!(&reply, Reply::GetBodies(reply) if !reply.stale) {
+            self.missing.answered(token);
         }
         let (mut bodies, absent, busy_ms) = match reply {
             // A replica that is behind the view may take a new version for an old one.

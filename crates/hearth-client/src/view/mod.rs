@@ -10,13 +10,13 @@ use std::ops::Range;
 
 use hearth_core::log::frame::Incoming;
 use hearth_core::log::seen::Seen;
-use hearth_core::page::{Core, PAGE_ROWS, Reactor, Wrapper};
+use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::Proven;
 use hearth_core::wire::PostView;
-use hearth_core::wire::call::PlacedBody;
+use hearth_core::wire::call::{BodyRef, PlacedBody};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, Effect, GroupId, Hash, Page, PageKey, Place, PostAt, PostUri,
-    PublicKey, Seq, limits,
+    Blob, ChannelNo, Cid, Did, EditId, Effect, GroupId, Hash, Page, PageKey, Place, PostAt,
+    PostUri, PublicKey, Seq, limits,
 };
 
 pub(crate) use self::bodies::Bodies;
@@ -117,10 +117,20 @@ impl View {
         self.pages.iter()
     }
 
+    /// A post's wrapper and its mark, if it exists and both its pages are held.
+    pub fn marked(&self, at: PostAt) -> Option<(&Wrapper, Option<&Mark>)> {
+        let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
+        Some((wrapper, self.page(PageKey::marks(at))?.mark(at)))
+    }
+
+    /// This version of a post's body, if it is held. The caller checks that it may be shown.
+    pub fn body(&self, BodyRef { uri, cid }: BodyRef) -> Option<Blob> {
+        (self.bodies.get(&uri.post)).filter(|body| Cid::of(body) == cid)
+    }
+
     /// A post, if it exists and both its pages are held.
     pub fn post(&self, at: PostAt) -> Option<PostView> {
-        let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
-        let mark = self.page(PageKey::marks(at))?.mark(at);
+        let (wrapper, mark) = self.marked(at)?;
         let mut post = PostView::new(at, wrapper, mark, self.core()?, |key| self.page(key));
         if let Some(body) = self.bodies.get(&wrapper.id) {
             post.fill(body);
@@ -157,24 +167,34 @@ impl View {
         keys
     }
 
-    /// The further pages that those posts' counts of reactions depend on, by the marks that are held.
-    pub(crate) fn reactor_pages_for(
+    /// How many of those posts one window takes, and the further pages that their counts of
+    /// reactions depend on, by the marks that are held.
+    pub(crate) fn countable(
         &self,
         channel: ChannelNo,
         before: Option<u32>,
         limit: u32,
-    ) -> Vec<PageKey> {
+    ) -> (u32, Vec<PageKey>) {
         let Some(core) = self.core().filter(|core| !core.hidden.is_empty()) else {
-            return Vec::new();
+            return (limit, Vec::new());
         };
         let of_post = |index| {
             let at = PostAt { channel, index };
-            let mark = self.page(PageKey::marks(at))?.mark(at)?;
-            Some(mark.hidden_reactor_pages(at, core))
+            let mark = self.marked(at).and_then(|(_, mark)| mark);
+            mark.map_or_else(Vec::new, |mark| mark.hidden_reactor_pages(at, core))
         };
         let indexes = self.indexes(channel, before, limit).unwrap_or_default();
-        let keys = indexes.rev().filter_map(of_post).flatten();
-        keys.take(Reactor::PAGES_READ).collect()
+        let (taken, keys) = Reactor::pages_to_read(indexes.rev().map(of_post));
+        (taken as u32, keys)
+    }
+
+    /// The size of the body that a post may show, whether or not that is held.
+    pub(crate) fn body_bytes(&self, at: PostAt) -> usize {
+        let content = || {
+            let (wrapper, mark) = self.marked(at)?;
+            wrapper.showable(mark, self.core()?)
+        };
+        content().map_or(0, |it| it.size as usize)
     }
 
     fn indexes(&self, channel: ChannelNo, before: Option<u32>, limit: u32) -> Option<Range<u32>> {
@@ -212,9 +232,8 @@ impl View {
         }: PlacedBody,
     ) {
         let post = || {
-            let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
-            let content =
-                wrapper.showable(self.page(PageKey::marks(at))?.mark(at), self.core()?)?;
+            let (wrapper, mark) = self.marked(at)?;
+            let content = wrapper.showable(mark, self.core()?)?;
             let (owner, post) = (wrapper.owner, wrapper.id);
             (content.matches(&bytes) && !self.is_barred(owner, post)).then_some(post)
         };

@@ -362,6 +362,26 @@ impl Action {
         }
     }
 
+    /// Whether it gives a name or a reaction that would show nothing. The format allows that, and
+    /// must, since logs may hold one already.
+    pub fn is_blank(&self) -> bool {
+        let name = match self {
+            Self::Found { profile, .. } | Self::SetProfile { profile, .. } => &profile.name,
+            Self::CreateRole { spec } | Self::ChangeRole { spec, .. } => &spec.name,
+            Self::CreateChannel { name }
+            | Self::RenameChannel { name, .. }
+            | Self::SetName { name }
+            | Self::Pin { list: name, .. }
+            | Self::React {
+                emoji: name,
+                on: true,
+                ..
+            } => name,
+            _ => return false,
+        };
+        !name.is_empty() && crate::text::is_blank(name)
+    }
+
     /// The body that this action pins, if any.
     pub fn content(&self) -> Option<&Content> {
         match self {

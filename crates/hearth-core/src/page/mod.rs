@@ -25,6 +25,7 @@ pub use self::key::{PAGE_ROWS, PageKey};
 pub use self::members::{Member, Timeout};
 pub use self::names::DisplayName;
 pub use self::pins::{Pin, PinList};
+pub(crate) use self::posts::HiddenGivers;
 pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
 pub use self::seal::{Awaited, Claimed, Seal, SealStep, Waiver, Waivers};
 use crate::log::entry::{Posted, Revised};

@@ -84,13 +84,16 @@ impl Reaction {
         (self.count as usize).saturating_sub(self.members.len())
     }
 
-    /// Its count, less the givers who are among the sorted `hidden`. Those that it does not list are
-    /// looked for in `reactors`.
-    pub fn shown(&self, hidden: &[MemberNo], reactors: &[Reactor]) -> u32 {
-        let unlisted = reactors.iter().filter(|it| *it.emoji == *self.emoji);
-        let givers = self.members.iter().chain(unlisted.map(|it| &it.member));
-        let gone = givers.filter(|it| hidden.binary_search(it).is_ok());
+    /// Its count, less those of its listed givers who are among the sorted `hidden`.
+    pub(crate) fn count_without(&self, hidden: &[MemberNo]) -> u32 {
+        let gone = (self.members.iter()).filter(|it| hidden.binary_search(it).is_ok());
         self.count.saturating_sub(gone.count() as u32)
+    }
+
+    /// Whether it is certain, without any reactors page, that a giver is not among the sorted `hidden`.
+    pub(crate) fn surely_shows(&self, hidden: &[MemberNo]) -> bool {
+        self.count as usize > hidden.len()
+            || (self.members.iter()).any(|it| hidden.binary_search(it).is_err())
     }
 }
 
@@ -117,14 +120,51 @@ pub struct Reactor {
 }
 
 impl Reactor {
-    /// The most reactors pages that one read of posts looks at, from its newest post back.
-    pub const PAGES_READ: usize = 256;
+    /// A read of posts ends before the one that would take it past this many reactors pages.
+    const PAGES_READ: usize = 256;
 
-    /// The rows of a reactors page whose members are among the sorted `hidden`.
-    pub(crate) fn among(page: &Page, hidden: &[MemberNo]) -> impl Iterator<Item = Self> {
-        let rows = page.reactors().iter();
-        rows.filter(|it| hidden.binary_search(&it.member).is_ok())
-            .cloned()
+    /// How many of some posts one read takes, and the reactors pages that it needs for them. `posts`
+    /// gives each one's [pages](Mark::hidden_reactor_pages), newest first. The first is always taken.
+    pub fn pages_to_read(posts: impl Iterator<Item = Vec<PageKey>>) -> (usize, Vec<PageKey>) {
+        let (mut taken, mut keys) = (0, Vec::new());
+        for more in posts {
+            if taken > 0 && !more.is_empty() && keys.len() + more.len() > Self::PAGES_READ {
+                break;
+            }
+            keys.extend(more);
+            taken += 1;
+        }
+        (taken, keys)
+    }
+
+    /// Whether a reactors page has this member's reaction.
+    pub(crate) fn is_in(page: &Page, member: MemberNo, emoji: &str) -> bool {
+        let rows = page.reactors();
+        (rows.binary_search_by(|held| (held.member, &*held.emoji).cmp(&(member, emoji)))).is_ok()
+    }
+}
+
+/// How many hidden members give each of a post's reactions, beside those that it lists.
+#[derive(Default)]
+pub(crate) struct HiddenGivers(foldhash::HashMap<String, u32>);
+
+impl HiddenGivers {
+    /// Counts the rows of a reactors page whose members are among the sorted `hidden`.
+    pub(crate) fn add(&mut self, page: &Page, hidden: &[MemberNo]) {
+        let by_member = page.reactors().chunk_by(|a, b| a.member == b.member);
+        let theirs = by_member.filter(|rows| hidden.binary_search(&rows[0].member).is_ok());
+        for row in theirs.flatten() {
+            match self.0.get_mut(&row.emoji) {
+                Some(count) => *count += 1,
+                None => _ = self.0.insert(row.emoji.clone(), 1),
+            }
+        }
+    }
+
+    /// A reaction's count, less these givers and its listed ones who are among the sorted `hidden`.
+    pub(crate) fn shown(&self, reaction: &Reaction, hidden: &[MemberNo]) -> u32 {
+        let unlisted = self.0.get(&*reaction.emoji).copied().unwrap_or(0);
+        reaction.count_without(hidden).saturating_sub(unlisted)
     }
 }
 

@@ -139,6 +139,10 @@ impl<L: Ledger> Case<'_, L> {
             self.rules >= edit.action.least_rules(),
             Reason::NotPermitted,
         )?;
+        ensure(
+            self.rules < 4 || !edit.action.is_blank(),
+            Reason::NotPermitted,
+        )?;
 
         match &edit.action {
             Action::Post {

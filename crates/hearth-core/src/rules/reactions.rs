@@ -2,6 +2,10 @@
 //!
 //! Since version 2, reactions that read the same are one, spelled as its first giver did. A post
 //! from before may hold several such spellings, so every rule here looks at all of them.
+//!
+//! A raid can leave millions of hidden reactions on one post, and a rejected edit costs its author
+//! nothing. So since version 4 no `react` walks through them: it looks up one row for each hidden
+//! member at most.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -12,7 +16,7 @@ use super::Ledger;
 use super::decide::{Case, Names, Ruling, ensure};
 use super::posts::as_post;
 use crate::log::entry::{Cleared, Reacted};
-use crate::page::{KeyDigest, Reaction, Reactor};
+use crate::page::{HiddenGivers, KeyDigest, Reaction, Reactor};
 use crate::{EditId, Effect, MemberNo, PageKey, Permission, PostAt, Reason, limits, text};
 
 type Spellings = SmallVec<[Reaction; 1]>;
@@ -35,10 +39,8 @@ impl<L: Ledger> Case<'_, L> {
             if reaction.members.binary_search(&member).is_ok() {
                 given = Some((reaction, false));
             } else if reaction.unlisted() > 0 {
-                let reactors = self.page(PageKey::reactors(at, member))?.reactors();
-                let row = (member, &*reaction.emoji);
-                let found = reactors.binary_search_by(|held| (held.member, &*held.emoji).cmp(&row));
-                given = found.is_ok().then_some((reaction, true));
+                let page = self.page(PageKey::reactors(at, member))?;
+                given = Reactor::is_in(page, member, &reaction.emoji).then_some((reaction, true));
             }
             if given.is_some() {
                 break;
@@ -50,6 +52,10 @@ impl<L: Ledger> Case<'_, L> {
             (None, Some(first)) => (&*first.emoji, first.members.len() >= Reaction::LISTED),
             (None, None) => (emoji, false),
         };
+        if on && overflow && self.rules >= 4 {
+            let rows = self.page(PageKey::reactors(at, member))?.reactors().len();
+            ensure(rows < limits::PAGE_REACTORS, Reason::LimitReached)?;
+        }
         Ok(Effect::React(Reacted {
             at,
             member,
@@ -122,39 +128,69 @@ impl<L: Ledger> Case<'_, L> {
             return Ok(ensure(!spellings.is_empty(), Reason::LimitReached)?);
         }
         let hidden = self.core()?.hidden_reactors();
-        let reactors = self.hidden_unlisted(at, &hidden)?;
-        let shows = |reaction: &Reaction| reaction.shown(&hidden, &reactors) > 0;
-        if spellings.iter().any(shows) {
+        let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
+        if fits && self.room_taken(at, &hidden)? < limits::EMOJIS {
             return Ok(());
         }
+        for reaction in spellings {
+            if self.shows(at, reaction, &hidden)? {
+                return Ok(());
+            }
+        }
+        Err(Reason::LimitReached.into())
+    }
+
+    /// How many different reactions take a post's room. Before version 4, all that show did.
+    fn room_taken(&mut self, at: PostAt, hidden: &[MemberNo]) -> Ruling<usize, L> {
+        let unlisted = match self.rules {
+            ..4 => Some(self.hidden_givers(at, hidden)?),
+            _ => None,
+        };
+        let takes_room = |it: &&Reaction| {
+            it.surely_shows(hidden)
+                || unlisted
+                    .as_ref()
+                    .is_some_and(|all| all.shown(it, hidden) > 0)
+        };
         let kind = match self.rules {
             2 => |it: &Reaction| KeyDigest::of_key(&text::key_2(&it.emoji)),
             _ => Reaction::kind,
         };
         let reactions = self.mark(at)?.into_iter().flat_map(|mark| &mark.reactions);
-        let shown: BTreeSet<_> = reactions.filter(|it| shows(it)).map(kind).collect();
-        let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
-        Ok(ensure(
-            fits && shown.len() < limits::EMOJIS,
-            Reason::LimitReached,
-        )?)
+        Ok(BTreeSet::from_iter(reactions.filter(takes_room).map(kind)).len())
     }
 
-    /// The hidden members' rows in a post's reactors pages. They are read only if they could leave
-    /// a reaction with no giver.
-    fn hidden_unlisted(&mut self, at: PostAt, hidden: &[MemberNo]) -> Ruling<Vec<Reactor>, L> {
-        let may_go =
-            |it: &Reaction| it.unlisted() > 0 && it.shown(hidden, &[]) as usize == it.unlisted();
+    /// Whether a reaction has a giver who is not hidden.
+    fn shows(&mut self, at: PostAt, reaction: &Reaction, hidden: &[MemberNo]) -> Ruling<bool, L> {
+        if reaction.surely_shows(hidden) {
+            return Ok(true);
+        }
+        let mut left = reaction.unlisted();
+        let page_of = |member: &MemberNo| PageKey::reactors(at, *member);
+        for members in hidden.chunk_by(|a, b| page_of(a) == page_of(b)) {
+            if left == 0 {
+                break;
+            }
+            let page = self.page(page_of(&members[0]))?;
+            let gives = |member: &&MemberNo| Reactor::is_in(page, **member, &reaction.emoji);
+            left = left.saturating_sub(members.iter().filter(gives).count());
+        }
+        Ok(left > 0)
+    }
+
+    /// The hidden members in a post's reactors pages. They are read only if they could leave a
+    /// reaction with no giver.
+    fn hidden_givers(&mut self, at: PostAt, hidden: &[MemberNo]) -> Ruling<HiddenGivers, L> {
+        let may_go = |it: &Reaction| it.unlisted() > 0 && !it.surely_shows(hidden);
         let mark = self
             .mark(at)?
             .filter(|mark| mark.reactions.iter().any(may_go));
-        let Some(mark) = mark.cloned() else {
-            return Ok(Vec::new());
-        };
-        let mut reactors = Vec::new();
-        for key in mark.hidden_reactor_pages(at, self.core()?) {
-            reactors.extend(Reactor::among(self.page(key)?, hidden));
+        let mut givers = HiddenGivers::default();
+        if let Some(mark) = mark.cloned() {
+            for key in mark.hidden_reactor_pages(at, self.core()?) {
+                givers.add(self.page(key)?, hidden);
+            }
         }
-        Ok(reactors)
+        Ok(givers)
     }
 }

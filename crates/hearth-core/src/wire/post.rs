@@ -1,9 +1,11 @@
 //! A post as it is shown.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
-use crate::page::{Core, Mark, Reactor, Wrapper};
-use crate::{Blob, Cid, EditId, Page, PageKey, PostAt, PostUri, Seq};
+use crate::page::{Core, HiddenGivers, Mark, Wrapper};
+use crate::{Blob, Cid, EditId, Page, PageKey, PostAt, PostUri, Seq, limits};
 
 /// Whether a post's body can be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +19,18 @@ pub enum PostStatus {
     Retracted,
     /// A moderator hid it, or all its owner's posts.
     Hidden,
+}
+
+impl PostStatus {
+    /// The status of a post whose body is not at hand.
+    pub fn without_body(wrapper: &Wrapper, mark: Option<&Mark>, core: &Core) -> Self {
+        match mark {
+            Some(mark) if mark.retracted.is_some() => Self::Retracted,
+            Some(mark) if mark.hidden.is_some() => Self::Hidden,
+            _ if core.hides(&wrapper.owner).is_some() => Self::Hidden,
+            _ => Self::Unavailable,
+        }
+    }
 }
 
 /// How many members give one reaction.
@@ -48,7 +62,7 @@ pub struct PostView {
     pub parent: Option<u32>,
     /// How many posts answer it.
     pub replies: u32,
-    /// Its reactions, oldest first, without those that a ban hides.
+    /// Up to 32 of its reactions, oldest first, without those that a ban hides.
     pub reactions: Vec<ReactionCount>,
     /// Whether the body can be shown.
     pub status: PostStatus,
@@ -62,7 +76,7 @@ pub struct PostView {
 
 impl PostView {
     /// The post without its body, so `Unavailable` at best. `page` gives whichever of
-    /// [`Mark::hidden_reactor_pages`] are held.
+    /// [`Mark::hidden_reactor_pages`] are held. A reaction whose count needs one that is not is left out.
     pub fn new<'a>(
         at: PostAt,
         wrapper: &Wrapper,
@@ -71,16 +85,7 @@ impl PostView {
         page: impl Fn(PageKey) -> Option<&'a Page>,
     ) -> Self {
         let (version, content) = wrapper.current(mark);
-        let status = match mark {
-            Some(Mark {
-                retracted: Some(_), ..
-            }) => PostStatus::Retracted,
-            Some(Mark {
-                hidden: Some(_), ..
-            }) => PostStatus::Hidden,
-            _ if core.hides(&wrapper.owner).is_some() => PostStatus::Hidden,
-            _ => PostStatus::Unavailable,
-        };
+        let status = PostStatus::without_body(wrapper, mark, core);
         Self {
             uri: wrapper.uri(),
             cid: content.cid,
@@ -116,15 +121,19 @@ fn shown<'a>(
         return Vec::new();
     }
     let hidden = core.hidden_reactors();
-    let pages = mark
-        .hidden_reactor_pages(at, core)
-        .into_iter()
-        .filter_map(page);
-    let reactors = Vec::from_iter(pages.flat_map(|page| Reactor::among(page, &hidden)));
+    let (mut unlisted, mut is_whole) = (HiddenGivers::default(), true);
+    for key in mark.hidden_reactor_pages(at, core) {
+        match page(key) {
+            Some(page) => unlisted.add(page, &hidden),
+            None => is_whole = false,
+        }
+    }
+    let unknown = (mark.reactions.iter()).filter(|it| !is_whole && it.unlisted() > 0);
+    let unknown = Vec::from_iter(unknown.map(|it| it.kind()));
     let (mut counts, mut firsts) = (Vec::<ReactionCount>::new(), Vec::new());
     for reaction in &mark.reactions {
-        let count = reaction.shown(&hidden, &reactors);
-        if count == 0 {
+        let count = unlisted.shown(reaction, &hidden);
+        if count == 0 || unknown.contains(&reaction.kind()) {
             continue;
         }
         let key = reaction.kind();
@@ -134,12 +143,25 @@ fn shown<'a>(
             uncounted.sort_unstable();
             counts[place].count = counts[place]
                 .count
-                .saturating_add(reaction.shown(&uncounted, &reactors));
+                .saturating_add(unlisted.shown(reaction, &uncounted));
         } else {
             let emoji = reaction.emoji.to_string();
             counts.push(ReactionCount { emoji, count });
             firsts.push((key, &reaction.members[..]));
         }
     }
-    counts
+    most_given(counts)
+}
+
+/// An unban brings reactions back whose room has been given to others. Those with the most givers
+/// are then shown, and among equals the oldest.
+fn most_given(counts: Vec<ReactionCount>) -> Vec<ReactionCount> {
+    if counts.len() <= limits::EMOJIS {
+        return counts;
+    }
+    let mut ranked = Vec::from_iter(counts.into_iter().enumerate());
+    ranked.sort_by_key(|(_, it)| Reverse(it.count));
+    ranked.truncate(limits::EMOJIS);
+    ranked.sort_by_key(|(place, _)| *place);
+    ranked.into_iter().map(|(_, it)| it).collect()
 }

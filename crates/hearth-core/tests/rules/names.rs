@@ -100,3 +100,32 @@ fn twins_from_version_1_keep_their_names_and_are_each_found_by_their_own() {
     let found = |name| s.core().channel_named(name).unwrap().1.id;
     assert_eq!((found("general"), found("General")), (s.general, twin));
 }
+
+#[test]
+fn a_name_or_reaction_that_shows_nothing_is_rejected_since_version_4() {
+    let mut s = Stage::under(3);
+    let (post, blank) = (s.save("ann", s.post()), || String::from("\u{200b}"));
+    let react = |on| Action::React {
+        post,
+        emoji: blank(),
+        on,
+    };
+    s.save("mod", react(true));
+    s.rules = 4;
+    for action in [
+        channel(&blank()),
+        Action::CreateRole {
+            spec: role(&blank(), 1, &[]),
+        },
+        Action::Pin {
+            list: blank(),
+            post,
+            below: None,
+        },
+        Action::SetName { name: blank() },
+        react(true),
+    ] {
+        s.reject("owner", action, Reason::NotPermitted, None);
+    }
+    s.save("mod", react(false));
+}

@@ -1,5 +1,6 @@
 //! Reactions that read the same, and moderating reactions.
 
+use hearth_core::page::Reactor;
 use hearth_core::wire::PostView;
 use hearth_core::{Action, EditId, Page, PageKey, PostAt, Reason, limits};
 
@@ -108,7 +109,11 @@ fn a_hiding_ban_takes_reactions_away_and_frees_their_room_until_it_is_lifted() {
             on: false,
         },
     );
-    assert_eq!((shown(&s).len(), &*shown(&s)[0]), (63, "👍 2"));
+    assert_eq!(s.mark(post).reactions.len(), 63);
+    assert_eq!((shown(&s).len(), &*shown(&s)[0]), (limits::EMOJIS, "👍 2"));
+    assert_eq!(shown(&s)[31], "bob31.example 1");
+    s.save("mod", give(post, "ann31.example", true));
+    assert_eq!(shown(&s)[30..], ["bob30.example 1", "ann31.example 2"]);
 }
 
 #[test]
@@ -150,7 +155,11 @@ fn a_moderator_clears_a_reaction_however_many_gave_it() {
 
 #[test]
 fn a_hiding_ban_reaches_givers_who_are_not_listed_beside_the_count() {
-    let mut s = Stage::new();
+    [2, 3, 4].into_iter().for_each(ban_givers_one_by_one);
+}
+
+fn ban_givers_one_by_one(rules: u16) {
+    let mut s = Stage::under(rules);
     let post = s.save("ann", s.post());
     let fans: Vec<_> = (0..34).map(|fan| format!("fan{fan}")).collect();
     for fan in &fans {
@@ -165,4 +174,55 @@ fn a_hiding_ban_reaches_givers_who_are_not_listed_beside_the_count() {
     }
     assert_eq!(shown(&s).len(), limits::EMOJIS - 1);
     s.save("owner", give(post, "🎉", true));
+}
+
+/// A post whose first reaction has 34 givers, of whom all but the last are hidden, as is another
+/// member. So only a reactors page tells that it shows. The rest of the post's room is taken.
+fn raided(rules: u16) -> (Stage, EditId) {
+    let mut s = Stage::under(rules);
+    let post = s.save("ann", s.post());
+    let fans: Vec<_> = (0..35).map(|fan| format!("fan{fan}")).collect();
+    fans.iter().for_each(|fan| _ = s.save(fan, JOIN));
+    (fans[..34].iter()).for_each(|fan| _ = s.save(fan, give(post, "spam", true)));
+    fill(&mut s, post, "bob");
+    for fan in fans.iter().filter(|fan| *fan != "fan33") {
+        s.save("mod", Action::BanAndHide { member: did(fan) });
+    }
+    assert_eq!(shown(&s)[0], "spam 1");
+    (s, post)
+}
+
+#[test]
+fn the_room_for_a_new_reaction_is_judged_without_the_rows_of_a_raid() {
+    let (mut s, post) = raided(3);
+    s.reject("ann", give(post, "🎉", true), Reason::LimitReached, None);
+    s.rules = 4;
+    s.save("ann", give(post, "🎉", true));
+    s.reject("ann", give(post, "🔥", true), Reason::LimitReached, None);
+    assert_eq!(shown(&s).len(), limits::EMOJIS);
+    // It still has a giver, so anyone may join them.
+    s.save("ann", give(post, "spam", true));
+}
+
+#[test]
+fn a_reaction_whose_count_needs_a_missing_page_is_left_out() {
+    let (mut s, _) = raided(4);
+    s.ledger.pages.remove(&PageKey::reactors(FIRST, 0));
+    assert_eq!((shown(&s).len(), &*shown(&s)[0]), (31, "bob1.example 1"));
+}
+
+#[test]
+fn a_reactors_page_has_a_bounded_number_of_rows() {
+    let (mut s, post) = raided(4);
+    let Some(Page::Reactors(rows)) = s.ledger.pages.get_mut(&PageKey::reactors(FIRST, 0)) else {
+        panic!("two givers are not listed");
+    };
+    let filler = (rows.len()..limits::PAGE_REACTORS).map(|row| Reactor {
+        member: 1000,
+        emoji: format!("{row:05}"),
+    });
+    rows.extend(filler);
+    s.reject("ann", give(post, "spam", true), Reason::LimitReached, None);
+    s.rules = 3;
+    s.save("ann", give(post, "spam", true));
 }

@@ -5,7 +5,7 @@
 use hearth_client::peer::Card;
 use hearth_client::{View, Writing};
 use hearth_core::page::Core;
-use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt, text};
+use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt};
 
 use super::invite::InviteCode;
 use super::once::secret_for;
@@ -399,24 +399,9 @@ fn posts_named(change: &Change) -> Vec<PostUri> {
     }
 }
 
-/// Refuses a new name or reaction that would show nothing. The format allows one, and must, since
-/// logs may hold it already.
+/// Refuses a new name or reaction that would show nothing.
 fn is_visible(action: &Action) -> Result<(), Error> {
-    let name = match action {
-        Action::Found { profile, .. } | Action::SetProfile { profile, .. } => &profile.name,
-        Action::CreateRole { spec } | Action::ChangeRole { spec, .. } => &spec.name,
-        Action::CreateChannel { name }
-        | Action::RenameChannel { name, .. }
-        | Action::SetName { name }
-        | Action::Pin { list: name, .. }
-        | Action::React {
-            emoji: name,
-            on: true,
-            ..
-        } => name,
-        _ => return Ok(()),
-    };
-    if !name.is_empty() && text::is_blank(name) {
+    if action.is_blank() {
         return Err(Error::Invalid(
             "a name or reaction needs a visible character".into(),
         ));

@@ -126,6 +126,10 @@ impl<'a> Foundings<'a> {
                 "this founding names another host; to found a group here, name the key {ours}"
             )));
         }
+        // One that comes with grounds was saved before, perhaps under earlier rules.
+        if ticket.submission.grounds.is_none() && open.edits[0].1.action.is_blank() {
+            return Err(ProblemCode::InvalidRequest.because("a name needs a visible character"));
+        }
         if !self.founders.anyone && !self.founders.members.contains(&author) {
             return Err(ProblemCode::Forbidden.because(format!(
                 "{author} may not found groups here; ask the operator to add it to `founders`"

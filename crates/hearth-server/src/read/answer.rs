@@ -59,22 +59,24 @@ impl Moment {
         Some((wrapper, mark))
     }
 
-    /// The further pages that these posts' counts of reactions depend on.
-    fn reactor_pages(
+    /// The newest of these posts that one read takes, and the further pages that their counts of
+    /// reactions depend on.
+    fn countable(
         &self,
         channel: ChannelNo,
         indexes: Range<u32>,
-    ) -> Result<Vec<PageKey>, Problem> {
+    ) -> Result<(Range<u32>, Vec<PageKey>), Problem> {
         let core = self.core()?;
         if core.hidden.is_empty() {
-            return Ok(Vec::new());
+            return Ok((indexes, Vec::new()));
         }
         let of_post = |index| {
             let at = PostAt { channel, index };
-            Some(self.post(at)?.1?.hidden_reactor_pages(at, core))
+            let mark = self.post(at).and_then(|(_, mark)| mark);
+            mark.map_or_else(Vec::new, |mark| mark.hidden_reactor_pages(at, core))
         };
-        let keys = indexes.rev().filter_map(of_post).flatten();
-        Ok(keys.take(Reactor::PAGES_READ).collect())
+        let (taken, keys) = Reactor::pages_to_read(indexes.clone().rev().map(of_post));
+        Ok((indexes.end - taken as u32..indexes.end, keys))
     }
 }
 
@@ -209,7 +211,7 @@ impl Answerer<'_> {
             let end = get.before.map_or(count, |before| before.min(count));
             let indexes = end.saturating_sub(get.limit.unwrap_or(DEFAULT_ROWS))..end;
             if indexes.is_empty() || end <= covered.end {
-                let needed = moment.reactor_pages(channel, indexes.clone())?;
+                let (indexes, needed) = moment.countable(channel, indexes)?;
                 if needed.iter().all(|key| reactors.contains(key)) {
                     return Ok((moment, indexes));
                 }

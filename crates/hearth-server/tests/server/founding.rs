@@ -114,3 +114,14 @@ async fn a_node_with_another_clusters_credentials_gets_no_link() {
         serde_json::json!([3])
     );
 }
+
+#[tokio::test]
+async fn a_group_whose_name_shows_nothing_is_not_founded() {
+    let cluster = Cluster::start(1).await;
+    let mut client = cluster.connect(1).await;
+    let run = Member::new().founding_as(client.hello.host, "\u{200b}").1;
+    assert_eq!(
+        code(&client.submit(&[run]).await[0]),
+        Some(ProblemCode::InvalidRequest)
+    );
+}

@@ -402,8 +402,12 @@ impl Member {
     }
 
     pub(crate) fn founding(&self, host: PublicKey) -> (GroupId, Submission) {
+        self.founding_as(host, "Saltmarsh Makers")
+    }
+
+    pub(crate) fn founding_as(&self, host: PublicKey, name: &str) -> (GroupId, Submission) {
         let profile = Profile {
-            name: "Saltmarsh Makers".into(),
+            name: name.into(),
             about: String::new(),
             public: true,
             open: true,

@@ -190,6 +190,7 @@ impl Model {
             targets_saved = false;
         }
         if targets_saved {
+            judgment.object_if(request.edit.action.is_blank(), Reason::NotPermitted);
             self.judge_people(request, &times_ms, &mut judgment);
             self.judge_settings(request, *times_ms.end(), &mut judgment);
             self.judge_posts(request, &mut judgment);

@@ -17,6 +17,8 @@ pub(super) struct Posts {
     reactions: HashSet<Print>,
     /// How many members give each [kind](Posts::kind) of reaction.
     givers: HashMap<Print, u32>,
+    /// The kinds that have had more givers than a post lists.
+    overflowed: HashSet<Print>,
     /// The kinds that someone gives, on each post that has had any.
     kinds: HashMap<Print, Vec<Print>>,
     /// How the first of them spelled it, unless that is its key.
@@ -92,22 +94,29 @@ impl Posts {
         Print::of(&(name, self.clearings.get(&name)))
     }
 
-    /// Whether a post can take one more giver of a kind. Kinds that only `hidden` members give take
-    /// no room, up to a higher limit.
-    fn has_room(&self, post: &EditId, kind: Print, hidden: &HashMap<Print, Seq>) -> bool {
+    /// Whether a post can take one more giver of a kind, unless that depends on which givers the kinds
+    /// list. Kinds that only `hidden` members give take no room, up to a higher limit.
+    fn has_room(&self, post: &EditId, kind: Print, hidden: &HashMap<Print, Seq>) -> Option<bool> {
         let kinds = self
             .kinds
             .get(&Print::of(post))
             .map_or(&[][..], Vec::as_slice);
+        let givers = |kind: &Print| self.givers.get(kind).copied().unwrap_or(0) as usize;
         let shows = |kind: &&Print| {
             let gives = |member: &&Print| self.reactions.contains(&Print::of(&(kind, member)));
-            self.givers.get(kind).copied().unwrap_or(0) as usize
-                > hidden.keys().filter(gives).count()
+            givers(kind) > hidden.keys().filter(gives).count()
         };
+        if kinds.len() < limits::EMOJIS || shows(&&kind) {
+            return Some(true);
+        }
         let fits = kinds.len() < limits::HELD_EMOJIS || kinds.contains(&kind);
-        kinds.len() < limits::EMOJIS
-            || shows(&&kind)
-            || fits && kinds.iter().filter(shows).count() < limits::EMOJIS
+        let shown = Vec::from_iter(kinds.iter().filter(shows));
+        let takes_room =
+            |kind: &&&Print| !self.overflowed.contains(kind) || givers(kind) > hidden.len();
+        match fits && shown.iter().filter(takes_room).count() < limits::EMOJIS {
+            true => (shown.len() < limits::EMOJIS).then_some(true),
+            false => Some(false),
+        }
     }
 
     fn spelling(&self, kind: Print, emoji: &str) -> String {
@@ -160,8 +169,11 @@ impl Model {
                 let kind = posts.kind(id, emoji);
                 let given = posts.reactions.contains(&Print::of(&(kind, author)));
                 judgment.object_if(given == *on, Reason::NoChange);
-                let is_full = *on && !posts.has_room(id, kind, &self.guards.hidden);
-                judgment.object_if(is_full, Reason::LimitReached);
+                match on.then(|| posts.has_room(id, kind, &self.guards.hidden)) {
+                    Some(Some(has_room)) => judgment.object_if(!has_room, Reason::LimitReached),
+                    Some(None) => judgment.tolerate(Reason::LimitReached),
+                    None => {}
+                }
             }
             Action::ClearReaction { post: id, emoji } => {
                 self.require(author, Permission::Hide, judgment);
@@ -373,6 +385,9 @@ impl Posts {
                     .extend((text::key(emoji) != emoji).then(|| (kind, emoji.into())));
             }
             *givers += 1;
+            if *givers as usize > hearth_core::page::Reaction::LISTED {
+                self.overflowed.insert(kind);
+            }
         } else if !on && self.reactions.remove(&reaction) {
             let givers = self.givers.get_mut(&kind)?;
             *givers -= 1;
