@@ -7,4 +7,11 @@
 - **Fix.** A listener holds such a frame, asks for the bodies, and takes them from the view (`views/late_bodies.rs`). Withdrawals are checked after the wait.
 - **Test.** `disasters::a_follower_gets_the_texts_that_were_posted_while_its_node_was_down`, which gets null without the fix.
 - **Cost.** A text that nobody can supply holds up the stream for four seconds, or for up to thirty, marked stale, if the host does not answer.
-- **Still open.** After that wait, or with 128 frames behind it, the entry is printed with null, and its text does not follow.
+
+## What that left
+
+A model testing the clients found that long texts pushed each other out of the view while their frame waited (`follow-late-bodies-evicted`). And after the wait, a text never followed.
+
+- **Fix.** Each entry of a frame goes as soon as it and those before it have their texts. One that goes without is owed, and a `text` line brings it later. The stream is stale while the host has yet to answer for one.
+- **Tests.** `a_follower_that_catches_up_prints_more_text_than_a_view_holds` and `a_text_that_its_entry_was_printed_without_follows_when_it_comes`, in `lagging.rs`.
+- **Cost.** `follow` has one more kind of line.

@@ -99,6 +99,12 @@ impl Folder {
         self.0.join("lock").exists()
     }
 
+    /// Whether a server holds the folder, though it may not say where it listens.
+    pub(crate) fn is_claimed(&self) -> bool {
+        let lock = File::open(self.0.join("lock"));
+        lock.is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
     /// How to reach the server, if one is listening. Before and after that, its port may be anyone's.
     pub(crate) fn contact(&self) -> io::Result<Option<Contact>> {
         let file = match File::open(self.0.join("api.json")) {

@@ -12,7 +12,7 @@ use crate::keys::{KeyFiles, Seed};
 use crate::store::{Database, members};
 
 /// Members on one server.
-const MEMBERS: usize = 100_000;
+const MEMBERS: usize = hearth_core::limits::HELD_MEMBERS;
 /// Bytes in a member's name here.
 const NAME_BYTES: usize = 64;
 /// The name of the member that a new server makes when it is first used.

@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hearth_client::replay::Request;
+use serde::de::DeserializeOwned;
 use ureq::SendBody;
 
 use super::{Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method};
@@ -49,10 +50,16 @@ impl Client {
                 return Ok(Self::new(folder, contact));
             }
             if started.elapsed() > START_PATIENCE {
-                return Err(Error::Unavailable(format!(
-                    "the personal server in {shown} is not running; start it with \
-                     `hearth --home {shown} home`"
-                )));
+                return Err(Error::Unavailable(match folder.is_claimed() {
+                    true => format!(
+                        "the personal server in {shown} is starting or stopping, or is of an earlier \
+                         release; try again, and if this goes on, restart it with this program"
+                    ),
+                    false => format!(
+                        "the personal server in {shown} is not running; start it with \
+                         `hearth --home {shown} home`"
+                    ),
+                }));
             }
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -77,14 +84,24 @@ impl Client {
 
     /// Makes one request.
     pub fn call<M: Method>(&self, request: &M) -> Result<M::Output, Error> {
-        let mut reply = Vec::new();
-        self.send(request)?.read_to_end(&mut reply).map_err(lost)?;
-        serde_json::from_slice(&reply).map_err(lost)
+        decode(self.send(request)?)
+    }
+
+    /// The same, which fails after `patience` if that is given.
+    pub(super) fn call_within<M: Method>(
+        &self,
+        patience: Option<Duration>,
+        request: &M,
+    ) -> Result<M::Output, Error> {
+        match patience {
+            Some(_) => decode(self.post(M::NAME, &encode(request), patience)?),
+            None => self.call(request),
+        }
     }
 
     /// Follows a group until the stream ends.
     pub fn follow(&self, request: &Follow) -> Result<Follower, Error> {
-        Ok(Follower::new(self.clone(), self.send(request)?))
+        Follower::new(self.clone(), self.send(request)?, request.beats)
     }
 
     /// What it takes to download a group's whole log straight from its host, as the member.
@@ -142,6 +159,12 @@ impl Client {
 
 fn encode(request: &impl Method) -> Vec<u8> {
     serde_json::to_vec(request).expect("plain data")
+}
+
+fn decode<T: DeserializeOwned>(mut reply: Reply) -> Result<T, Error> {
+    let mut bytes = Vec::new();
+    reply.read_to_end(&mut bytes).map_err(lost)?;
+    serde_json::from_slice(&bytes).map_err(lost)
 }
 
 /// The empty start of a request's body, which fails unless the server that was found still listens.

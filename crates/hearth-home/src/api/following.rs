@@ -2,11 +2,12 @@
 //!
 //! The lines of a `follow` stream can wait in a socket for as long as their reader stalls. So each
 //! says when it was written. [`Follower`] holds a late one against what has been withdrawn since,
-//! and marks the stream stale while it is far behind.
+//! and marks the stream stale while it is far behind, or the server is silent.
 
 use std::collections::HashSet;
-use std::io::{BufRead, Lines};
-use std::time::Duration;
+use std::io::{self, BufRead};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use hearth_core::{Did, EditId, GroupId, PostUri, Seq};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ use crate::home::now_us;
 pub(crate) const STALE_LAG: Duration = Duration::from_secs(5);
 /// For how long a line, or a list of withdrawals, is taken to be current.
 const CURRENT_MS: u64 = 200;
+/// Lines that are read ahead.
+const READ_AHEAD: usize = 16;
 
 /// One line of a `follow` stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,23 +92,41 @@ impl Withdrawals {
         }
     }
 
-    /// Takes an entry's text and attachments away, unless they may still be shown.
-    pub fn apply(&self, entry: &mut NewEntry) {
+    /// Whether the text of a post, which was current at entry `seq`, may still be shown.
+    fn allows(&self, uri: Option<PostUri>, seq: Seq) -> bool {
         let is_withdrawn = |uri: PostUri| {
             use Withdrawal::{AllOf, Hidden, Retracted};
             let ways = [Retracted(uri), Hidden(uri.post), AllOf(uri.owner)];
             ways.iter().any(|way| self.withdrawn.contains(way))
         };
-        if entry.seq < self.after || entry.uri.is_none_or(is_withdrawn) {
+        seq >= self.after && !uri.is_none_or(is_withdrawn)
+    }
+
+    /// Takes an entry's text and attachments away, unless they may still be shown.
+    pub fn apply(&self, entry: &mut NewEntry) {
+        if !self.allows(entry.uri, entry.seq) {
             (entry.text, entry.attachments) = (None, Vec::new());
         }
+    }
+
+    /// The same for an update that was made when the stream had reached entry `seq`. Returns whether
+    /// it still tells anything.
+    pub(crate) fn apply_to(&self, update: &mut Update, seq: Seq) -> bool {
+        match update {
+            Update::Entry(entry) => self.apply(entry),
+            Update::Text(entry) => return self.allows(entry.uri, seq),
+            _ => {}
+        }
+        true
     }
 }
 
 /// The updates of a followed group, each as it may be shown at the moment when it is taken.
 pub struct Follower {
     client: Client,
-    lines: Lines<Box<dyn BufRead + Send>>,
+    lines: Receiver<io::Result<String>>,
+    /// Whether the server writes a line each second, so that its silence means something.
+    beats: bool,
     /// A line that waits behind a stale mark.
     held: Option<Line>,
     /// What the server last said of the stream, and whether the caller was told that it is stale.
@@ -116,24 +137,51 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(client: Client, stream: Box<dyn BufRead + Send>) -> Self {
-        Self {
+    pub(super) fn new(
+        client: Client,
+        stream: Box<dyn BufRead + Send>,
+        beats: bool,
+    ) -> Result<Self, Error> {
+        let (sender, lines) = mpsc::sync_channel(READ_AHEAD);
+        let read = move || stream.lines().try_for_each(|line| sender.send(line));
+        std::thread::Builder::new().spawn(read).map_err(lost)?;
+        Ok(Self {
             client,
-            lines: stream.lines(),
+            lines,
+            beats,
             held: None,
             said: AsOf::NOTHING,
             told_stale: None,
             withdrawals: None,
+        })
+    }
+
+    /// How long the server may take over anything before the caller must hear that it is stale.
+    fn patience(&self) -> Option<Duration> {
+        (self.told_stale == Some(false)).then_some(STALE_LAG)
+    }
+
+    fn turn_stale(&mut self) -> Dated {
+        self.told_stale = Some(true);
+        Dated {
+            update: AsOf {
+                stale: true,
+                ..self.said
+            }
+            .into(),
+            epoch: self.said.epoch.unwrap_or_default(),
         }
     }
 
     fn next_update(&mut self) -> Result<Option<Dated>, Error> {
         loop {
+            let patience = self.patience().filter(|_| self.beats);
             let mut line: Line = match self.held.take() {
                 Some(line) => line,
-                None => match self.lines.next() {
-                    Some(text) => serde_json::from_str(&text.map_err(lost)?).map_err(lost)?,
-                    None => return Ok(None),
+                None => match self.lines.recv_timeout(patience.unwrap_or(Duration::MAX)) {
+                    Ok(text) => serde_json::from_str(&text.map_err(lost)?).map_err(lost)?,
+                    Err(RecvTimeoutError::Disconnected) => return Ok(None),
+                    Err(RecvTimeoutError::Timeout) => return Ok(Some(self.turn_stale())),
                 },
             };
             let age_ms = now_ms().abs_diff(line.sent);
@@ -157,12 +205,21 @@ impl Follower {
                     self.held = Some(line);
                     return Ok(Some(mark));
                 }
-                Update::Entry(entry) => {
-                    self.said.seq = entry.seq;
+                Update::Entry(entry) | Update::Text(entry) => {
+                    let seq = self.said.seq.max(entry.seq);
                     if age_ms > CURRENT_MS && entry.text.is_some() {
-                        self.withdrawn_after(line.group, line.epoch, entry.seq)?
-                            .apply(entry);
+                        let (patience, asked) = (self.patience(), Instant::now());
+                        match self.withdrawn_after(line.group, epoch, seq) {
+                            Ok(withdrawn) if withdrawn.apply_to(&mut line.update, seq) => {}
+                            Ok(_) => continue,
+                            Err(_) if patience.is_some_and(|it| asked.elapsed() >= it) => {
+                                self.held = Some(line);
+                                return Ok(Some(self.turn_stale()));
+                            }
+                            Err(error) => return Err(error),
+                        }
                     }
+                    self.said.seq = seq;
                 }
                 Update::Skipped { seq } => self.said.seq = *seq,
                 Update::Rewound { .. } => self.told_stale = None,
@@ -182,14 +239,15 @@ impl Follower {
         let asked_ms = now_ms();
         let last = (self.withdrawals.take())
             .filter(|(at_ms, list)| asked_ms.abs_diff(*at_ms) <= CURRENT_MS && list.epoch == epoch);
+        let request = ListWithdrawals {
+            group,
+            epoch,
+            after,
+        };
         let ask = || {
             Ok::<_, Error>((
                 asked_ms,
-                self.client.call(&ListWithdrawals {
-                    group,
-                    epoch,
-                    after,
-                })?,
+                self.client.call_within(self.patience(), &request)?,
             ))
         };
         Ok(&self.withdrawals.insert(last.map_or_else(ask, Ok)?).1)

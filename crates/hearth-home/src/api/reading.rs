@@ -279,7 +279,7 @@ pub struct PinnedList {
     pub name: String,
     /// Its posts, from the top.
     pub posts: Vec<Post>,
-    /// How many more it has, which are not on this server and could not be fetched.
+    /// How many more it has, which could not be fetched or had no room. The answer is then stale.
     pub missing: usize,
 }
 
@@ -384,6 +384,8 @@ pub enum Update {
     },
     /// The next entry.
     Entry(Box<NewEntry>),
+    /// An earlier entry that was told without its text, now with it.
+    Text(Box<NewEntry>),
     /// Entries up to this number were skipped. Read again to see what they did.
     Skipped {
         /// The number.

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 
 use hearth_core::{Did, GroupId, PostUri, Seq};
 
-use super::{Link, Note};
+use super::{Link, News, Note};
 use crate::store::retractions::Known;
 use crate::store::sweeps::Swept;
 
@@ -27,10 +27,12 @@ impl Link {
     /// Drops a post's bodies from the view and from all that waits to be sent, and keeps them out.
     pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
         self.cargo.erase(group, uri);
-        if self.client().bar(group, uri)
-            && let Some(followed) = self.followed(group)
-        {
-            (followed.unsaved, followed.withdrawn) = (true, true);
+        let was_held = self.client().bar(group, uri);
+        let seq = self.client().view(group).map_or(0, |view| view.seq());
+        if let Some(followed) = self.followed(group) {
+            followed.unsaved |= was_held;
+            followed.withdrawn |= was_held;
+            followed.tell(News::Erased(uri, seq));
         }
     }
 

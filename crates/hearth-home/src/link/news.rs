@@ -3,11 +3,11 @@
 //! Entries wait for a slow listener with their bodies. So beside them is a list of what was withdrawn
 //! since, which a listener holds each body against just before it is passed on.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use hearth_client::Applied;
-use hearth_core::{Effect, Entry, Place, PostUri, Seq};
+use hearth_core::{Effect, Entry, Place, PostUri, Seq, Standing};
 use tokio::sync::broadcast;
 use tokio::time::Instant;
 
@@ -23,6 +23,8 @@ const WITHDRAWALS: usize = 16_384;
 pub(crate) enum News {
     /// The entries of one frame, its last number, and when the view applied it.
     Entries(Arc<[Applied]>, Seq, Instant),
+    /// This server erased a post for a retraction that the log may lack, with the view at this number.
+    Erased(PostUri, Seq),
     /// The view turned fresh or stale, began anew or was erased, or a member's right to it changed.
     Changed,
 }
@@ -30,8 +32,10 @@ pub(crate) enum News {
 /// A group's listeners. It lasts only while there are any.
 pub(super) struct Audience {
     sender: broadcast::Sender<News>,
-    /// Each with its entry's number, oldest first.
-    withdrawals: VecDeque<(Seq, Withdrawal)>,
+    /// Each with its entry's number, and whether that made it or lifted it, oldest first.
+    withdrawals: VecDeque<(Seq, (Withdrawal, bool))>,
+    /// The posts that were erased here, each with the first entry that can have no text of it.
+    erased: VecDeque<(Seq, PostUri)>,
     /// Every withdrawal after this entry is listed.
     listed_after: Seq,
 }
@@ -42,6 +46,7 @@ impl Audience {
         Self {
             sender: broadcast::Sender::new(FRAMES),
             withdrawals: VecDeque::new(),
+            erased: VecDeque::new(),
             listed_after: seq,
         }
     }
@@ -52,15 +57,21 @@ impl Audience {
 
     /// Returns whether anyone still listens.
     pub(super) fn tell(&mut self, news: News) -> bool {
-        if let News::Entries(entries, ..) = &news {
-            let listed = entries
-                .iter()
-                .filter_map(|it| Some((it.entry.seq, withdrawal(&it.entry)?)));
-            self.withdrawals.extend(listed);
-            let excess = self.withdrawals.len().saturating_sub(WITHDRAWALS);
-            if let Some((seq, _)) = self.withdrawals.drain(..excess).next_back() {
-                self.listed_after = seq;
+        match news {
+            News::Entries(ref entries, ..) => {
+                let listed = entries
+                    .iter()
+                    .filter_map(|it| Some((it.entry.seq, withdrawal(&it.entry)?)));
+                self.withdrawals.extend(listed);
+                self.listed_after = self.listed_after.max(trim(&mut self.withdrawals));
             }
+            // Listeners ask for these when they need them.
+            News::Erased(uri, seq) => {
+                self.erased.push_back((seq + 1, uri));
+                self.listed_after = self.listed_after.max(trim(&mut self.erased));
+                return self.sender.receiver_count() > 0;
+            }
+            News::Changed => {}
         }
         self.sender.send(news).is_ok()
     }
@@ -68,27 +79,54 @@ impl Audience {
     /// The view began anew at `seq`, and nothing is known of the entries on the way there.
     pub(super) fn jumped(&mut self, seq: Seq) {
         self.withdrawals.clear();
+        self.erased.clear();
         self.listed_after = seq;
     }
 
-    /// What was withdrawn after the entry at `place`, by a view of that place's epoch.
+    /// What was withdrawn after the entry at `place` and still is, by a view of that place's epoch.
     pub(super) fn withdrawn_after(&self, Place { epoch, seq }: Place) -> Withdrawals {
-        let later = self.withdrawals.iter().rev().take_while(|it| it.0 > seq);
+        let mut withdrawn = HashSet::from_iter(after(&self.erased, seq).map(Withdrawal::Retracted));
+        for (withdrawal, is_made) in after(&self.withdrawals, seq) {
+            match is_made {
+                true => withdrawn.insert(withdrawal),
+                false => withdrawn.remove(&withdrawal),
+            };
+        }
         Withdrawals {
             epoch,
             after: self.listed_after.max(seq),
-            withdrawn: later.map(|it| it.1).collect(),
+            withdrawn,
         }
     }
 }
 
-fn withdrawal(entry: &Entry) -> Option<Withdrawal> {
+fn after<T: Copy>(list: &VecDeque<(Seq, T)>, seq: Seq) -> impl Iterator<Item = T> {
+    let first = list.partition_point(|it| it.0 <= seq);
+    list.range(first..).map(|it| it.1)
+}
+
+/// Forgets the oldest of too many. Returns the number of the last that went, or 0.
+fn trim<T>(list: &mut VecDeque<(Seq, T)>) -> Seq {
+    let excess = list.len().saturating_sub(WITHDRAWALS);
+    list.drain(..excess).next_back().map_or(0, |it| it.0)
+}
+
+/// The withdrawal that an entry makes or lifts, and whether it makes it.
+fn withdrawal(entry: &Entry) -> Option<(Withdrawal, bool)> {
+    let owner = entry.author;
     match entry.effect {
-        Effect::Retract { post, .. } => Some(Withdrawal::Retracted(PostUri {
-            owner: entry.author,
+        Effect::Retract { post, .. } => {
+            Some((Withdrawal::Retracted(PostUri { owner, post }), true))
+        }
+        Effect::Hide {
             post,
-        })),
-        Effect::Hide { post, on: true, .. } => Some(Withdrawal::Hidden(post)),
-        _ => entry.hides_all().copied().map(Withdrawal::AllOf),
+            on,
+            clears: None,
+            ..
+        } => Some((Withdrawal::Hidden(post), on)),
+        Effect::Standing {
+            did, from, hides, ..
+        } if hides || from == Some(Standing::Banned) => Some((Withdrawal::AllOf(did), hides)),
+        _ => None,
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! On a full disk only the notes are written, and a view that holds a withdrawn body is erased.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -139,7 +140,12 @@ impl Home {
 
     /// Writes the notes, and one group's view. On a failing disk the view is still shown.
     pub(crate) async fn save_view(&self, group: GroupId) {
-        if let Err(error) = self.save_with(|id| id == group).await {
+        self.save_views([group].into()).await;
+    }
+
+    /// The same for several groups.
+    pub(crate) async fn save_views(&self, groups: HashSet<GroupId>) {
+        if let Err(error) = self.save_with(|id| groups.contains(&id)).await {
             tracing::error!("{error}");
         }
     }

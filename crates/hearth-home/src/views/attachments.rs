@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use hearth_client::silence::Portion;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{BodyRef, GetParts, Part};
-use hearth_core::{Attachment, Blob, Cid, GroupId, PostAt, PostUri, Record};
+use hearth_core::{Attachment, Blob, Cid, GroupId, PageKey, PostAt, PostUri, Record};
 
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
@@ -56,22 +56,14 @@ impl Home {
         if let Some(file) = self.own_file(member, uri, file, false).await? {
             return Ok(own(file, false));
         }
-        let visit = self.visit(member, group, CONFIRM_PATIENCE).await;
-        let seen = visit.and_then(|it| it.view(&mut self.link.lock()).map(|_| it));
-        let visit = match seen {
-            // A ban takes nothing of a member's own.
-            Err(refusal @ Error::Forbidden(_)) => {
+        let (visit, at) = match self.shown_place(member, group, uri).await? {
+            Ok(found) => found,
+            // Neither a moderator nor an outage takes anything of a member's own.
+            Err(refusal) => {
                 let file = self.own_file(member, uri, file, true).await?;
                 return Ok(own(file.ok_or(refusal)?, true));
             }
-            seen => seen?,
         };
-        let unknown = || {
-            Error::NotFound(format!(
-                "the post {uri} is not in this group, or not saved yet"
-            ))
-        };
-        let at = self.place_of(visit, uri.post).await.ok_or_else(unknown)?;
         let (post, record) = self.record_at(visit, at, uri).await?;
         let attachment = nth(record, file)?;
         // Fetching takes time, and the post may be retracted meanwhile.
@@ -112,6 +104,44 @@ impl Home {
         self.save_view(group).await;
         let file = whole(attachment, bytes);
         Ok(Fetched { file, as_of })
+    }
+
+    /// Where a post is. The inner error says why the group does not show it to the member now.
+    async fn shown_place<'a>(
+        &self,
+        member: &'a Member,
+        group: GroupId,
+        uri: PostUri,
+    ) -> Result<Result<(Visit<'a>, PostAt), Error>, Error> {
+        let visit = self.visit(member, group, CONFIRM_PATIENCE).await;
+        let visit = match visit.and_then(|it| it.view(&mut self.link.lock()).map(|_| it)) {
+            Err(refusal @ (Error::Forbidden(_) | Error::Unavailable(_))) => {
+                return Ok(Err(refusal));
+            }
+            seen => seen?,
+        };
+        let at = match self.place_of(visit, uri.post).await {
+            Some(at) => at,
+            None if visit.confirmed => {
+                return Err(Error::NotFound(format!(
+                    "the post {uri} is not in this group, or not saved yet"
+                )));
+            }
+            None => {
+                return Ok(Err(Error::Unavailable(format!(
+                    "the post {uri} is not among those that this server holds, and the host does \
+                     not answer; try again when `hearth status` says connected"
+                ))));
+            }
+        };
+        self.load(visit, &[PageKey::timeline(at), PageKey::marks(at)])
+            .await;
+        let mut link = self.link.lock();
+        let post = visit.view(&mut link)?.0.post(at);
+        Ok(match post.map(|post| post.status) {
+            Some(PostStatus::Hidden) => Err(hidden()),
+            _ => Ok((visit, at)),
+        })
     }
 
     /// A file from the member's records, of a post that is pending or rejected, or may be saved.
@@ -238,7 +268,7 @@ fn current(
     match post.status {
         PostStatus::Retracted => Err(retracted()),
         _ if is_barred => Err(retracted()),
-        PostStatus::Hidden => Err(Error::NotFound("the post is hidden by a moderator".into())),
+        PostStatus::Hidden => Err(hidden()),
         // What is withheld from the group is withheld from its author's housemates too.
         _ if post.withheld && uri.owner != visit.member.did => Err(Error::Unavailable(
             "the post is withheld, since its group is sealed; see `hearth group show`".into(),
@@ -261,6 +291,10 @@ fn whole(Attachment { name, kind, .. }: Attachment, bytes: Blob) -> File {
         bytes,
         keep_metadata: false,
     }
+}
+
+fn hidden() -> Error {
+    Error::NotFound("the post is hidden by a moderator".into())
 }
 
 fn retracted() -> Error {

@@ -11,13 +11,14 @@ use futures_util::{Stream, StreamExt, stream};
 use hearth_client::{Applied, View};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::PostStatus;
-use hearth_core::{ChannelNo, Effect, GroupId, Place, PostAt};
+use hearth_core::{Blob, ChannelNo, Effect, Entry, GroupId, Place, PostAt, Seq};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::deeds::deed;
-use super::{CONFIRM_PATIENCE, Visit, late_bodies, text_of};
+use super::late_bodies::{self, LOOK_PERIOD, Late, Owed};
+use super::{CONFIRM_PATIENCE, Visit, text_of};
 use crate::Error;
 use crate::api::{
     AsOf, FileInfo, Follow, Line, ListWithdrawals, NewEntry, STALE_LAG, Update, Withdrawals, now_ms,
@@ -45,8 +46,12 @@ struct Listener {
     news: Receiver<News>,
     /// A frame that waits for bodies, ahead of the other news.
     held: Option<News>,
-    /// What the member was last told.
+    owed: Owed,
+    /// The ticket that the host has yet to confirm, if it did not confirm the stream's beginning.
+    unconfirmed: Option<u64>,
+    /// What the member was last told, and when they last heard anything.
     told: AsOf,
+    heard: Instant,
     /// The epoch that its number belongs to.
     epoch: Option<u32>,
     /// Whether it is told again after each quiet [`BEAT`].
@@ -68,11 +73,7 @@ impl Home {
         let visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
         let (told, epoch, channel, news) = {
             let mut link = self.link.lock();
-            let (view, told) = Visit {
-                confirmed: true,
-                ..visit
-            }
-            .view(&mut link)?;
+            let (view, told) = visit.view(&mut link)?;
             let core = view.core().expect("a shown view has its core");
             let named = request
                 .channel
@@ -88,6 +89,7 @@ impl Home {
                     .listen(told.seq),
             )
         };
+        let unconfirmed = (!visit.confirmed).then(|| self.link.lock().client().sync(group));
         self.save_view(group).await;
         let listener = Listener {
             saved: Place {
@@ -97,6 +99,9 @@ impl Home {
             rest_ends: Instant::now(),
             ending: None,
             held: None,
+            owed: Owed::default(),
+            unconfirmed,
+            heard: Instant::now(),
             home: self,
             member,
             group,
@@ -193,118 +198,188 @@ impl Listener {
         self.saved = reached.unwrap_or(self.saved);
         self.rest_ends = Instant::now() + (REST_FACTOR * began.elapsed()).min(LONGEST_REST);
         let withdrawn = withdrawn_after(&mut self.home.link.lock(), group, before);
-        for update in &mut updates {
-            if let Update::Entry(entry) = update {
-                withdrawn.apply(entry);
-            }
+        updates.retain_mut(|update| withdrawn.apply_to(update, before.seq));
+        Ok(updates)
+    }
+
+    /// Whether the member is to be told of an entry.
+    fn wants(&self, entry: &Entry) -> bool {
+        let channels = self.channel.as_ref().map(|only| &only[..]);
+        entry.seq > self.told.seq && follows(channels, entry.section())
+    }
+
+    /// Those of a frame's entries that are wanted, and came without their bodies.
+    fn bare<'e>(&self, entries: &'e [Applied]) -> Vec<&'e Entry> {
+        let bare = entries
+            .iter()
+            .filter(|it| is_bare(it) && self.wants(&it.entry));
+        bare.map(|it| &it.entry).collect()
+    }
+
+    /// Asks for the bodies that a frame lacks. Returns the first entry that should wait for its own.
+    fn first_waiting(&self, entries: &[Applied], age: Duration) -> Option<Seq> {
+        let bare = Some(self.bare(entries)).filter(|bare| !bare.is_empty())?;
+        let mut link = self.home.link.lock();
+        let is_current = link.client().view(self.group).and_then(View::epoch) == self.epoch;
+        let late = late_bodies::look_for(link.client(), self.group, &bare);
+        let waiting = bare.iter().zip(late).find(|it| it.1.is_awaited(age));
+        let waiting = waiting.filter(|_| is_current && self.news.len() < MOST_HELD_UP);
+        waiting.map(|(entry, _)| entry.seq)
+    }
+
+    /// The next updates, or a beat if one is due. There may be none.
+    async fn next(&mut self) -> Result<Vec<Update>, Error> {
+        let mut updates = self.take_news().await?;
+        if self.beats && updates.is_empty() && self.heard.elapsed() >= BEAT {
+            updates.push(self.told.into());
+        }
+        if !updates.is_empty() {
+            self.heard = Instant::now();
         }
         Ok(updates)
     }
 
-    /// Asks for the bodies that a frame lacks, and returns whether it should wait for any.
-    fn awaits_bodies(&self, entries: &[Applied], age: Duration) -> bool {
-        let channels = self.channel.as_ref().map(|only| &only[..]);
-        let mut link = self.home.link.lock();
-        let is_current = link.client().view(self.group).and_then(View::epoch) == self.epoch;
-        let awaited = entries.iter().filter(|applied| {
-            applied.entry.seq > self.told.seq
-                && follows(channels, applied.entry.section())
-                && late_bodies::ask(link.client(), self.group, applied, age)
-        });
-        is_current && self.news.len() < MOST_HELD_UP && awaited.count() > 0
+    /// The mark that the stream is stale, unless it has been told so.
+    fn turn_stale(&mut self) -> Option<Update> {
+        (!std::mem::replace(&mut self.told.stale, true)).then_some(self.told.into())
     }
 
-    /// Waits up to a [`BEAT`] for the bodies that a frame lacks. Returns whether the wait is over.
-    async fn wait_for_bodies(&self, entries: &[Applied], applied: Instant) -> bool {
-        let lacks = |it: &Applied| it.body.is_none() && it.entry.content().is_some();
-        let waiting = async {
-            while self.awaits_bodies(entries, applied.elapsed()) {
-                sleep(BODY_PAUSE).await;
-            }
+    async fn take_news(&mut self) -> Result<Vec<Update>, Error> {
+        // No news tells of a body or of a confirmation.
+        let looks = !self.owed.is_empty() || self.unconfirmed.is_some();
+        let patience = match (looks, self.beats) {
+            (true, _) => LOOK_PERIOD,
+            (false, true) => BEAT.saturating_sub(self.heard.elapsed()),
+            (false, false) => Duration::MAX,
         };
-        !entries.iter().any(lacks) || timeout(BEAT, waiting).await.is_ok()
-    }
-
-    async fn next(&mut self) -> Result<Vec<Update>, Error> {
-        let patience = if self.beats { BEAT } else { Duration::MAX };
         let news = match self.held.take() {
             Some(held) => Ok(Ok(held)),
             None => timeout(patience, self.news.recv()).await,
         };
         let news = match news {
-            Err(_) => return Ok(vec![self.told.into()]),
+            Err(_) if looks => News::Entries([].into(), self.told.seq, Instant::now()),
+            Err(_) => return Ok(Vec::new()),
             Ok(Err(RecvError::Closed)) => {
                 return Err(Error::NotFound("the group was forgotten".into()));
             }
             Ok(news) => news.unwrap_or(News::Changed),
         };
         if let News::Entries(entries, _, applied) = &news
-            && !self.wait_for_bodies(entries, *applied).await
+            && let Some(waiting) = self.first_waiting(entries, applied.elapsed())
         {
-            let turns_stale =
-                applied.elapsed() > STALE_LAG && !std::mem::replace(&mut self.told.stale, true);
+            // A view may be unable to hold all of a frame's bodies, so each goes as soon as it can.
+            let ready = entries.iter().filter(|it| self.told.seq < it.entry.seq);
+            let ready =
+                Arc::<[_]>::from_iter(ready.take_while(|it| it.entry.seq < waiting).cloned());
+            let (applied, before) = (*applied, self.told.seq);
             self.held = Some(news);
-            let is_told = turns_stale || self.beats;
-            return Ok(Vec::from_iter(is_told.then_some(self.told.into())));
-        }
-        let (member, group) = (&*self.member, self.group);
-        if matches!(news, News::Changed) {
-            self.home.check_standing(&member.device, group).await;
-        }
-        let mut link = self.home.link.lock();
-        let withdrawn = withdrawn_after(&mut link, group, self.place());
-        let visit = Visit {
-            member,
-            group,
-            confirmed: true,
-        };
-        let (view, now) = match visit.view(&mut link) {
-            // The view is being loaded anew, and there will be news when it has been.
-            Err(Error::Unavailable(_)) => {
-                let was_stale = std::mem::replace(&mut self.told.stale, true);
-                return Ok(Vec::from_iter((!was_stale).then_some(self.told.into())));
+            let updates = match ready.last().map(|it| it.entry.seq) {
+                Some(last) => self.tell(&News::Entries(ready, last, applied))?,
+                None if applied.elapsed() > STALE_LAG => Vec::from_iter(self.turn_stale()),
+                None => Vec::new(),
+            };
+            if self.told.seq == before {
+                sleep(BODY_PAUSE).await;
             }
-            view => view?,
+            return Ok(updates);
+        }
+        if matches!(news, News::Changed) {
+            self.home
+                .check_standing(&self.member.device, self.group)
+                .await;
+        }
+        self.tell(&news)
+    }
+
+    /// What the member is to be told of some news, now that it waits no longer.
+    fn tell(&mut self, news: &News) -> Result<Vec<Update>, Error> {
+        let (home, member, group) = (self.home.clone(), self.member.clone(), self.group);
+        let mut link = home.link.lock();
+        let withdrawn = withdrawn_after(&mut link, group, self.place());
+        let current = link.followed(group).map_or(0, |it| it.current);
+        self.unconfirmed.take_if(|ticket| current >= *ticket);
+        if self.unconfirmed.is_some() && matches!(news, News::Changed) {
+            // A subscription that has begun anew knows nothing of the ticket.
+            link.client().sync(group);
+        }
+        let visit = Visit {
+            member: &member,
+            group,
+            confirmed: self.unconfirmed.is_none(),
         };
-        if view.epoch() > self.epoch && std::mem::replace(&mut self.epoch, view.epoch()).is_some() {
+        let now = match visit.view(&mut link) {
+            // The view is being loaded anew, and there will be news when it has been.
+            Err(Error::Unavailable(_)) => return Ok(Vec::from_iter(self.turn_stale())),
+            view => view?.1,
+        };
+        if now.epoch > self.epoch && std::mem::replace(&mut self.epoch, now.epoch).is_some() {
             (self.told, self.news) = (now, self.news.resubscribe());
+            (self.owed, self.held) = (Owed::default(), None);
             return Ok(vec![Update::Rewound { seq: now.seq }, now.into()]);
         }
-        let mut updates = Vec::new();
-        let (entries, from, to) = match &news {
+        let (entries, from, to, is_behind) = match news {
             News::Entries(entries, last, applied) => {
-                if applied.elapsed() > STALE_LAG && !std::mem::replace(&mut self.told.stale, true) {
-                    updates.push(self.told.into());
-                }
                 let first = entries.first().map_or(*last, |first| first.entry.seq);
-                (&entries[..], first - 1, *last)
+                (
+                    &entries[..],
+                    first - 1,
+                    *last,
+                    applied.elapsed() > STALE_LAG,
+                )
             }
-            News::Changed if self.news.is_empty() => (&[][..], now.seq, now.seq),
-            News::Changed => (&[][..], self.told.seq, self.told.seq),
+            News::Changed if self.news.is_empty() => (&[][..], now.seq, now.seq, false),
+            News::Changed | News::Erased(..) => (&[][..], self.told.seq, self.told.seq, false),
         };
+        let came = self.owed.collect(link.client(), group);
+        let late = late_bodies::look_for(link.client(), group, &self.bare(entries));
+        let view = visit.view(&mut link)?.0;
+
+        let mut updates = Vec::new();
+        if is_behind || late.contains(&Late::Asked) {
+            updates.extend(self.turn_stale());
+        }
+        let text = |(entry, body): &(Entry, Blob)| Update::Text(shown(view, entry, Some(body)));
+        updates.extend(came.iter().map(text));
         if from > self.told.seq {
             updates.push(Update::Skipped { seq: from });
         }
-        let channels = self.channel.as_ref().map(|only| &only[..]);
-        let wanted = entries.iter().filter(|applied| {
-            applied.entry.seq > self.told.seq && follows(channels, applied.entry.section())
-        });
-        updates.extend(
-            wanted.map(|applied| Update::Entry(Box::new(shown(view, applied, &withdrawn)))),
-        );
+        let (mut late, mut is_whole) = (late.into_iter(), true);
+        for applied @ Applied { entry, body } in entries {
+            if !self.wants(entry) {
+                continue;
+            }
+            let body = match is_bare(applied).then(|| late.next()).flatten() {
+                None => body.clone(),
+                Some(Late::Here(body)) => Some(body),
+                Some(Late::Gone) => None,
+                Some(late) => {
+                    is_whole &= self.owed.add(entry, &late);
+                    None
+                }
+            };
+            let mut shown = shown(view, entry, body.as_ref());
+            withdrawn.apply(&mut shown);
+            updates.push(Update::Entry(shown));
+        }
         self.told.seq = self.told.seq.max(to);
+        updates.extend((!is_whole).then_some(Update::Skipped { seq: self.told.seq }));
         // The view's freshness is the listener's only once the listener has caught up.
-        if now.stale != self.told.stale && (now.stale || now.seq <= self.told.seq) {
-            self.told.stale = now.stale;
+        let stale = now.stale || self.owed.is_in_doubt;
+        if stale != self.told.stale && (stale || now.seq <= self.told.seq) {
+            self.told.stale = stale;
             updates.push(self.told.into());
         }
         Ok(updates)
     }
 }
 
-/// An entry with its channel's name, and with its text unless that has been withdrawn.
-fn shown(view: &View, applied: &Applied, withdrawn: &Withdrawals) -> NewEntry {
-    let (Applied { entry, body }, fetched) = (applied, late_bodies::fetched(view, applied));
+/// Whether an entry has a body, and came without it.
+fn is_bare(applied: &Applied) -> bool {
+    applied.body.is_none() && applied.entry.content().is_some()
+}
+
+/// An entry with its channel's name, and with its text unless the view hides that.
+fn shown(view: &View, entry: &Entry, body: Option<&Blob>) -> Box<NewEntry> {
     let at = match entry.effect {
         Effect::Post(post) => Some(post.at),
         Effect::Revise(revision) => Some(revision.at),
@@ -317,20 +392,17 @@ fn shown(view: &View, applied: &Applied, withdrawn: &Withdrawals) -> NewEntry {
         _ => None,
     };
     let channel = at.and_then(|at| view.core()?.channels.get(usize::from(at.channel)));
-    let is_hidden = view
-        .core()
-        .is_none_or(|core| core.hides(&entry.author).is_some())
-        || at
-            .and_then(|at| view.post(at))
-            .is_some_and(|post| post.status == PostStatus::Hidden);
-    let body = (body.as_deref().or(fetched.as_deref())).filter(|_| !is_hidden);
-    let mut shown = NewEntry {
+    let is_shown = view.core().is_some_and(|core| {
+        let marked = at.and_then(|at| view.marked(at));
+        let status = marked.map(|(wrapper, mark)| PostStatus::without_body(wrapper, mark, core));
+        core.hides(&entry.author).is_none() && status != Some(PostStatus::Hidden)
+    });
+    let body = body.filter(|_| is_shown).map(|body| &body[..]);
+    Box::new(NewEntry {
         channel: channel.map(|channel| channel.name.clone()),
         text: body.and_then(text_of),
         attachments: FileInfo::all_of(body),
         summary: deed(view, entry, None),
         ..NewEntry::of(entry)
-    };
-    withdrawn.apply(&mut shown);
-    shown
+    })
 }

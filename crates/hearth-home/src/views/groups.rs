@@ -1,38 +1,89 @@
 //! A member's groups, and what each is made of.
 
-use hearth_core::page::{Core, PAGE_ROWS};
+use std::collections::HashSet;
+
+use futures_util::{StreamExt, stream};
+use hearth_client::home::INQUIRIES_AT_ONCE;
+use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
 use hearth_core::{GroupId, PageKey};
+use tokio::time::{Instant, timeout_at};
 
 use super::CONFIRM_PATIENCE;
+use super::whole::{Needs, Taken};
 use crate::Error;
 use crate::api::{
     AsOf, ChannelInfo, GroupInfo, GroupSummary, Groups, InviteInfo, ListMembers, MemberInfo,
     Members, PAGE_ITEMS, RoleInfo, SealInfo, ServerStatus,
 };
 use crate::home::Home;
-use crate::link::Note;
+use crate::link::{Link, Note};
 use crate::members::Member;
 use crate::store::edits;
 
 impl Home {
+    /// The member's groups, each confirmed as any read is.
+    pub(crate) async fn list_groups(&self, member: &Member) -> Result<Groups, Error> {
+        let confirmed = self.confirm_all(member).await;
+        let mut listed = self.groups(member).await?;
+        for it in &mut listed.groups {
+            it.as_of.stale |= !confirmed.contains(&it.group);
+        }
+        self.save_views(listed.groups.iter().map(|it| it.group).collect())
+            .await;
+        Ok(listed)
+    }
+
+    /// Those of a member's groups in which the host confirms the view and their standing in time. It
+    /// is not asked about a view that is stale already.
+    async fn confirm_all(&self, member: &Member) -> HashSet<GroupId> {
+        let deadline = Instant::now() + CONFIRM_PATIENCE;
+        let mut waiting = Vec::new();
+        {
+            let mut link = self.link.lock();
+            for group in link.visible(&member.did) {
+                if link.trouble().is_none()
+                    && link.client().status(group).is_some_and(|it| it.fresh)
+                {
+                    waiting.push((group, link.client().sync(group)));
+                }
+            }
+        }
+        let mut confirmed = HashSet::new();
+        let all = |link: &mut Link| {
+            waiting.retain(|&(group, ticket)| {
+                let is_current = link.followed(group).is_some_and(|it| it.current >= ticket);
+                confirmed.extend(is_current.then_some(group));
+                !is_current
+            });
+            waiting.is_empty().then_some(())
+        };
+        self.until(deadline, all).await;
+        let check = |group: &GroupId| self.check_standing(&member.device, *group);
+        let checks = stream::iter(&confirmed).for_each_concurrent(INQUIRIES_AT_ONCE, check);
+        timeout_at(deadline, checks).await.ok();
+        let mut link = self.link.lock();
+        confirmed.retain(|&group| link.inquiry(group, &member.device).is_none());
+        confirmed
+    }
+
+    /// The member's groups as they are held. A view that is not stale may be ten seconds behind.
     pub(crate) async fn groups(&self, member: &Member) -> Result<Groups, Error> {
         let mut groups = Vec::new();
         let memberships = self.link.lock().memberships(&member.did);
         for membership in memberships {
             let group = membership.group;
-            let (name, as_of) = {
+            let (name, as_of, standing) = {
                 let mut link = self.link.lock();
+                let standing = link.seat(group, &member.did).and_then(|seat| seat.standing);
                 let stale = link
                     .client()
                     .status(group)
                     .is_none_or(|status| !status.fresh);
                 let view = link.view_for(group, &member.did);
                 let name = view.and_then(|view| Some(view.core()?.profile.name.clone()));
-                (
-                    name,
-                    view.map_or(AsOf::NOTHING, |view| super::as_of(view, stale)),
-                )
+                let as_of = view.map_or(AsOf::NOTHING, |view| super::as_of(view, stale));
+                (name, as_of, standing)
             };
             let name = match name {
                 Some(name) => Some(name),
@@ -41,7 +92,6 @@ impl Home {
                     .await?
                     .map(|core| core.profile.name),
             };
-            let standing = membership.standing;
             groups.push(GroupSummary {
                 group,
                 name,
@@ -62,7 +112,7 @@ impl Home {
             ))
         });
         let (pending, retractions_to_sign) = counts.await?;
-        let groups = self.groups(member).await?.groups;
+        let groups = self.list_groups(member).await?.groups;
         let members = self.members.read().iter().len();
         let link = self.link.lock();
         let trouble = link.trouble().map(|(_, why)| why.to_owned());
@@ -113,53 +163,45 @@ impl Home {
         let end = request
             .from
             .saturating_add(request.limit.min(PAGE_ITEMS as u32));
-        let known = visit
-            .view(&mut self.link.lock())?
-            .0
-            .core()
-            .map_or(0, |core| core.known);
-        let pages = request.from / PAGE_ROWS..end.min(known).div_ceil(PAGE_ROWS);
-        self.load(visit, &pages.map(PageKey::Members).collect::<Vec<_>>())
-            .await;
-
-        let mut page = {
-            let mut link = self.link.lock();
-            let now_ms = link.host_time_ms();
-            let (view, mut as_of) = visit.view(&mut link)?;
-            let core = view.core().expect("a shown view has its core");
+        let now_ms = self.link.lock().host_time_ms();
+        let list = |needs: &mut Needs| {
+            let core = needs.core();
             let numbers = request.from..end.min(core.known);
-            let held = numbers.clone().map_while(|number| {
-                let found = view.page(PageKey::member(number))?.member(number)?;
+            let rows = numbers.map(|number| {
+                let found = needs.page(PageKey::member(number))?.member(number)?;
+                Some((number, found))
+            });
+            // Every page is asked for, but the list ends at the first that is not held.
+            let rows = Vec::from_iter(rows).into_iter().map_while(|row| row);
+            let members = Vec::from_iter(rows.map(|(number, found)| {
                 let roles = found
                     .roles
                     .iter()
                     .filter_map(|&role| core.roles.get(usize::from(role)));
-                Some(MemberInfo {
+                MemberInfo {
                     did: found.did,
-                    name: None,
+                    name: needs.name(&found.did),
                     standing: found.standing,
                     owner: number == core.owner,
                     roles: roles.map(|role| role.spec.name.clone()).collect(),
                     timeout_until: (found.timeout.map(|timeout| timeout.until_ms))
                         .filter(|&until_ms| until_ms > now_ms && number != core.owner),
-                })
-            });
-            let members: Vec<_> = held.collect();
-            as_of.stale |= members.len() < numbers.len();
+                }
+            }));
             let next = Some(request.from + members.len() as u32).filter(|&next| next < core.known);
-            Members {
-                as_of,
-                members,
-                next,
-            }
+            (members, next)
         };
-        let listed: Vec<_> = page.members.iter().map(|listed| listed.did).collect();
-        let mut names = self.names(visit, &listed).await;
-        for listed in &mut page.members {
-            listed.name = names.remove(&listed.did);
-        }
+        let Taken {
+            answer: (members, next),
+            as_of,
+            ..
+        } = self.take_whole(visit, 0, list).await?;
         self.save_view(group).await;
-        Ok(page)
+        Ok(Members {
+            as_of,
+            members,
+            next,
+        })
     }
 
     /// A group that the member ever joined is never forgotten: a revocation must reach it.
@@ -204,7 +246,7 @@ impl Home {
             link.drop_seat(group, did);
         }
         self.save(false).await?;
-        self.groups(member).await
+        self.list_groups(member).await
     }
 }
 

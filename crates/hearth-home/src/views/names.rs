@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use hearth_client::View;
 use hearth_core::{Did, GroupId, PageKey};
 
 use super::Visit;
@@ -9,14 +10,19 @@ use crate::home::Home;
 use crate::link::Link;
 
 /// Pages of names that are loaded at once. They must leave a view room for its posts.
-pub(super) const NAME_PAGES: usize = 256;
+const NAME_PAGES: usize = 256;
 
 /// The names of those who have one.
 pub(crate) type Names = HashMap<Did, String>;
 
+/// Someone's name, if its page is held. A ban that hides their posts hides their name too.
+pub(super) fn name_in(view: &View, did: &Did) -> Option<String> {
+    let name = view.page(PageKey::names(did))?.name(did)?;
+    (view.core()?.hides(did).is_none()).then(|| name.to_owned())
+}
+
 /// These members' names as far as they are held, and whether that is all. The rest are asked for,
 /// from the last.
-/// A ban that hides someone's posts hides their name too.
 pub(crate) fn held_names(
     link: &mut Link,
     group: GroupId,
@@ -33,11 +39,7 @@ pub(crate) fn held_names(
         }
     }
     let complete = client.load(group, &Vec::from_iter(keys));
-    let name = |did: &Did| {
-        let view = client.view(group)?;
-        let name = view.page(PageKey::names(did))?.name(did)?;
-        (view.core()?.hides(did).is_none()).then(|| (*did, name.to_owned()))
-    };
+    let name = |did: &Did| Some((*did, name_in(client.view(group)?, did)?));
     (members.iter().filter_map(name).collect(), complete)
 }
 

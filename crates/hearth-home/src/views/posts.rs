@@ -2,24 +2,30 @@
 
 use std::collections::HashSet;
 
-use hearth_client::{View, Window};
+use hearth_client::View;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{PostStatus, PostView};
-use hearth_core::{Action, Blob, ChannelNo, Did, GroupId, PostAt, Record, cbor, limits};
+use hearth_core::{Action, Blob, ChannelNo, Did, GroupId, PageKey, PostAt, Record, cbor, limits};
 use rusqlite::Connection;
 
 use super::CONFIRM_PATIENCE;
-use super::names::{NAME_PAGES, Names, held_names};
+use super::names::{Names, held_names};
+use super::whole::Needs;
 use crate::Error;
 use crate::api::{
     AsOf, FileInfo, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline,
 };
 use crate::home::Home;
-use crate::link::{Link, Note, VIEW_BODY_BYTES};
+use crate::link::{Note, VIEW_BODY_BYTES};
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::records;
 use crate::writes::channel_in;
+
+/// The text in one page of a timeline.
+const READ_BYTES: usize = VIEW_BODY_BYTES / 2;
+/// The text in one answer of pins, which is that of the longest list.
+const PINS_BYTES: usize = limits::PINS * limits::BODY_BYTES;
 
 /// The text of a record, unless it is of some other kind.
 pub(crate) fn text_of(body: &[u8]) -> Option<String> {
@@ -48,36 +54,22 @@ impl Home {
             core.and_then(|core| Some(core.channel(&channel)?.0))
         };
 
-        // A group that is being founded has no view yet, only its founder's pending posts.
-        let (mut posts, mut as_of) = (Vec::new(), AsOf::NOTHING);
-        if let Some(number) = number {
-            let settled = |link: &mut Link| {
-                let Window { posts, settled } = window(link, group, &did, number, before, limit);
-                let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
-                // The names are fetched beside the bodies.
-                held_names(link, group, &did, &authors);
-                settled.then_some(authors)
-            };
-            if let Some(authors) = self.until(self.fetch_deadline(visit), settled).await {
-                self.names(visit, &authors[authors.len().saturating_sub(NAME_PAGES)..])
-                    .await;
+        let (posts, as_of) = match number {
+            Some(number) => {
+                let newest = |needs: &mut Needs| newest(needs, number, before, limit);
+                let mut taken = self.take_whole(visit, READ_BYTES, newest).await?;
+                let held = taken.answer.iter().map_while(|at| taken.posts.remove(at));
+                let mut posts = Vec::from_iter(held);
+                posts.reverse();
+                (self.filled(group, posts, &taken.names).await?, taken.as_of)
             }
-        }
-        {
-            let mut link = self.link.lock();
-            match visit.view(&mut link) {
-                Ok((_, now)) => as_of = now,
-                Err(error) if number.is_some() || matches!(error, Error::Forbidden(_)) => {
-                    return Err(error);
-                }
-                Err(_) => {}
-            }
-            if let Some(number) = number {
-                as_of.stale |= link.client().posts(group, number, before, limit).is_none();
-                posts = window(&mut link, group, &did, number, before, limit).posts;
-            }
-        }
-        let posts = self.shown(group, &member.did, posts).await?;
+            // A group that is being founded has no view yet, only its founder's pending posts.
+            None => match visit.view(&mut self.link.lock()) {
+                Ok((_, as_of)) => (Vec::new(), as_of),
+                Err(error @ Error::Forbidden(_)) => return Err(error),
+                Err(_) => (Vec::new(), AsOf::NOTHING),
+            },
+        };
         let shown: HashSet<_> = posts.iter().map(|post| post.uri.post).collect();
         own.retain(|(stored, _)| {
             let here =
@@ -107,53 +99,28 @@ impl Home {
     pub(crate) async fn pins(&self, member: &Member, request: ListPins) -> Result<Pins, Error> {
         let group = self.group_named(member, &request.group).await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
-        let places = |view: &View| -> Vec<(String, Vec<PostAt>)> {
-            let lists = view
-                .core()
-                .into_iter()
-                .flat_map(|core| match &request.list {
-                    Some(name) => Vec::from_iter(core.list_named(name)),
-                    None => Vec::from_iter(&core.lists),
-                });
-            lists
-                .map(|list| (list.name.clone(), list.pinned().map(|pin| pin.at).collect()))
-                .collect()
-        };
-        let wanted = places(visit.view(&mut self.link.lock())?.0);
-        let settled = |link: &mut Link| {
-            let all = wanted.iter().flat_map(|(_, places)| places);
-            let windows = all.map(|at| {
-                link.client()
-                    .posts(group, at.channel, Some(at.index + 1), 1)
-            });
-            let unsettled = windows.filter(|window| !window.as_ref().is_some_and(|it| it.settled));
-            (unsettled.count() == 0).then_some(())
-        };
-        self.until(self.fetch_deadline(visit), settled).await;
-
-        let (held, as_of) = {
-            let mut link = self.link.lock();
-            let (view, as_of) = visit.view(&mut link)?;
-            let posts = |places: Vec<_>| {
-                places
-                    .into_iter()
-                    .map(|at| view.post(at))
-                    .collect::<Vec<_>>()
+        let places = |needs: &mut Needs| {
+            let core = needs.core();
+            let lists = match &request.list {
+                Some(name) => Vec::from_iter(core.list_named(name)),
+                None => Vec::from_iter(&core.lists),
             };
-            let held = places(view)
-                .into_iter()
-                .map(|(name, places)| (name, posts(places)));
-            (held.collect::<Vec<_>>(), as_of)
+            let lists = lists.into_iter().map(|list| {
+                let places = Vec::from_iter(list.pinned().map(|pin| pin.at));
+                places.iter().for_each(|&at| _ = needs.post(at));
+                (list.name.clone(), places)
+            });
+            Vec::from_iter(lists)
         };
-        let mut lists = Vec::new();
-        for (name, posts) in held {
-            let missing = posts.iter().filter(|post| post.is_none()).count();
-            let posts = self
-                .shown(group, &member.did, posts.into_iter().flatten().collect())
-                .await?;
+        let taken = self.take_whole(visit, PINS_BYTES, places).await?;
+        let (mut lists, mut as_of) = (Vec::new(), taken.as_of);
+        for (name, places) in taken.answer {
+            let posts = Vec::from_iter(places.iter().filter_map(|at| taken.posts.get(at).cloned()));
+            let missing = places.len() - posts.len();
+            as_of.stale |= missing > 0;
             lists.push(PinnedList {
                 name,
-                posts,
+                posts: self.filled(group, posts, &taken.names).await?,
                 missing,
             });
         }
@@ -161,16 +128,26 @@ impl Home {
         Ok(Pins { as_of, lists })
     }
 
-    /// Posts as they are shown. Those of the members here are filled in from their records; and if
-    /// one turns out to be retracted, by an entry that the view skipped, its records are erased.
+    /// Posts as they are shown, with the names that are held.
     pub(crate) async fn shown(
         &self,
         group: GroupId,
         reader: &Did,
-        mut posts: Vec<PostView>,
+        posts: Vec<PostView>,
     ) -> Result<Vec<Post>, Error> {
         let authors: Vec<_> = posts.iter().map(|post| post.uri.owner).collect();
         let names = held_names(&mut self.link.lock(), group, reader, &authors).0;
+        self.filled(group, posts, &names).await
+    }
+
+    /// The posts of the members here are filled in from their records; and if one turns out to be
+    /// retracted, by an entry that the view skipped, its records are erased.
+    async fn filled(
+        &self,
+        group: GroupId,
+        mut posts: Vec<PostView>,
+        names: &Names,
+    ) -> Result<Vec<Post>, Error> {
         let own: Vec<_> = {
             let mut link = self.link.lock();
             let is_own = |post: &PostView| {
@@ -203,7 +180,7 @@ impl Home {
         for uri in missed {
             self.link.lock().note(Note::Retracted(group, uri));
         }
-        Ok(posts.into_iter().map(|view| post(view, &names)).collect())
+        Ok(posts.into_iter().map(|view| post(view, names)).collect())
     }
 }
 
@@ -227,52 +204,22 @@ fn pending_posts(
     Ok(found)
 }
 
-/// Up to `limit` posts, as far as they are held. What is missing is asked for, newest first.
-fn window(
-    link: &mut Link,
-    group: GroupId,
-    reader: &Did,
-    channel: ChannelNo,
-    mut before: Option<u32>,
-    limit: u32,
-) -> Window {
-    let Some(client) = link.client_for(group, reader) else {
-        return Window {
-            posts: Vec::new(),
-            settled: false,
-        };
-    };
-    let (mut posts, mut body_bytes) = (Vec::new(), 0);
-    loop {
-        let left = limit - posts.len() as u32;
-        let Window {
-            posts: mut older,
-            settled,
-        } = client
-            .posts(group, channel, before, left)
-            .unwrap_or_else(|| {
-                let held = client
-                    .view(group)
-                    .map(|view| view.posts(channel, before, left));
-                Window {
-                    posts: held.unwrap_or_default(),
-                    settled: false,
-                }
-            });
-        before = older.first().map(|post| post.index);
-        body_bytes += older
-            .iter()
-            .filter_map(|post| post.body.as_deref())
-            .map(<[u8]>::len)
-            .sum::<usize>();
-        let more = older.len() == limits::CALL_ITEMS && older.len() < left as usize;
-        older.append(&mut posts);
-        posts = older;
-        // The view must be able to hold all these bodies at once, and those of the next window.
-        if !(settled && more && body_bytes < VIEW_BODY_BYTES / 4) {
-            return Window { posts, settled };
-        }
-    }
+/// The places of up to `limit` posts, newest first, as far as the read has room for them.
+fn newest(needs: &mut Needs, channel: ChannelNo, before: Option<u32>, limit: u32) -> Vec<PostAt> {
+    let count = needs
+        .page(PageKey::Count(channel))
+        .and_then(|it| it.count());
+    let end = count.map_or(0, |count| before.unwrap_or(count).min(count));
+    let places = (end.saturating_sub(limit)..end).rev();
+    // How much room a post takes is known only from its pages, so not all are asked for at once.
+    let mut unheld = 0;
+    let taken = places
+        .map(|index| PostAt { channel, index })
+        .take_while(|&at| {
+            unheld += usize::from(!needs.holds(at));
+            unheld <= limits::CALL_ITEMS && needs.post(at)
+        });
+    taken.collect()
 }
 
 fn post(view: PostView, names: &Names) -> Post {

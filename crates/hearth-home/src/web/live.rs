@@ -32,6 +32,8 @@ const HEARTBEAT: Duration = Duration::from_secs(2);
 const LOADING: Duration = Duration::from_millis(300);
 /// The pause between renderings: the least, the most, and in between so many times their cost.
 const REST: (Duration, Duration, u32) = (Duration::from_millis(100), Duration::from_secs(1), 8);
+/// The pause is also at least this many times as long as writing the view took.
+const SAVING_REST: u32 = 3;
 
 /// A socket begins with a question, or with the secret of a page that needs this run's token.
 #[derive(Deserialize)]
@@ -152,6 +154,15 @@ impl Screen {
                 .elapsed()
                 .min(std::mem::replace(&mut self.took, started.elapsed()));
             self.rested = Instant::now() + (cost * REST.2).clamp(REST.0, REST.1);
+            if let Some(group) = page.place.group {
+                // No crash may take back what a page has shown. A write must not be dropped halfway.
+                let (home, saving) = (home.clone(), Instant::now());
+                tokio::spawn(async move { home.save_view(group).await })
+                    .await
+                    .ok();
+                let rest = (saving.elapsed() * SAVING_REST).min(REST.1);
+                self.rested = self.rested.max(Instant::now() + rest);
+            }
             let patience = if moved { LOADING } else { HEARTBEAT };
             let overdue = began.elapsed() >= patience;
             if overdue || !(moved && look.is_loading()) {

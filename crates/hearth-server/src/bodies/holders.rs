@@ -16,7 +16,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hearth_core::wire::call::Body;
 use hearth_core::wire::{ClientMessage, Hold, Pass, ServerMessage};
-use hearth_core::{Did, GroupId, Hash, PublicKey};
+use hearth_core::{Did, GroupId, Hash, PublicKey, limits};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, timeout_at};
@@ -27,7 +27,7 @@ use crate::api::{Outgoing, Part};
 use crate::read::Passes;
 
 /// Members, and single bodies, that one connection may hold. Further offers are ignored.
-const CONNECTION_MEMBERS: usize = 1 << 16;
+const CONNECTION_MEMBERS: usize = limits::HELD_MEMBERS;
 /// The same for the whole node.
 const NODE_MEMBERS: usize = 1 << 20;
 /// Connections that are asked for one member's bodies, newest first.

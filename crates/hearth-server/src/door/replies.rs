@@ -108,8 +108,12 @@ impl Door<'_> {
                 _ => return Err(access::unknown_group(stale)),
             }
         }
-        // A replica that has not caught up would give out nothing that it fetched.
-        search.missing.retain(|_| self.stock.is_caught_up());
+        // A replica that has not caught up would give out nothing that it fetched, so it cannot say
+        // that a body is not to be had.
+        if !(search.missing.is_empty() || self.stock.is_caught_up()) {
+            search.missing.clear();
+            reply.mark_stale();
+        }
         Ok(Answer {
             reply: Cleared(reply),
             missing: search.missing,

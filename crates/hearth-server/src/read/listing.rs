@@ -1,8 +1,8 @@
 //! Finding a host's public groups.
 //!
 //! No list of them is kept. Each group is asked, as anyone could ask it, so one that has just turned
-//! private is not named. A call looks at a bounded number, and its cursor is a place and not an id,
-//! which might be a private group's.
+//! private is not named. A call looks at a bounded number. Its cursor is a place among the first four
+//! bytes of ids, which no founding can shift, and not a whole id, which might be a private group's.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -30,17 +30,24 @@ pub(super) async fn public_groups(
 ) -> Groups {
     let (from, limit) = (list.cursor.unwrap_or(0), list.limit.unwrap_or(DEFAULT_ROWS));
     let query = text::fold(list.query.as_deref().unwrap_or_default());
-    let (ids, confirmed) = replicas.groups(from as usize, EXAMINED + 1).await;
-    let (count, mut examined) = (ids.len(), 0);
+    let mut first = GroupId([0; 20]);
+    first.0[..4].copy_from_slice(&from.to_be_bytes());
+    let (ids, confirmed) = replicas.groups(first, EXAMINED + 1).await;
+    let (places, mut examined) = (Vec::from_iter(ids.iter().map(|(id, _)| place(id))), 0);
     let mut found = Groups {
         stale: !confirmed,
         ..Groups::default()
     };
 
-    let look = |id: Option<GroupId>| async move { Some((id?, read(replicas, id?, line).await)) };
+    let look = |(id, is_suspended): (GroupId, bool)| async move {
+        let id = (!is_suspended).then_some(id)?;
+        Some((id, read(replicas, id, line).await))
+    };
     let replies = stream::iter(ids).take(EXAMINED).map(look).buffered(AT_ONCE);
     let mut replies = pin!(replies.take_until(tokio::time::sleep(PATIENCE)));
-    while found.groups.len() < limit as usize
+    // No cursor can stand between groups that share a place.
+    let is_stuck = |examined| examined > 0 && places.get(examined) == places.first();
+    while (found.groups.len() < limit as usize || is_stuck(examined))
         && let Some(reply) = replies.next().await
     {
         examined += 1;
@@ -66,8 +73,16 @@ pub(super) async fn public_groups(
             None => {}
         }
     }
-    found.cursor = (examined < count).then(|| from + examined as u32);
+    let passed = places[..examined]
+        .last()
+        .map_or(from, |it| it.saturating_add(1));
+    found.cursor = places.get(examined).map(|next| passed.min(*next));
+    (found.groups).retain(|it| found.cursor.is_none_or(|cursor| place(&it.group) < cursor));
     found
+}
+
+fn place(id: &GroupId) -> u32 {
+    u32::from_be_bytes(*id.0.first_chunk().expect("4 of 20 bytes"))
 }
 
 async fn read(replicas: &Arc<Replicas>, group: GroupId, line: Line<'_>) -> Result<Group, Problem> {

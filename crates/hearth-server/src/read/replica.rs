@@ -65,14 +65,14 @@ impl Replicas {
         })
     }
 
-    /// Up to `count` of the host's groups, by id, from the place `from`, and whether that is
-    /// confirmed. A suspended one keeps its place, and is not named.
-    pub(super) async fn groups(&self, from: usize, count: usize) -> (Vec<Option<GroupId>>, bool) {
+    /// Up to `count` of the host's groups from the id `from` on, each with whether it is suspended,
+    /// and whether that is confirmed.
+    pub(super) async fn groups(&self, from: GroupId, count: usize) -> (Vec<(GroupId, bool)>, bool) {
         let confirmed = self.confirm(ShardId::CATALOG).await;
         let catalog = self.node.catalog();
-        let ids = catalog.groups().keys().skip(from).take(count);
-        let named = ids.map(|id| (!catalog.orders().suspended.contains(id)).then_some(*id));
-        (named.collect(), confirmed)
+        let ids = catalog.groups().range(from..).take(count);
+        let ids = ids.map(|(id, _)| (*id, catalog.orders().suspended.contains(id)));
+        (ids.collect(), confirmed)
     }
 
     /// Ends once the operator has suspended `group`, or purged one of its posts, after this call.

@@ -184,6 +184,32 @@ pub(crate) async fn supply(client: &mut Client, want: Want, bytes: &[u8], uncach
 }
 
 #[tokio::test]
+async fn the_last_member_of_the_largest_personal_server_is_asked_too() {
+    let (cluster, mut client, owner, group) = setting().await;
+    // A pass is checked only when its holder is about to be asked.
+    let own = pass(&client, &owner);
+    let other = |_| Pass {
+        author: hearth_core::Did::of(&hearth_core::PublicKey(rand::random())),
+        ..own.clone()
+    };
+    for passes in Vec::from_iter((1..100_000).map(other)).chunks(1000) {
+        let passes = passes.to_vec();
+        client
+            .send(ClientMessage::Hold(Hold {
+                passes,
+                ..Hold::default()
+            }))
+            .await;
+    }
+    let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
+    let (read, ()) = tokio::join!(body(&cluster, 1, group, seq, reference), async {
+        let want = want(&mut client).await;
+        supply(&mut client, want, TEXT, false).await;
+    });
+    assert_eq!(read.as_deref(), Some(TEXT));
+}
+
+#[tokio::test]
 async fn a_retraction_erases_every_version_and_spares_an_equal_post() {
     let (cluster, mut client, owner, group) = setting().await;
     let other = client.join(group).await;

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use hearth_home::api::{
-    AsOf, Follow, GetStatus, ListMembers, ListPins, Members, Pins, Post, Read, ServerStatus,
-    Timeline, Update,
+    AsOf, Follow, GetStatus, ListMembers, ListPins, Members, NewEntry, Pins, Post, Read,
+    ServerStatus, Timeline, Update,
 };
 
 use super::{Session, attachments, groups, outbox, show_currency};
@@ -177,7 +177,7 @@ fn show_pins(pins: &Pins) -> io::Result<()> {
         list.posts.iter().try_for_each(show_post)?;
         if list.missing > 0 {
             output::line(format!(
-                "-- and {} that cannot be fetched now",
+                "-- and {} that cannot be shown now; try again, or name one list with --list",
                 list.missing
             ))?;
         }
@@ -215,11 +215,19 @@ fn show_update(update: &Update) -> io::Result<()> {
         Update::Entry(entry) => {
             let (seq, time) = (entry.seq, output::time(entry.time));
             output::line(format!("#{seq} {time}  {} {}", entry.author, entry.summary))?;
-            if let Some(uri) = entry.uri {
-                output::line(format!("  {uri}"))?;
-            }
-            output::quote(entry.text.as_deref().unwrap_or_default())?;
-            attachments::show(&entry.attachments)
+            show_content(entry)
+        }
+        Update::Text(entry) => {
+            output::line(format!("-- the text of entry {} has come", entry.seq))?;
+            show_content(entry)
         }
     }
+}
+
+fn show_content(entry: &NewEntry) -> io::Result<()> {
+    if let Some(uri) = entry.uri {
+        output::line(format!("  {uri}"))?;
+    }
+    output::quote(entry.text.as_deref().unwrap_or_default())?;
+    attachments::show(&entry.attachments)
 }

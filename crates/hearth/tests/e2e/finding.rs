@@ -67,3 +67,27 @@ fn bash_completes_commands_and_their_options() {
     let output = bash.args(["-c", complete]).current_dir(&folder).output();
     assert_eq!(output.unwrap().stdout, b"--hide-posts\n");
 }
+
+#[test]
+fn paging_names_each_group_once_though_others_are_founded_meanwhile() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    (0..8).for_each(|_| drop(a.found_with(&[])));
+    let public = b.fresh(&["group", "find"]).column("groups", "group");
+    let (mut listed, mut cursor) = (Vec::new(), serde_json::json!(0));
+    while !cursor.is_null() {
+        let page = b.fresh(&[
+            "group",
+            "find",
+            "--limit",
+            "2",
+            "--cursor",
+            &cursor.to_string(),
+        ]);
+        listed.extend(page.column("groups", "group"));
+        cursor = page.get("cursor").expect("it is null at the end").clone();
+        (0..3).for_each(|_| drop(a.ok(&["group", "create", "Private"])));
+    }
+    assert!(public.len() >= 8);
+    assert_eq!(listed, public);
+}

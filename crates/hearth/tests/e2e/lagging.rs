@@ -1,15 +1,218 @@
 //! A reader who lags or is cut off is told so, and is shown no text that has been withdrawn.
 
 use std::io::{BufRead, BufReader};
+use std::process::Child;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{Dev, Fields, post};
+use crate::harness::{Cli, Dev, Fields, NODES, Tap, Writer, eventually, post};
 
 /// Longer than a follower may lag before it is stale.
 const STALL: Duration = Duration::from_secs(6);
+
+/// A running `follow`, and what it has printed.
+struct Following(Child, Arc<Mutex<Vec<Value>>>);
+
+impl Following {
+    fn begin(member: &Cli, args: &[&str]) -> Self {
+        let mut child = member
+            .command(&[&["follow", "--json"], args].concat())
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let printed = Arc::new(Mutex::new(Vec::new()));
+        let shared = printed.clone();
+        std::thread::spawn(move || {
+            let lines = lines.map_while(Result::ok);
+            lines.for_each(|line| {
+                shared
+                    .lock()
+                    .unwrap()
+                    .push(serde_json::from_str(&line).unwrap())
+            });
+        });
+        Self(child, printed)
+    }
+
+    /// The first line of this kind.
+    fn first(&self, event: &str) -> Option<Value> {
+        let printed = self.1.lock().unwrap();
+        printed.iter().find(|line| line["event"] == event).cloned()
+    }
+
+    /// The texts of the entries that bring one, once there are so many.
+    #[track_caller]
+    fn texts(&self, count: usize) -> Vec<Value> {
+        let texts = || {
+            let printed = self.1.lock().unwrap();
+            let brings = |it: &&Value| it["event"] == "entry" && !it["uri"].is_null();
+            Vec::from_iter(printed.iter().filter(brings).map(|it| it["text"].clone()))
+        };
+        eventually("all are printed", || texts().len() >= count);
+        texts()
+    }
+
+    #[track_caller]
+    fn until_stale_is(&self, stale: bool) {
+        eventually("it says so", || {
+            let printed = self.1.lock().unwrap();
+            printed
+                .iter()
+                .rev()
+                .find_map(|line| line["stale"].as_bool())
+                == Some(stale)
+        });
+    }
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+#[test]
+fn a_follower_says_stale_while_its_personal_server_is_frozen() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let following = Following::begin(&a, &[&a.found_with(&[])]);
+    following.until_stale_is(false);
+    dev.signal("home-a", Signal::STOP);
+    following.until_stale_is(true);
+    dev.signal("home-a", Signal::CONT);
+    following.until_stale_is(false);
+}
+
+#[test]
+fn a_follower_whose_beginning_the_host_does_not_confirm_is_stale_until_it_does() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.texts(group);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::STOP));
+    let following = Following::begin(&a, &[group]);
+    eventually("it begins", || following.first("view").is_some());
+    assert_eq!(following.first("view").unwrap()["stale"], true);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::CONT));
+    following.until_stale_is(false);
+}
+
+#[test]
+fn a_text_that_its_entry_was_printed_without_follows_when_it_comes() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let author = writer.join();
+    writer.flush();
+    let following = Following::begin(&a, &[group]);
+    following.until_stale_is(false);
+    let body = writer.post_bare(&author, "late");
+    writer.flush();
+    eventually("the entry is printed", || {
+        following.first("entry").is_some()
+    });
+    writer.supply(&author, &body, || following.first("text").is_some());
+    let [entry, text] = ["entry", "text"].map(|event| following.first(event).unwrap());
+    assert!(entry["text"].is_null() && text["text"] == "late");
+    assert_eq!([&text["seq"], &text["uri"]], [&entry["seq"], &entry["uri"]]);
+}
+
+/// What a follower prints of the posts that `meanwhile` makes while its link is cut.
+fn catching_up(count: usize, meanwhile: impl FnOnce(&Cli, &str, &mut Writer)) -> Vec<Value> {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let tap = Tap::to(dev.process("node-1").address.parse().unwrap());
+    let bot = dev.add_home_with("bot", &[format!("--server={}", tap.address)]);
+    bot.fresh(&["read", group]);
+    let following = Following::begin(&bot, &[group]);
+    following.until_stale_is(false);
+    tap.cut();
+    meanwhile(&a, group, &mut Writer::new(&dev, &a, group));
+    // A node that has just started sends entries without their bodies.
+    dev.kill("node-1");
+    dev.restart("node-1");
+    dev.until_ready("node-1");
+    tap.mend();
+    following.texts(count)
+}
+
+#[test]
+fn a_follower_that_catches_up_prints_more_text_than_a_view_holds() {
+    let texts = catching_up(200, |_, _, writer| {
+        let author = writer.join();
+        (0..200).for_each(|_| _ = writer.post(&author, &"x".repeat(60_000), None));
+        writer.flush();
+    });
+    assert_eq!(texts.iter().filter(|text| text.is_null()).count(), 0);
+}
+
+#[test]
+fn a_hiding_or_ban_that_was_lifted_takes_no_later_text_from_a_follower() {
+    let texts = catching_up(3, |a, group, writer| {
+        let (uri, cy) = (&a.post(group, "first"), writer.join());
+        writer.flush();
+        a.ok(&["hide", uri]);
+        a.ok(&["unhide", uri]);
+        a.ok(&["revise", uri, "revised"]);
+        a.ok(&["ban", group, cy.author.as_str(), "--hide-posts"]);
+        a.ok(&["unban", group, cy.author.as_str()]);
+        writer.write(&cy, hearth_core::Action::Join { invitation: None });
+        writer.post(&cy, "back again", None);
+        writer.flush();
+    });
+    assert_eq!(texts[1..], ["revised", "back again"]);
+}
+
+#[test]
+fn a_follower_that_stalls_prints_no_text_whose_retraction_is_still_pending() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let following = Following::begin(&a, &[group]);
+    following.until_stale_is(false);
+    let signal = |signal| kill_process(Pid::from_child(&following.0), signal).unwrap();
+    signal(Signal::STOP);
+    let uri = &a.post(group, "regretted");
+    a.texts(group);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::STOP));
+    a.queue(&["retract", uri]);
+    assert_eq!(a.stale_texts(group), [Value::Null]);
+    signal(Signal::CONT);
+    assert_eq!(following.texts(1), [Value::Null]);
+}
+
+#[test]
+fn a_members_own_file_is_saved_though_its_post_is_hidden_or_out_of_reach() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, folder) = (&a.found_with(&[&b]), dev.dir().to_owned());
+    let path = |name| folder.join(name).to_str().unwrap().to_owned();
+    std::fs::write(path("plan"), "a plan").unwrap();
+    let uri = &b
+        .ok(&["post", group, "general", "here", "--attach", &path("plan")])
+        .text("uri");
+    a.queue_posts(group, 600);
+    a.ok(&["flush"]);
+    let phone = dev.add_paired(&b, "phone");
+    phone.fresh(&["read", group]);
+    dev.kill("home-b");
+    dev.go_offline("phone");
+    phone.ok(&["save", uri, &path("offline")]);
+
+    dev.restart("home-b");
+    a.ok(&["ban", group, &b.did(), "--hide-posts"]);
+    b.fresh(&["group", "show", group]);
+    b.ok(&["save", uri, &path("hidden")]);
+    assert!(a.fails(&["save", uri, &path("other")]).contains("hidden"));
+    for name in ["offline", "hidden"] {
+        assert_eq!(std::fs::read(path(name)).unwrap(), b"a plan");
+    }
+}
 
 #[test]
 fn a_follower_that_stalls_says_stale_and_prints_only_the_text_that_still_stands() {

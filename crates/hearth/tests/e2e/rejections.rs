@@ -3,9 +3,10 @@
 use std::fs;
 
 use hearth_home::api::{DecideRetractions, ListRetractions};
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, REJECTED, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
 
 /// Makes edits of `b`'s that a timeout rejects, and then lifts it.
 fn rejected<const N: usize>(a: &Cli, b: &Cli, group: &str, commands: [&[&str]; N]) -> [Value; N] {
@@ -226,6 +227,14 @@ fn retracting_a_rejected_post_is_done_and_a_hiding_ban_is_named() {
     let post = b.expect(REJECTED, &["post", group, "general", "regretted"]);
     assert_eq!(b.ok(&["retract", &post.text("uri")])["why"], "done");
     assert_eq!(b.records(group), ["spam"]);
+    let post = b.expect(REJECTED, &["post", group, "general", "regretted too"]);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::STOP));
+    b.queue(&["retract", &post.text("uri")]);
+    let flush = b.command(&["flush", "--wait", "90s"]).spawn().unwrap();
+    // By the time that this read gives up on the host, `flush` has listed the retraction.
+    b.ok(&["read", group]);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::CONT));
+    assert_eq!(flush.wait_with_output().unwrap().status.code(), Some(0));
     let reason = a.expect(REJECTED, &["unhide", saved]).text("message");
     assert!(reason.contains("lifting that ban"), "{reason}");
 }

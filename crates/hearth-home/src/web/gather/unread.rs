@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_client::View;
+use hearth_core::page::PAGE_ROWS;
 use hearth_core::{ChannelNo, Did, GroupId, PageKey, PostAt};
 use parking_lot::Mutex;
 
 use super::Look;
-use super::watch::{SCANNED, Watch, clue, is_for, wrapper};
+use super::watch::{Lacks, SCANNED, Watch, is_for, wrapper};
 use crate::Error;
 use crate::home::Home;
 use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
@@ -28,8 +29,12 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 const CHANNELS: usize = 256;
 /// Counting stops here, since a badge shows only that there are more than 99.
 const COUNTED: u32 = 100;
+/// The most posts that counting passes over because they do not count. All before those count.
+const PASSED: u32 = 12_800;
 /// The most pages that a group's marks keep in its view, beside the channels' counts.
 const PAGES: usize = 512;
+/// How many that its mentions lack are asked for at a time, in each channel.
+const LACKING_PAGES: usize = 96;
 
 type Channel = (GroupId, ChannelNo);
 
@@ -214,6 +219,7 @@ impl Look<'_> {
         let channels = 0..channels.min(CHANNELS) as ChannelNo;
         let (mut state, mut pages) = (self.tab.reading.state.lock(), Vec::new());
         let gather = |channel| {
+            let state = &mut *state;
             let count = view.page(PageKey::Count(channel))?.count()?;
             let mark = state.mark(view, (group, channel), count, &mut pages);
             let unread = mark.unwrap_or(0)..count;
@@ -223,23 +229,42 @@ impl Look<'_> {
                 view.epoch()?,
             );
             let is_unseen = |index| !state.replies.contains(&((group, channel), epoch, index));
-            let clue = |index| (index, clue(view, PostAt { channel, index }, &did));
+            let mut lacks = Lacks::default();
+            let clue = |index| {
+                (
+                    index,
+                    watch.clue(view, PostAt { channel, index }, &did, &mut lacks),
+                )
+            };
             let clues = Vec::from_iter(due.into_iter().filter(|&it| is_unseen(it)).map(clue));
             let posts = worth_reading(view, channel, unread, is_unseen, &did, &mut pages);
-            Some((posts, clues))
+            pages.extend(lacks.pages.iter().take(LACKING_PAGES));
+            Some((posts, clues, lacks))
         };
         let gathered = Vec::from_iter(channels.clone().map(gather));
         pages.truncate(PAGES);
         pages.extend(channels.clone().map(PageKey::Count));
         link.client().load(group, &pages);
+        let mut seek = |(posts, clues, lacks): (_, _, Lacks)| {
+            let nowhere = match lacks.bodies.is_empty() {
+                true => Vec::new(),
+                false => link.client().seek(group, 0, &lacks.bodies),
+            };
+            let waiting = lacks.pageless + nowhere.into_iter().filter(|it| !it).count();
+            (posts, clues, waiting)
+        };
+        let gathered = Vec::from_iter(gathered.into_iter().map(|it| it.map(&mut seek)));
         drop((state, link));
 
-        let count = |(channel, gathered): (_, Option<(u32, Vec<_>)>)| {
-            let (posts, clues) = gathered?;
+        let count = |(channel, gathered): (_, Option<(u32, Vec<_>, _)>)| {
+            let (posts, clues, waiting) = gathered?;
             let judge = |(index, clue)| (index, is_for(clue, mentions));
             let answers = Vec::from_iter(clues.into_iter().map(judge));
             let mut state = self.tab.reading.state.lock();
-            let mentions = state.watches.get_mut(&(group, channel))?.keep(answers);
+            let mentions = state
+                .watches
+                .get_mut(&(group, channel))?
+                .keep(answers, waiting);
             Some(Unread { posts, mentions })
         };
         let unread = channels.zip(gathered).map(count);
@@ -257,7 +282,8 @@ fn worth_reading(
     did: &Did,
     pages: &mut Vec<PageKey>,
 ) -> u32 {
-    let (mut posts, oldest) = (0, unread.end.saturating_sub(SCANNED));
+    let count = unread.end;
+    let (mut posts, oldest) = (0, unread.end.saturating_sub(PASSED));
     while posts < COUNTED && unread.end > unread.start.max(oldest) {
         let index = unread.end - 1;
         let at = PostAt { channel, index };
@@ -267,6 +293,15 @@ fn worth_reading(
         }
         let held = wrapper(view, at).zip(view.page(keys[1])).zip(view.core());
         let Some(((post, marks), core)) = held else {
+            // After many that do not count, as many more are likely.
+            let passed = (count - unread.end - posts).min(unread.len() as u32);
+            for index in (unread.end - passed..index)
+                .rev()
+                .step_by(PAGE_ROWS as usize)
+            {
+                let at = PostAt { channel, index };
+                pages.extend([PageKey::timeline(at), PageKey::marks(at)]);
+            }
             break;
         };
         let is_shown = post.showable(marks.mark(at), core).is_some();

@@ -1,21 +1,29 @@
 //! Finding the unread posts that mention or answer a member. Each version of a post is looked at
 //! once, and the post is kept in mind by its index if it is for them.
+//!
+//! A tab begins with the newest posts that are held. Of those that come while it is open it skips none,
+//! and asks for whatever it takes to tell.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 use hearth_client::View;
 use hearth_core::page::{Mark, PAGE_ROWS, Page, Wrapper};
-use hearth_core::wire::PostStatus;
-use hearth_core::{Blob, ChannelNo, Cid, Did, PageKey, PostAt, Seq};
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{Blob, ChannelNo, Cid, Content, Did, PageKey, PostAt, PostUri, Seq};
 
 use super::Mentions;
 use crate::views::text_of;
 
-/// The newest unread posts that are looked at when a tab opens, or in one rendering.
+/// The newest unread posts that are looked at when a tab opens.
 pub(super) const SCANNED: u32 = 2000;
-/// Posts kept in mind for each channel.
-const CANDIDATES: usize = 100;
+/// The most new posts that one rendering looks at, less those that still wait for a page or a body.
+const STEP: u32 = 5000;
+/// Counting rests here, since a badge shows only that there are more than 99.
+const FOUND: usize = 100;
+/// The newest posts that are kept in mind because nothing can be told of them yet: of those that came
+/// while the tab was open, and of the earlier ones.
+const UNKNOWN: [usize; 2] = [2 * STEP as usize, 100];
 
 /// What one tab knows of one channel.
 #[derive(Default)]
@@ -24,13 +32,43 @@ pub(super) struct Watch {
     names: u64,
     /// The epoch that the indexes belong to.
     epoch: Option<u32>,
+    /// The first post that came while the tab was open.
+    live: u32,
     /// Posts from the first of these indexes up to the second have been looked at.
     from: u32,
     scanned: u32,
     /// The view's number at that time.
     seq: Seq,
-    /// Those that are for the member, or may yet turn out to be.
-    candidates: Vec<u32>,
+    /// Those that are for the member, each with the version that is.
+    found: BTreeMap<u32, Cid>,
+    /// Those that may yet turn out to be.
+    unknown: Vec<u32>,
+    /// How many of those wait for something that is on its way.
+    waiting: u32,
+}
+
+/// What a view lacks to tell whether some posts are for a member.
+#[derive(Default)]
+pub(super) struct Lacks {
+    pub(super) pages: HashSet<PageKey>,
+    pub(super) bodies: Vec<(PostUri, Content)>,
+    /// How many posts lack a page.
+    pub(super) pageless: usize,
+}
+
+/// What a view tells of whether a post is for a member.
+pub(super) enum Clue {
+    Plain(Answer),
+    /// It is if this record's text mentions them, and else this is the answer.
+    Body(Cid, Blob, Answer),
+}
+
+/// Whether a post is for a member.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Answer {
+    Yes(Cid),
+    No,
+    Unknown,
 }
 
 impl Watch {
@@ -42,34 +80,92 @@ impl Watch {
         names: u64,
         unread: Range<u32>,
     ) -> Vec<u32> {
-        if (self.names, self.epoch) != (names, view.epoch()) || unread.start < self.from {
-            (self.names, self.epoch) = (names, view.epoch());
-            (self.scanned, self.candidates) = (0, Vec::new());
+        let newest = unread.end.saturating_sub(SCANNED);
+        if self.epoch != view.epoch() {
+            *self = Self::default();
+            (self.epoch, self.live, self.scanned) = (view.epoch(), unread.end, newest);
         }
-        let oldest = unread.start.max(unread.end.saturating_sub(SCANNED));
-        let (old, new) = (
-            unread.start..self.scanned,
-            self.scanned.max(oldest)..unread.end,
-        );
-        let revised = revised_since(view, channel, oldest..self.scanned, self.seq);
-        (self.from, self.scanned, self.seq) = (unread.start, unread.end, view.seq());
-        let again = self.candidates.drain(..).chain(revised);
-        let again = BTreeSet::from_iter(again.filter(|it| old.contains(it)));
+        if std::mem::replace(&mut self.names, names) != names || unread.start < self.from {
+            self.unknown
+                .extend(std::mem::take(&mut self.found).into_keys());
+            self.scanned = self.scanned.min(newest);
+        }
+        self.found.retain(|index, _| unread.contains(index));
+        let step = match self.found.len() {
+            ..FOUND => STEP.saturating_sub(self.waiting),
+            _ => 0,
+        };
+        let old = unread.start..self.scanned.max(unread.start);
+        let new = old.end..unread.end.min(old.end.saturating_add(step));
+        let revised = revised_since(view, channel, old.start.max(newest)..old.end, self.seq);
+        (self.from, self.scanned, self.seq) = (old.start, old.end.max(new.end), view.seq());
+        let again = self.unknown.drain(..).chain(self.found.keys().copied());
+        let again = BTreeSet::from_iter(again.chain(revised).filter(|it| old.contains(it)));
         again.into_iter().chain(new).collect()
     }
 
-    /// Takes in whether each is for the member. Returns how many are known to be.
-    pub(super) fn keep(&mut self, answers: Vec<(u32, Option<bool>)>) -> u32 {
-        let with = |answer| {
-            answers
-                .iter()
-                .filter(move |it| it.1 == answer)
-                .map(|it| it.0)
+    /// What the view tells of a post that is due.
+    pub(super) fn clue(&self, view: &View, at: PostAt, did: &Did, lacks: &mut Lacks) -> Clue {
+        let found = self.found.get(&at.index).copied();
+        let is_followed = at.index >= self.live || found.is_some();
+        let Some(((post, mark), core)) = view.marked(at).zip(view.core()) else {
+            if is_followed {
+                lacks
+                    .pages
+                    .extend([PageKey::timeline(at), PageKey::marks(at)]);
+                lacks.pageless += 1;
+            }
+            return Clue::Plain(found.map_or(Answer::Unknown, Answer::Yes));
         };
-        let mut unknown = Vec::from_iter(with(None));
-        unknown.sort_unstable_by(|a, b| b.cmp(a));
-        self.candidates = with(Some(true)).chain(unknown).take(CANDIDATES).collect();
-        with(Some(true)).count() as u32
+        if post.owner == *did || mark.is_some_and(|it| it.retracted.is_some()) {
+            return Clue::Plain(Answer::No);
+        }
+        // It may be shown again.
+        let Some(content @ Content { cid, .. }) = post.showable(mark, core) else {
+            return Clue::Plain(Answer::Unknown);
+        };
+        if found == Some(cid) {
+            return Clue::Plain(Answer::Yes(cid));
+        }
+        let otherwise = match post.parent.map(|index| PostAt { index, ..at }) {
+            None => Answer::No,
+            Some(parent) => match wrapper(view, parent) {
+                Some(parent) if parent.owner == *did => return Clue::Plain(Answer::Yes(cid)),
+                Some(_) => Answer::No,
+                None => {
+                    lacks.pages.insert(PageKey::timeline(parent));
+                    lacks.pageless += 1;
+                    Answer::Unknown
+                }
+            },
+        };
+        let uri = post.uri();
+        match view.body(BodyRef { uri, cid }) {
+            Some(body) => Clue::Body(cid, body, otherwise),
+            None => {
+                lacks.bodies.extend(is_followed.then_some((uri, content)));
+                Clue::Plain(Answer::Unknown)
+            }
+        }
+    }
+
+    /// Takes in the answers for those that were due, and how many of them wait. Returns how many
+    /// posts are known to be for the member.
+    pub(super) fn keep(&mut self, answers: Vec<(u32, Answer)>, waiting: usize) -> u32 {
+        (self.found, self.waiting) = (BTreeMap::new(), waiting as u32);
+        let mut room = UNKNOWN;
+        for (index, answer) in answers.into_iter().rev() {
+            let room = &mut room[usize::from(index < self.live)];
+            match answer {
+                Answer::Yes(cid) => _ = self.found.insert(index, cid),
+                Answer::Unknown if *room > 0 => {
+                    self.unknown.push(index);
+                    *room -= 1;
+                }
+                Answer::Unknown | Answer::No => {}
+            }
+        }
+        self.found.len() as u32
     }
 }
 
@@ -89,33 +185,16 @@ pub(super) fn wrapper(view: &View, at: PostAt) -> Option<&Wrapper> {
     view.page(PageKey::timeline(at))?.wrapper(at)
 }
 
-/// What a view tells of whether a post is for a member.
-pub(super) enum Clue {
-    Plain(bool),
-    /// It depends on this record's text.
-    Body(Cid, Blob),
-}
-
-pub(super) fn clue(view: &View, at: PostAt, did: &Did) -> Option<Clue> {
-    let post = view.post(at)?;
-    match post.status {
-        _ if post.uri.owner == *did => return Some(Clue::Plain(false)),
-        PostStatus::Retracted => return Some(Clue::Plain(false)),
-        // It may be shown again.
-        PostStatus::Hidden => return None,
-        PostStatus::Available | PostStatus::Unavailable => {}
-    }
-    let parent = post.parent.map(|index| PostAt { index, ..at });
-    match parent.and_then(|at| wrapper(view, at)) {
-        Some(parent) if parent.owner == *did => Some(Clue::Plain(true)),
-        _ => Some(Clue::Body(post.cid, post.body?)),
-    }
-}
-
-/// Whether a post mentions or answers a member, if that can be told yet.
-pub(super) fn is_for(clue: Option<Clue>, mentions: &Mentions) -> Option<bool> {
-    match clue? {
-        Clue::Plain(is_for) => Some(is_for),
-        Clue::Body(cid, body) => mentions.in_post(cid, &text_of(&body)?),
+/// Whether a post mentions or answers a member.
+pub(super) fn is_for(clue: Clue, mentions: &Mentions) -> Answer {
+    match clue {
+        Clue::Plain(answer) => answer,
+        Clue::Body(cid, body, otherwise) => {
+            match mentions.in_post(cid, &text_of(&body).unwrap_or_default()) {
+                Some(true) => Answer::Yes(cid),
+                Some(false) => otherwise,
+                None => Answer::Unknown,
+            }
+        }
     }
 }

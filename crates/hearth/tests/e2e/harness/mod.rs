@@ -7,7 +7,9 @@ mod operator;
 mod relay;
 mod scenes;
 mod slow_link;
+mod tab;
 mod tap;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
@@ -26,7 +28,9 @@ pub(crate) use self::cli::{Cli, Fields, PENDING, REJECTED, Ran, post};
 pub(crate) use self::crowd::Crowd;
 pub(crate) use self::mock_peer::{MockPeer, Question};
 pub(crate) use self::slow_link::{Narrows, counted_link, slow_link, thin_link};
+pub(crate) use self::tab::Tab;
 pub(crate) use self::tap::Tap;
+pub(crate) use self::writer::Writer;
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];

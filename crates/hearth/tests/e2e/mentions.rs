@@ -1,0 +1,74 @@
+//! The counts of unread posts and mentions in the web app, where a view holds only part of a channel.
+
+use crate::harness::{Cli, Dev, Fields, Tab, Writer, eventually};
+
+/// A tab at the group's list of members, which reads no post.
+fn watching(member: &Cli, group: &str) -> impl FnMut(usize) + use<> {
+    let (mut tab, place) = (Tab::open(member), format!("group={group}&page=members"));
+    tab.look(&place);
+    move |count| {
+        let begins = format!("({count}) ");
+        eventually(&begins, || tab.look(&place).0.starts_with(&begins));
+    }
+}
+
+#[test]
+fn a_reply_to_a_post_whose_page_is_not_held_is_a_mention() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    let question = a.ok(&["post", group, "general", "a question"]).text("id");
+    let mut writer = Writer::new(&dev, &a, group);
+    let bob = writer.join();
+    (0..1000).for_each(|_| _ = writer.post(&bob, "chatter", None));
+    writer.flush();
+    let phone = dev.add_paired(&a, "phone");
+    phone.fresh(&["read", group, "--limit", "1"]);
+    Tab::open(&phone).look(&format!("group={group}&from=end"));
+    let mut expect = watching(&phone, group);
+    writer.post(&bob, "the answer", Some(question.parse().unwrap()));
+    writer.flush();
+    expect(1);
+}
+
+#[test]
+fn no_flood_of_posts_makes_an_open_page_miss_or_forget_a_mention() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    a.ok(&["name", group, "Ann"]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let (bob, mut expect) = (writer.join(), watching(&a, group));
+    let mut mention_before = |posts: usize, text: &str| {
+        writer.post(&bob, "a word with @Ann", None);
+        writer.flush();
+        (0..posts).for_each(|_| _ = writer.post(&bob, text, None));
+        writer.flush();
+        a.fresh(&["group", "show", group]);
+    };
+    mention_before(0, "");
+    expect(1);
+    // More come between two renderings than a new page looks at.
+    mention_before(2500, "chatter");
+    expect(2);
+    // The view lets go of all three texts, one of which has not been looked through.
+    mention_before(160, &"x ".repeat(30_000));
+    expect(3);
+}
+
+#[test]
+fn a_long_raid_that_is_hidden_is_not_unread() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let (bob, raider) = (writer.join(), writer.join());
+    writer.post(&bob, "worth reading", None);
+    writer.flush();
+    (0..2100).for_each(|_| _ = writer.post(&raider, "spam", None));
+    writer.flush();
+    a.ok(&["ban", group, raider.author.as_str(), "--hide-posts"]);
+    let (mut tab, place) = (Tab::open(&a), format!("group={group}&page=members"));
+    let badge = r#"<bdi>general</bdi></span><span class="count">1<"#;
+    eventually("one is unread", || tab.look(&place).1.contains(badge));
+}

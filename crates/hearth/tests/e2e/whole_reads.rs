@@ -1,0 +1,219 @@
+//! A read that is not stale lacks nothing that can be had, and is all of the number that it states.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use hearth_core::{Action, EditId, PostUri};
+use hearth_home::api::{self, Change};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cli, Dev, Fields, NODES, Tab, Writer, eventually};
+
+/// Every post of "general", read a page at a time.
+fn page_through(reader: &Cli, group: &str, limit: &str) -> Vec<Value> {
+    let (mut posts, mut before) = (Vec::new(), json!(u32::MAX));
+    while !before.is_null() {
+        let page = reader.fresh(&[
+            "read",
+            group,
+            "--limit",
+            limit,
+            "--before",
+            &before.to_string(),
+        ]);
+        posts.splice(..0, page["posts"].as_array().unwrap().clone());
+        before = page["before"].clone();
+    }
+    posts
+}
+
+fn count(posts: &[Value], key: &str, value: impl Into<Value>) -> usize {
+    let value = value.into();
+    posts.iter().filter(|post| post[key] == value).count()
+}
+
+fn thumb(post: EditId) -> Action {
+    let (emoji, on) = ("👍".into(), true);
+    Action::React { post, emoji, on }
+}
+
+#[test]
+fn texts_that_a_view_cannot_hold_at_once_are_all_shown() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let author = writer.join();
+    let posts = Vec::from_iter((0..300).map(|_| writer.post(&author, &"x".repeat(60_000), None)));
+    writer.flush();
+    let api = a.api();
+    for &post in &posts[..160] {
+        let (owner, list) = (author.author, "pinned".into());
+        let post = PostUri { owner, post };
+        let change = Change::Pin {
+            list,
+            post,
+            below: None,
+        };
+        api.call(&api::Write {
+            group: Some(group.clone()),
+            change,
+        })
+        .unwrap();
+    }
+    a.ok(&["flush"]);
+
+    let reader = &dev.add_home("reader");
+    thread::scope(|threads| {
+        for limit in ["200", "60", "70", "10000"] {
+            threads.spawn(move || {
+                let posts = page_through(reader, group, limit);
+                assert_eq!(
+                    (posts.len(), count(&posts, "status", "available")),
+                    (300, 300)
+                );
+            });
+        }
+    });
+    let pins = reader.fresh(&["pins", group]);
+    assert_eq!(
+        pins["lists"][0].column("posts", "status"),
+        ["available"; 160]
+    );
+}
+
+#[test]
+fn a_text_that_nobody_has_is_unavailable_in_a_fresh_read_until_its_owner_is_there() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let author = writer.join();
+    let body = writer.post_bare(&author, "late");
+    writer.flush();
+    assert_eq!(a.texts(group), ["(unavailable)"]);
+    let is_there = AtomicBool::new(false);
+    thread::scope(|threads| {
+        threads.spawn(|| writer.supply(&author, &body, || is_there.load(Relaxed)));
+        eventually("it is shown", || a.texts(group) == ["late"]);
+        is_there.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn every_author_has_their_name_in_a_first_read() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.ok(&["name", group, "Ann"]);
+    a.ok(&["pin", &a.post(group, "the rules")]);
+    let mut writer = Writer::new(&dev, &a, group);
+    for _ in 0..400 {
+        let (member, name) = (writer.join(), "Guest".into());
+        writer.write(&member, Action::SetName { name });
+        writer.post(&member, "hello", None);
+    }
+    writer.flush();
+    let pins = dev.add_home("one").fresh(&["pins", group]);
+    assert_eq!(pins["lists"][0].column("posts", "name"), ["Ann"]);
+    let posts = page_through(&dev.add_home("other"), group, "400");
+    assert_eq!(count(&posts, "name", "Guest"), 400);
+}
+
+#[test]
+fn a_list_of_members_has_the_names_of_its_number() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let restless = writer.join();
+    writer.flush();
+    (0..300).for_each(|_| drop(writer.join()));
+    let readers = ["x", "y", "z"].map(|name| dev.add_home(name));
+    let mut names = BTreeMap::from([(0, Value::Null)]);
+    let lists = thread::scope(|threads| {
+        writer.flush();
+        let lists = threads.spawn(|| readers.map(|it| it.fresh(&["members", group])));
+        while !lists.is_finished() {
+            let name = format!("name {}", names.len());
+            let edit = writer.write(&restless, Action::SetName { name: name.clone() });
+            writer.flush();
+            names.insert(writer.seq(edit), name.into());
+        }
+        lists.join().unwrap()
+    });
+    for list in lists {
+        let due = names.range(..=list["seq"].as_u64().unwrap()).next_back();
+        assert_eq!(&list["members"][1]["name"], due.unwrap().1);
+    }
+}
+
+#[test]
+fn no_count_of_reactions_has_a_giver_whom_a_ban_hides() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let fans = Vec::from_iter((0..34).map(|_| writer.join()));
+    let posts = Vec::from_iter((0..270).map(|_| writer.post(&fans[0], "popular", None)));
+    for fan in &fans {
+        writer.flush();
+        posts
+            .iter()
+            .for_each(|&post| _ = writer.write(fan, thumb(post)));
+    }
+    writer.flush();
+    b.fresh(&["read", group]);
+    a.ok(&["ban", group, fans[33].author.as_str(), "--hide-posts"]);
+    let due = json!([{"emoji": "👍", "count": 33}]);
+    assert_eq!(
+        count(&page_through(&a, group, "1000"), "reactions", due.clone()),
+        270
+    );
+    let served = dev.xrpc(&format!("getPosts?group={group}&channel=0&limit=1000"));
+    let served = served.column("posts", "reactions");
+    assert!(!served.is_empty() && served.iter().all(|it| *it == due));
+
+    // This view has the ban, and cannot get the pages that say who else gave the reaction.
+    b.fresh(&["group", "show", group]);
+    dev.go_offline("home-b");
+    let held = b.ok(&["read", group, "--limit", "1"]);
+    assert_eq!(
+        (&held["stale"], held.column("posts", "reactions")),
+        (&json!(true), vec![json!([])])
+    );
+}
+
+#[test]
+fn a_list_of_groups_that_the_host_does_not_confirm_is_stale() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    let is_stale = |args: &[&str]| a.ok(args).column("groups", "stale") == [true];
+    eventually("it is confirmed", || !is_stale(&["group", "list"]));
+    assert_eq!(a.fresh(&["channel", "list", group])["epoch"], 1);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::STOP));
+    assert!(is_stale(&["group", "list"]) && is_stale(&["status"]));
+}
+
+#[test]
+fn no_crash_takes_back_what_a_list_of_groups_or_a_page_has_shown() {
+    let mut dev = Dev::start();
+    let (a, b) = (dev.members().0, dev.add_home("bob"));
+    let group = &a.found_with(&[&b]);
+    // Views are also written every second, which could hide the lack in one round.
+    for round in 0..6 {
+        b.fresh(&["read", group]);
+        let (mut tab, text) = (Tab::open(&b), format!("round {round}"));
+        let seq = a.ok(&["post", group, "general", &text])["seq"].clone();
+        eventually("it is shown", || match round % 2 {
+            0 => b.ok(&["group", "list"])["groups"][0]["seq"] == seq,
+            _ => tab.look(&format!("group={group}")).1.contains(&text),
+        });
+        dev.go_offline("bob");
+        assert_eq!(b.ok(&["group", "list"])["groups"][0]["seq"], seq, "{text}");
+        dev.go_online("bob");
+    }
+}
