@@ -9,7 +9,8 @@ use serde::Serialize;
 
 /// Whether a terminal might obey `character`, or let it reorder what is around it.
 fn is_active(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 fn escaped(text: &str) -> String {
@@ -86,6 +87,15 @@ mod tests {
     fn nothing_that_a_terminal_obeys_is_printed() {
         let expected = r"a\u001b[2J\u000d\u000a\u0007\u007f\u009b31m\u202eé🔥";
         assert_eq!(escaped(HOSTILE), expected);
+    }
+
+    #[test]
+    fn no_control_of_direction_is_printed() {
+        let all = [0x61c, 0x200e, 0x200f].into_iter().chain(0x202a..=0x202e);
+        for code in all.chain(0x2066..=0x2069) {
+            let control = char::from_u32(code).unwrap().to_string();
+            assert_eq!(escaped(&control), format!("\\u{code:04x}"));
+        }
     }
 
     #[test]

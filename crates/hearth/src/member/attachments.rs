@@ -50,10 +50,10 @@ impl Save {
         written.with_context(|| format!("cannot write {path}; name a new file"))?;
         let size = bytes.len() as u32;
         let file = FileInfo { name, kind, size };
-        session.show(&Saved { file, as_of }, |_| {
+        Ok(session.show_done(&Saved { file, as_of }, |_| {
             output::line(format!("wrote {size} bytes to {path}"))?;
             show_currency(as_of)
-        })
+        }))
     }
 }
 

@@ -155,7 +155,15 @@ impl Group {
                     cursor,
                     limit,
                 });
-                session.show(&session.home.call(&asked)?, show_found)
+                let found = session.home.call(&asked)?;
+                let call::Groups {
+                    stale,
+                    groups,
+                    cursor,
+                } = &found;
+                let result =
+                    serde_json::json!({"stale": stale, "groups": groups, "cursor": cursor});
+                session.show(&result, |_| show_found(&found))
             }
             Self::Show { group } => {
                 session.show(&session.home.call(&ShowGroup { group })?, show_profile)
@@ -191,7 +199,7 @@ impl Group {
             Self::Unseal { group, waive } => session.write(group, Change::EndSeal { waive }),
             Self::Forget { group } => {
                 let left = session.home.call(&ForgetGroup { group })?;
-                session.show(&left, |_| output::line("forgotten"))
+                Ok(session.show_done(&left, |_| output::line("forgotten")))
             }
         }
     }

@@ -91,7 +91,9 @@ pub(crate) enum Device {
 impl Command {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
         let home = &session.home;
-        let add = |name, origin| session.show(&home.call(&AddMember { name, origin })?, show_did);
+        let add = |name, origin| {
+            Ok(session.show_done(&home.call(&AddMember { name, origin })?, show_did))
+        };
         match self {
             Self::Whoami => session.show(&home.call(&WhoAmI {})?, show_did),
             Self::Account(Account::Add { name }) => add(name, Origin::New),
@@ -106,11 +108,13 @@ impl Command {
             }),
             Self::Key(Key::Remove) => {
                 let phrase = read_phrase()?;
-                session.show(&home.call(&RemoveRootKey { phrase })?, |_| {
-                    output::line(
-                        "The root key is erased. Keep the phrase: it is the only way back.",
-                    )
-                })
+                Ok(
+                    session.show_done(&home.call(&RemoveRootKey { phrase })?, |_| {
+                        output::line(
+                            "The root key is erased. Keep the phrase: it is the only way back.",
+                        )
+                    }),
+                )
             }
             Self::Device(Device::Request) => session.show(&home.call(&RequestDevice {})?, |new| {
                 output::line(format!(

@@ -145,6 +145,19 @@ impl Session {
         Ok(ExitCode::SUCCESS)
     }
 
+    /// Prints the report of something that has been done. The exit code must say so even if that
+    /// fails, or a script would do it again.
+    fn show_done<T: Serialize>(
+        &self,
+        result: &T,
+        for_people: impl FnOnce(&T) -> io::Result<()>,
+    ) -> ExitCode {
+        self.show(result, for_people).unwrap_or_else(|error| {
+            output::note(format!("warning: the result could not be printed: {error}"));
+            ExitCode::SUCCESS
+        })
+    }
+
     /// Prints rows from a group's view under the key `name`, with how current they are.
     fn show_rows<T: Serialize>(
         &self,
@@ -153,7 +166,8 @@ impl Session {
         rows: &[T],
         row: impl Fn(&T) -> String,
     ) -> Result<ExitCode> {
-        let result = serde_json::json!({"seq": as_of.seq, "stale": as_of.stale, name: rows});
+        let AsOf { seq, stale, epoch } = as_of;
+        let result = serde_json::json!({"seq": seq, "stale": stale, "epoch": epoch, name: rows});
         self.show(&result, |_| {
             rows.iter().map(row).try_for_each(output::line)?;
             show_currency(as_of)

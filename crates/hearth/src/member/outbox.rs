@@ -128,7 +128,7 @@ impl Session {
             Some("done") => ExitCode::SUCCESS,
             _ => exit_code(edit.status),
         };
-        self.show(
+        self.show_done(
             &Report { edit, code, link },
             |Report { edit, code, link }| {
                 output::line(describe(edit))?;
@@ -151,7 +151,7 @@ impl Session {
                     _ => Ok(()),
                 }
             },
-        )?;
+        );
         Ok(exit)
     }
 
@@ -180,11 +180,15 @@ impl Session {
             Status::Rejected,
         ];
         let [saved, pending, lost, rejected] = all.map(|status| count(&edits, status));
+        let is_done = |edit: &&EditState| {
+            edit.status == Status::Rejected && edit.why.as_deref() == Some("done")
+        };
+        let failed = rejected - edits.iter().filter(is_done).count();
         let refusals = edits
             .iter()
             .filter(|edit| matches!(edit.status, Status::Lost | Status::Rejected));
         let refusals: Vec<_> = refusals.cloned().collect();
-        self.show(&wrap(edits), |_| {
+        self.show_done(&wrap(edits), |_| {
             show_edits(&refusals)?;
             let lost = match lost {
                 0 => String::new(),
@@ -193,8 +197,8 @@ impl Session {
             output::line(format!(
                 "{saved} saved, {pending} pending, {rejected} rejected{lost}"
             ))
-        })?;
-        Ok(exit_code(match (pending + lost, rejected) {
+        });
+        Ok(exit_code(match (pending + lost, failed) {
             (0, 0) => Status::Saved,
             (0, _) => Status::Rejected,
             _ => Status::Pending,

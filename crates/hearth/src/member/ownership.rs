@@ -61,16 +61,20 @@ impl Command {
             Self::ExportRecords { file } => {
                 let cannot = || format!("cannot write {}", file.display());
                 let items = export(session, &file).with_context(cannot)?;
-                session.show(&serde_json::json!({"items": items}), |_| {
-                    output::line(format!("wrote {items} items to {}", file.display()))
-                })
+                Ok(
+                    session.show_done(&serde_json::json!({"items": items}), |_| {
+                        output::line(format!("wrote {items} items to {}", file.display()))
+                    }),
+                )
             }
             Self::ImportRecords { file } => {
                 let cannot = || format!("cannot import {}", file.display());
-                session.show(&import(session, &file).with_context(cannot)?, |added| {
-                    let Imported { edits, pending } = added;
-                    output::line(format!("added {edits} edits, {pending} of them pending"))
-                })
+                Ok(
+                    session.show_done(&import(session, &file).with_context(cannot)?, |added| {
+                        let Imported { edits, pending } = added;
+                        output::line(format!("added {edits} edits, {pending} of them pending"))
+                    }),
+                )
             }
             Self::RetractAll { group, .. } => {
                 let Retracting {

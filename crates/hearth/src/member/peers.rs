@@ -100,11 +100,11 @@ impl Command {
             } => {
                 let name = name.unwrap_or_else(|| "me".into());
                 let paired = home.call(&AcceptPairing { code, name })?;
-                session.show(&paired, |paired| {
+                session.show_done(&paired, |paired| {
                     let (did, name) = (paired.identity.did, &paired.identity.name);
                     output::line(format!("This server now signs for {did}, as {name}."))?;
                     show_peer(&paired.peer)
-                })?;
+                });
                 let is_broken = paired.peer.last.is_none_or(|it| it.error.is_some());
                 if is_broken {
                     output::note(
@@ -118,10 +118,10 @@ impl Command {
                 output::line(&it.address)
             }),
             Self::Peer(Peer::Add { address }) => {
-                session.show(&home.call(&AddPeer { address })?, show_peer)
+                Ok(session.show_done(&home.call(&AddPeer { address })?, show_peer))
             }
             Self::Peer(Peer::Remove { address: key }) => {
-                session.show(&home.call(&RemovePeer { key })?, show_peers)
+                Ok(session.show_done(&home.call(&RemovePeer { key })?, show_peers))
             }
             Self::Peer(Peer::Publish { group }) => session.write(group, Change::Publish {}),
             Self::Peer(Peer::List) => session.show(&home.call(&ListPeers {})?, show_peers),

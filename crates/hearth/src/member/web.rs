@@ -24,7 +24,7 @@ impl Command {
         let Self::Web { sign_out } = self;
         if sign_out {
             let done = session.home.call(&SignOut {})?;
-            return session.show(&done, |_| output::line("signed out everywhere"));
+            return Ok(session.show_done(&done, |_| output::line("signed out everywhere")));
         }
         let made = session.home.call(&MakeWebLink {})?;
         session.show(&made, |made| output::line(&made.link))
