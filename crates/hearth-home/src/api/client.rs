@@ -52,7 +52,7 @@ impl Client {
             if started.elapsed() > START_PATIENCE {
                 return Err(Error::Unavailable(match folder.is_claimed() {
                     true => format!(
-                        "the personal server in {shown} is starting or stopping, or is of an earlier \
+                        "the personal server in {shown} is not running yet, or is of an earlier \
                          release; try again, and if this goes on, restart it with this program"
                     ),
                     false => format!(

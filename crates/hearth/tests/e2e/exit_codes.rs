@@ -35,7 +35,7 @@ fn a_server_of_an_earlier_release_is_not_said_to_have_stopped() {
     let folder = tempfile::tempdir().unwrap();
     let lock = File::create(folder.path().join("lock")).unwrap();
     let said = || Cli::new(folder.path()).fails(&["whoami"]);
-    assert!(said().contains("is not running"));
+    assert!(said().contains("is not running; start it"));
     lock.lock().unwrap();
     assert!(said().contains("restart it"));
 }
