@@ -41,16 +41,23 @@ async function save(action: LexValue, body?: Uint8Array): Promise<{ id: Uint8Arr
   }
 }
 
-const { host } = await query("describeServer");
+const { host, epoch } = await query("describeServer");
 const joined = await save({ join: {} });
 const { core } = await query("getGroup", { group });
-const feed = follow(lexicons, server, idFromText(host), idFromText(group), joined.seq);
+const feed = follow(lexicons, server, idFromText(host), idFromText(group), {
+  epoch,
+  after: joined.seq,
+});
 
 /** Waits for entry `seq` in the feed, and then reads the post that was entry `post`. */
 async function shownAt(seq: number, post: number) {
   for (let seen = 0; seen < seq; ) {
     const { value } = await feed.next();
     assert(value, "the feed ended");
+    if (typeof value === "string") {
+      console.log(`the feed is ${value}`);
+      continue;
+    }
     seen = value[0];
     console.log(`entry ${seen}: ${Object.keys(value[4])[0]} by ${value[3]}`);
   }

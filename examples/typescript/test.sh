@@ -4,6 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 npm ci --no-audit --no-fund
 npm run check
+timeout 150 npm test
 
 [[ ${HEARTH:-} ]] || cargo build --package hearth
 hearth=${HEARTH:-${CARGO_TARGET_DIR:-../../target}/debug/hearth}
