@@ -11,6 +11,7 @@
 //! that, and the next recovery puts it back into the catalog.
 
 pub(crate) mod book;
+mod halts;
 pub(crate) mod operator;
 pub(crate) mod reached;
 
@@ -32,6 +33,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::book::PART_ORDERS;
+use self::halts::Halts;
 use crate::node::{Node, Request, Unreachable};
 
 /// How often a node passes on the orders that the replicated catalog lacks.
@@ -52,6 +54,8 @@ pub(crate) struct Orders {
     book: Mutex<OrderBook>,
     /// What the file holds. It is locked while that is written.
     saved: Mutex<OrderBook>,
+    /// The [halts](halts) that other nodes have told of. It is locked only while `book` is.
+    halts: Mutex<Vec<Change>>,
     /// The catalog as it is replicated.
     pub(crate) replicated: watch::Sender<Arc<Catalog>>,
     /// The same, with the book applied.
@@ -77,6 +81,7 @@ impl Orders {
             path,
             saved: book.clone().into(),
             book: book.into(),
+            halts: Mutex::default(),
             replicated: Default::default(),
             obeyed: Default::default(),
         };
@@ -129,7 +134,23 @@ impl Orders {
         if catalog.lacks(&change) {
             Arc::make_mut(&mut catalog).apply(change);
         }
+        let mut halts = self.halts.lock();
+        halts.retain(|halt| catalog.lacks(halt));
+        for halt in halts.iter() {
+            Arc::make_mut(&mut catalog).apply(halt.clone());
+        }
         self.obeyed.send_replace(catalog);
+    }
+
+    fn take_halts(&self, halts: &Halts) {
+        let book = self.book.lock();
+        let obeyed = self.obeyed.borrow().clone();
+        let news = Vec::from_iter(halts.changes().filter(|it| obeyed.lacks(it)));
+        if !news.is_empty() {
+            self.halts.lock().extend(news);
+            let catalog = self.replicated.borrow().clone();
+            self.obey(&book, catalog);
+        }
     }
 
     /// Obeys `orders` from now on, and keeps them.
@@ -197,6 +218,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     });
     let orders = node.orders.clone();
     (node.peers()).on_request(move |_, Differs(theirs)| ready(theirs != orders.digest()));
+    halts::start(node);
     tokio::spawn(keep_pressing(node.clone()));
     tokio::spawn(keep_comparing(node.clone()));
 }

@@ -7,12 +7,13 @@ use std::time::Duration;
 use hearth_client::Start;
 use hearth_core::wire::call::GetGroup;
 use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Submit};
-use hearth_core::{Action, GroupId};
+use hearth_core::{Action, FrameHeader, GroupId, Signed};
 use tokio::time::{sleep, timeout};
 
 use crate::bodies::{TEXT, body, post_and_hold, supply};
 use crate::client::Peer;
 use crate::feeds::founded;
+use crate::loss::{header_after, key_with_serial};
 use crate::reader::{Reader, after, connect};
 use crate::relay::network;
 use crate::support::{Client, Cluster, DEADLINE, Group, Member, eventually, http};
@@ -161,6 +162,35 @@ async fn an_owner_behind_a_broken_link_is_asked_by_way_of_another_node() {
     tokio::select! {
         found = eventually("the body is found", found) => assert_eq!(&found[..], TEXT),
         () = keep_supplying(&mut holder) => panic!("the owner's connection ended"),
+    }
+}
+
+#[tokio::test]
+async fn a_halt_reaches_a_node_that_cannot_reach_the_catalogs_leader() {
+    let mesh = Mesh::start().await;
+    let (cluster, group) = (&mesh.cluster, mesh.groups[0]);
+    let genuine = header_after(cluster, group, 0).await;
+    let beyond = FrameHeader {
+        last: 1000,
+        ..genuine.unverified().unwrap()
+    };
+    let proof = Signed::new(&beyond, &key_with_serial(cluster, genuine.serial()));
+    mesh.break_link().await;
+    eventually("one end leads the catalog", async || {
+        let status = cluster.admin(3, "/status").await;
+        let leader = status["shards"].as_array()?.last()?["leader"].as_u64()?;
+        (leader != 3).then_some(())
+    })
+    .await;
+    let mut reader = cluster.connect(3).await;
+    reader.send(ClientMessage::Seen(proof.into())).await;
+    for node in 1..=3 {
+        let halted = async || {
+            cluster.admin(node, "/status").await["halted"]
+                .get(0)
+                .cloned()
+        };
+        eventually("the node halts", halted).await;
     }
 }
 
