@@ -23,6 +23,13 @@ impl Heritage {
         self.groups.len()
     }
 
+    /// Adds those of a shard's groups that it lacks.
+    pub fn list_groups(&mut self, shard: ShardId, groups: Vec<GroupId>) {
+        for group in groups {
+            self.groups.entry(group).or_insert(shard);
+        }
+    }
+
     /// Whether it has every group of `old`, each in the same shard.
     pub fn has_the_groups_of(&self, old: &Self) -> bool {
         (old.groups.iter()).all(|(group, shard)| self.groups.get(group) == Some(shard))

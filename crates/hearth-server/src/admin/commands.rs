@@ -159,11 +159,14 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
     if let Err(error) = record.note_reached(&client, 0) {
         tracing::debug!("cannot note the serial and the epoch: {error:#}");
     }
-    let saved = backup::save(client.download("/backup")?, file);
+    // The nodes would not keep their snapshots while a long file is read.
+    let saved = backup::Older::read(file)
+        .and_then(|older| backup::save(client.download("/backup")?, file, older));
     let Summary {
         groups,
         size_bytes,
         given_up,
+        set_aside,
     } = saved.with_context(|| format!("no backup was written to {}", file.display()))?;
     if let Err(error) = record.end_trials(&client) {
         tracing::debug!("cannot look for trials: {error:#}");
@@ -172,6 +175,13 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         "Wrote {}: {groups} groups in {size_bytes} bytes.",
         file.display()
     );
+    if let Some(aside) = set_aside {
+        println!(
+            "The new epoch lacks edits that the older backup had, so that is kept as {}. Delete it \
+             once it is not needed.",
+            aside.display()
+        );
+    }
     for (shard, is_kept) in given_up {
         match is_kept {
             true => println!("Shard {shard} is given up. The file keeps its last copy of that."),
@@ -222,7 +232,9 @@ fn replace_key(record: &OrderArgs) -> Result<()> {
     let file = KeyFile::issue(&host, last);
     let Spread { away, failed } = client.post("/signing-key", &file)?;
     let Warrant { serial, key, .. } = file.warrant;
-    file.save(authority)?;
+    if record.has_authority(&client)? {
+        file.save(authority)?;
+    }
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
     if !away.is_empty() {

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hearth_core::{Blob, Hash, PublicKey};
@@ -14,6 +14,7 @@ use hearth_replica::catalog::{Heritage, OrderBook};
 use serde::{Deserialize, Serialize};
 
 use super::folder::Index;
+use super::older::Older;
 use crate::files;
 use crate::format::{self, FORMAT};
 
@@ -119,19 +120,23 @@ pub(crate) struct Summary {
     pub(crate) size_bytes: u64,
     /// The shards that the cluster has given up, and whether an older copy of each was kept.
     pub(crate) given_up: Vec<(ShardId, bool)>,
+    /// Where the older backup is kept, if this one lacks edits that it had.
+    pub(crate) set_aside: Option<PathBuf>,
 }
 
 /// Checks a backup as it arrives, and puts it at `path` only once it is whole and synced.
-pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
+/// `older` is what is there now.
+pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result<Summary> {
     let (mut reader, mut writer) = (Reader::new(input)?, Writer::default());
     let (mut draft, mut size_bytes) = (BufWriter::new(files::sole_draft_of(path)?), 0);
     let mut write = |record: &Record| {
+        older.compare(record)?;
         let bytes = writer.encode(record);
         size_bytes += bytes.len() as u64;
-        draft.write_all(&bytes)
+        anyhow::Ok(draft.write_all(&bytes)?)
     };
     let mut given_up = Vec::new();
-    let groups = loop {
+    let (groups, epoch) = loop {
         let record = reader.next()?;
         match &record {
             Record::Start { host, .. } => ensure_replaceable(path, *host)?,
@@ -144,17 +149,21 @@ pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
                            and cannot be read; name another file";
                 carry_over(path, &mut given_up, &mut write).context(why)?;
                 write(&record)?;
-                break heritage.group_count();
+                break (heritage.group_count(), heritage.epoch);
             }
             _ => {}
         }
         write(&record)?;
     };
-    files::keep(draft.into_inner().map_err(|it| it.into_error())?, path)?;
+    let draft = draft.into_inner().map_err(|it| it.into_error())?;
+    draft.as_file().sync_all()?;
+    let set_aside = older.make_way(path, epoch)?;
+    files::keep(draft, path)?;
     Ok(Summary {
         groups,
         size_bytes,
         given_up,
+        set_aside,
     })
 }
 
@@ -162,7 +171,7 @@ pub(crate) fn save(input: impl BufRead, path: &Path) -> Result<Summary> {
 fn carry_over(
     path: &Path,
     shards: &mut [(ShardId, bool)],
-    mut write: impl FnMut(&Record) -> std::io::Result<()>,
+    mut write: impl FnMut(&Record) -> Result<()>,
 ) -> Result<()> {
     if shards.is_empty() || !path.try_exists()? || fs::metadata(path)?.len() == 0 {
         return Ok(());

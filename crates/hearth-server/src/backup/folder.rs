@@ -21,7 +21,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use hearth_core::{Blob, PublicKey};
-use hearth_replica::catalog::Heritage;
+use hearth_replica::catalog::{Heritage, OrderBook};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{self, Disk, RealDisk};
 use hearth_store::state::{Mirrored, Reading};
@@ -231,7 +231,7 @@ impl Folder {
             serial,
             shards,
         });
-        let orders = Record::Orders(book::load(&self.orders(), host)?);
+        let orders = Record::Orders(self.all_orders(host)?);
         let (mut end, mut current) = ([orders, Record::End(heritage)].into_iter(), None);
         let next = move || {
             if let Some(start) = start.take() {
@@ -251,6 +251,15 @@ impl Folder {
             Ok(Record::Chunk { bytes, last })
         };
         Ok((next, whole.as_of))
+    }
+
+    /// A backup that was set aside has the orders up to then, and the folder around it the rest.
+    fn all_orders(&self, host: PublicKey) -> Result<OrderBook> {
+        let (mut orders, around) = (book::load(&self.orders(), host)?, Self(self.0.join("..")));
+        if matches!(around.index(), Ok(Some(index)) if index.host == host) {
+            orders.merge(book::load(&around.orders(), host)?.iter());
+        }
+        Ok(orders)
     }
 
     fn shard_path(&self, shard: ShardId) -> PathBuf {

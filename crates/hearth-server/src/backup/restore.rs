@@ -206,6 +206,7 @@ fn import(
     orders: &mut OrderBook,
 ) -> Result<Restored> {
     let (mut indexes, mut current) = (BTreeMap::new(), None::<(ShardId, u64, Import)>);
+    let mut groups = BTreeMap::new();
     loop {
         match (next()?, current.take()) {
             (Record::Shard(shard, index), unfinished) => {
@@ -218,11 +219,17 @@ fn import(
             }
             (Record::Chunk { bytes, last: true }, Some((shard, index, mut import))) => {
                 import.end(index, &bytes)?;
-                import.finish(store, index, &store.empty_shard(shard))?;
+                let state = import.finish(store, index, &store.empty_shard(shard))?;
+                // With blocks that no node could read, the catalog's word has to do.
+                groups.insert(shard, state.groups().unwrap_or_default());
                 indexes.insert(shard, index);
             }
             (Record::Orders(book), None) => drop(orders.merge(book.iter())),
-            (Record::End(heritage), None) => {
+            (Record::End(mut heritage), None) => {
+                // The copy of a shard that was given up is older than a catalog that was recovered without it.
+                for (shard, groups) in groups {
+                    heritage.list_groups(shard, groups);
+                }
                 return Ok(Restored {
                     heritage,
                     indexes,

@@ -38,6 +38,11 @@ pub(crate) use self::authority::{Authority, HostKey, certify};
 use crate::files;
 use crate::signing::{self, Keyring};
 
+/// Names the cluster whose authority has this certificate.
+pub(crate) fn cluster_with(authority: &str) -> Hash {
+    Hash::of(&[authority.trim().as_bytes()])
+}
+
 /// The file with the authority's certificate.
 pub(crate) const AUTHORITY: &str = "ca.pem";
 /// What a node passes on to one that joins.
@@ -80,7 +85,7 @@ impl Credentials {
 
     /// Names the cluster whose nodes these credentials link to. A restore makes another.
     pub(crate) fn cluster(&self) -> Hash {
-        Hash::of(&[self.authority.trim().as_bytes()])
+        cluster_with(&self.authority)
     }
 
     fn read(folder: &Path) -> Result<Self> {

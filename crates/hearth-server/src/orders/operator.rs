@@ -7,6 +7,7 @@
 //! A restore may be only a trial, whose orders must not bind the real cluster. So the user's folder
 //! has a file for each of a host's clusters, named by the epoch that it began in. A cluster never
 //! takes the orders of a later one, and a command that finds it still in use sets those aside.
+//! An authority's folder has the orders of its own cluster, and serves no other.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use hearth_core::PublicKey;
+use hearth_core::{Hash, PublicKey};
 use hearth_replica::catalog::{Order, OrderBook};
 use serde::Deserialize;
 use serde_json::Value;
@@ -23,8 +24,8 @@ use serde_json::Value;
 use super::book::{self, Addressed};
 use super::reached::Reached;
 use crate::admin::{AdminArgs, AdminClient};
-use crate::files;
 use crate::signing::KeyFile;
+use crate::{credentials, files};
 
 /// The extension of a file of orders that is set aside.
 const TRIAL: &str = "trial";
@@ -45,6 +46,18 @@ struct Cluster {
     /// The epoch that a restore began it in, or 0.
     #[serde(default)]
     first_epoch: u64,
+    /// What its authority names it. A node of an earlier release does not say.
+    cluster: Option<Hash>,
+}
+
+impl Cluster {
+    /// Whether it has the authority in `folder`. Each restore makes another, with the same host key.
+    fn has_authority(&self, folder: &Path) -> bool {
+        let certificate = files::read_text(&folder.join(credentials::AUTHORITY));
+        let its = certificate.map(|it| credentials::cluster_with(&it));
+        self.cluster
+            .is_none_or(|own| its.is_ok_and(|its| its == own))
+    }
 }
 
 impl OwnRecord {
@@ -191,8 +204,10 @@ pub(crate) struct OrderArgs {
 impl OrderArgs {
     /// Has the cluster carry out `order`, writes it down, and then prints `done`.
     pub(crate) fn give(&self, client: &AdminClient, order: Order, done: &str) -> Result<()> {
-        let Cluster { host, first_epoch } = client.get("/status")?;
-        let authority = self.authority(host)?.map(|(folder, _)| folder);
+        let cluster @ Cluster {
+            host, first_epoch, ..
+        } = client.get("/status")?;
+        let authority = self.own_authority(&cluster)?.map(|(folder, _)| folder);
         client.post::<Value>("/orders", &order)?;
         self.end_trials(client)?;
         let book = exchange(client, host, &OrderBook::default())?;
@@ -237,8 +252,10 @@ impl OrderArgs {
 
     /// Hands the node all that is written down. Returns the authority's newest signing key.
     pub(crate) fn remind(&self, client: &AdminClient) -> Result<Option<KeyFile>> {
-        let Cluster { host, first_epoch } = client.get("/status")?;
-        let (authority, key) = self.authority(host)?.unzip();
+        let cluster @ Cluster {
+            host, first_epoch, ..
+        } = client.get("/status")?;
+        let (authority, key) = self.own_authority(&cluster)?.unzip();
         exchange(
             client,
             host,
@@ -247,7 +264,26 @@ impl OrderArgs {
         Ok(key)
     }
 
-    /// The authority of `host`, and its newest signing key.
+    /// Whether the authority that was named is that of the node's own cluster.
+    pub(crate) fn has_authority(&self, client: &AdminClient) -> Result<bool> {
+        let cluster: Cluster = client.get("/status")?;
+        Ok(self.authority.iter().any(|it| cluster.has_authority(it)))
+    }
+
+    /// The authority of this very cluster, and its newest signing key.
+    fn own_authority(&self, cluster: &Cluster) -> Result<Option<(PathBuf, KeyFile)>> {
+        let mut found = self.authority(cluster.host)?;
+        if let Some((folder, _)) = found.take_if(|(folder, _)| !cluster.has_authority(folder)) {
+            eprintln!(
+                "warning: {} is not used, since it is the authority of another cluster of this \
+                 host; each restore writes a new one",
+                folder.display()
+            );
+        }
+        Ok(found)
+    }
+
+    /// The authority of any cluster of `host`, and its newest signing key.
     fn authority(&self, host: PublicKey) -> Result<Option<(PathBuf, KeyFile)>> {
         if let Some(folder) = &self.authority {
             let unusable = || format!("cannot use the authority in {}", folder.display());

@@ -171,7 +171,7 @@ fn it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
     let [group, suspended] = &[(); 2].map(|()| a.found_with(&[]));
-    a.post(group, "kept");
+    let kept = a.post(group, "kept");
     let _backup = Backup::start(&dev, "");
     until_caught_up(&dev, "node-1");
     dev.kill("node-1");
@@ -213,6 +213,8 @@ fn it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch() {
     let mut names = fs::read_dir(folder(&dev)).unwrap().flatten();
     let aside = names.find(|it| it.file_name().to_string_lossy().starts_with("epoch-"));
     let aside = aside.expect("the lost posts are set aside").path();
+    dev.order("node-1", &["purge", group, &kept]);
+    until_caught_up(&dev, "node-1");
 
     for name in NODES.into_iter().chain(["home-b"]) {
         dev.kill(name);
@@ -226,6 +228,29 @@ fn it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch() {
     fs::remove_dir_all(dev.dir().join("restored")).unwrap();
     restore_from(&mut dev, &aside);
     assert_eq!(dev.add_home("colder").texts(group).len(), 4);
+    let status: Value = serde_json::from_str(&dev.look("node-1", "/status").unwrap()).unwrap();
+    assert_eq!(status["purged"], 1, "an order from after it was set aside");
+}
+
+/// So it is with the last copy of a shard that was given up, after a recovery without that shard.
+#[test]
+fn a_restore_finds_the_groups_that_a_shards_copy_has_and_the_catalog_lacks() {
+    let mut dev = Dev::start();
+    let backup = Backup::start(&dev, "");
+    until_caught_up(&dev, "node-1");
+    let catalog = folder(&dev).join("catalog-1");
+    let early = fs::read(&catalog).unwrap();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.post(group, "kept");
+    until_caught_up(&dev, "node-1");
+    drop(backup);
+    fs::write(catalog, early).unwrap();
+    for name in NODES.into_iter().chain(["home-a"]) {
+        dev.kill(name);
+    }
+    restore_from_the_backup_alone(&mut dev);
+    assert_eq!(posts_in(&mut dev, &[group]), [1]);
 }
 
 #[test]

@@ -95,6 +95,65 @@ fn the_orders_of_a_trial_bind_no_cluster_that_has_been_in_use_since() {
     assert_unbound(&dev, &real);
 }
 
+#[test]
+fn a_trial_writes_nothing_into_the_real_authority() {
+    let mut dev = Dev::start();
+    let real = rehearse(&mut dev);
+    let group = real["suspended"][0].as_str().unwrap();
+    let folder = dev.dir().join("authority");
+    let files = || ["orders.json", "signing.key"].map(|it| fs::read(folder.join(it)).unwrap());
+    let before = files();
+    let config = format!(
+        "--config={}/restored/node-1/config.toml",
+        dev.dir().display()
+    );
+    let authority = format!("--authority={}", folder.display());
+    for order in [&["suspend", group][..], &["replace-key"]] {
+        let ran = Cli::new(dev.dir()).run(&[&["cluster"], order, &[&config, &authority]].concat());
+        assert!(ran.code == 0 && ran.err.contains("is not used"), "{ran:?}");
+    }
+    assert!(files() == before);
+}
+
+#[test]
+fn a_backups_file_gives_way_only_to_one_that_has_all_its_edits() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+    for node in NODES {
+        dev.kill(node);
+        dev.back_up(node);
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    a.post(group, "only in the backup");
+    back_up(&dev);
+    let file = dev.dir().join("backup");
+    let before = fs::read(&file).unwrap();
+
+    for name in NODES.into_iter().chain(["home-a", "home-b"]) {
+        dev.kill(name);
+    }
+    NODES.iter().for_each(|node| dev.restore(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    dev.say_moved("node-1");
+    dev.restart("home-b");
+    b.ok(&["join", group]);
+    for _ in 0..8 {
+        b.post(group, "in a longer history");
+    }
+    let back_up = || dev.operate("node-1", &["backup", file.to_str().unwrap()]);
+    let refused = back_up();
+    assert!(refused.err.contains("has lost data"), "{refused:?}");
+    assert!(fs::read(&file).unwrap() == before);
+
+    dev.order("node-1", &["recover", "--accept-loss"]);
+    let taken = back_up();
+    assert!(taken.out.contains("backup.epoch-1"), "{taken:?}");
+    assert!(fs::read(dev.dir().join("backup.epoch-1")).unwrap() == before);
+    let again = back_up();
+    assert!(again.code == 0 && !again.out.contains("epoch"), "{again:?}");
+}
+
 /// A known issue: with no command on the real cluster since, a trial looks like a real restore.
 #[test]
 #[should_panic = "known issue"]

@@ -9,6 +9,7 @@
 mod export;
 mod import;
 mod mirror;
+mod sequel;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::export::Export;
 pub use self::import::Import;
 pub use self::mirror::{Mirror, Mirrored, Reading};
+pub use self::sequel::{LogMark, Sequel};
 use crate::Error;
 use crate::codec::{Put, Take};
 use crate::file::Extent;

@@ -1,0 +1,103 @@
+//! The backup that a new one is to replace.
+//!
+//! It may be the only copy of edits that the cluster has lost. So it gives way only to a backup
+//! whose logs begin with all of its own, as in a folder that [follows](super::follow) the cluster.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use hearth_replica::ShardId;
+use hearth_store::state::{LogMark, Sequel};
+
+use super::file::{Reader, Record};
+use crate::files;
+
+/// What a backup's file holds, and how much of that a new one has brought.
+#[derive(Default)]
+pub(crate) struct Older {
+    epoch: u64,
+    logs: BTreeMap<ShardId, Sequel>,
+    /// The shard whose chunks the new one is bringing.
+    current: Option<ShardId>,
+}
+
+impl Older {
+    /// A file that is missing, or that could not be restored, holds nothing.
+    pub(crate) fn read(path: &Path) -> Result<Self> {
+        match Self::read_whole(path) {
+            Ok(older) => Ok(older),
+            Err(error) => match error.downcast::<std::io::Error>() {
+                Ok(error) if error.kind() != ErrorKind::NotFound => {
+                    Err(error).context("what is there cannot be read; name another file")
+                }
+                _ => Ok(Self::default()),
+            },
+        }
+    }
+
+    fn read_whole(path: &Path) -> Result<Self> {
+        ensure!(fs::metadata(path)?.is_file());
+        let mut reader = Reader::new(BufReader::new(File::open(path)?))?;
+        let (mut older, mut begun) = (Self::default(), None);
+        loop {
+            match (reader.next()?, begun.take()) {
+                (Record::Shard(shard, _), _) => begun = Some(shard),
+                (Record::Chunk { bytes, .. }, Some(shard)) => {
+                    (older.logs).insert(shard, Sequel::to(LogMark::of(&bytes)?));
+                }
+                (Record::End(heritage), _) => {
+                    older.epoch = heritage.epoch;
+                    return Ok(older);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes the new backup's next record.
+    pub(super) fn compare(&mut self, record: &Record) -> Result<()> {
+        match record {
+            Record::Shard(shard, _) => self.current = Some(*shard),
+            Record::Chunk { bytes, .. } => {
+                if let Some(log) = self.current.and_then(|it| self.logs.get_mut(&it)) {
+                    log.take(bytes)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes way for a new backup of `epoch`. If that lacks edits, a later epoch has the file at
+    /// `path` kept under another name, which is returned, and any other is refused.
+    pub(super) fn make_way(&self, path: &Path, epoch: u64) -> Result<Option<PathBuf>> {
+        if self.logs.values().all(Sequel::goes_on) {
+            return Ok(None);
+        }
+        ensure!(
+            epoch >= self.epoch,
+            "the file holds a backup of a later epoch, with edits that this cluster lacks; if that \
+             was only a trial, move the file away"
+        );
+        ensure!(
+            epoch > self.epoch,
+            "the cluster lacks edits that the file has, so it has lost data; restore the file, or \
+             run `hearth cluster recover`"
+        );
+        let mut aside = path.as_os_str().to_owned();
+        aside.push(format!(".epoch-{}", self.epoch));
+        let aside = PathBuf::from(aside);
+        ensure!(
+            !aside.try_exists()?,
+            "{} is in the way of the older backup, which must be kept; move it away",
+            aside.display()
+        );
+        // A crash before the new one has its name leaves the older under this one.
+        fs::rename(path, &aside)?;
+        files::sync_name(&aside)?;
+        Ok(Some(aside))
+    }
+}
