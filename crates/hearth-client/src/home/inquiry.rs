@@ -48,8 +48,13 @@ impl Inquiry {
             Some(Standing::Active) => seat.is_admitted(view),
             _ => !seat.refused && view.is_unbroken_since(seat.admission.answered),
         };
+        Self::anew(view, device).filter(|_| !known)
+    }
+
+    /// Begins one whatever the view shows, since a revocation in another group leaves no entry in it.
+    pub fn anew(view: &View, device: &Device) -> Option<Self> {
         Some(Self {
-            epoch: view.epoch().filter(|_| !known)?,
+            epoch: view.epoch()?,
             group: view.group,
             did: device.author,
             key: Some(device.key.public()),

@@ -56,6 +56,7 @@ impl Link {
         group: GroupId,
         entries: Option<&[Applied]>,
     ) -> Option<()> {
+        self.witness(group, entries.unwrap_or_default());
         let view = self.connection.peek().view(group)?;
         let (core, epoch) = (view.core().filter(|it| !it.profile.public)?, view.epoch()?);
         let seq = match entries {

@@ -12,9 +12,12 @@
 //! the admission. An admission is stored, and its end reaches the disk no later than the view that
 //! ended it, so a restart opens nothing.
 //!
+//! A revocation in another group leaves no entry in this one, so the host is also asked about each
+//! device every few seconds. If it is refused, all of that member's admissions end.
+//!
 //! A member who lives alone needs no admission. All that is in their views was given to them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use hearth_client::home::Inquiry;
 use hearth_client::{Client, View};
@@ -73,6 +76,36 @@ impl Link {
     pub(crate) fn inquiry(&mut self, group: GroupId, device: &Device) -> Option<Inquiry> {
         let seat = *self.seat(group, &device.author)?;
         Inquiry::begin(&seat, self.client().view(group)?, device)
+    }
+
+    /// For each member of a shared server who is admitted to a private group, one such group.
+    pub(crate) fn admitted_members(&self) -> HashMap<Did, GroupId> {
+        let mut admitted = HashMap::new();
+        for (&group, followed) in self.groups.iter().filter(|_| self.devices.len() > 1) {
+            let view = self.connection.peek().view(group);
+            if let Some(view) = view.filter(|it| it.core().is_some_and(|it| !it.profile.public)) {
+                let seats = followed.seats.iter().filter(|(_, it)| it.is_admitted(view));
+                admitted.extend(seats.map(|(did, _)| (*did, group)));
+            }
+        }
+        admitted
+    }
+
+    /// What to ask about the device of a member who is admitted to `group`, and that device.
+    pub(crate) fn inquiry_anew(&mut self, group: GroupId, did: &Did) -> Option<(Inquiry, Device)> {
+        let device = self.devices.get(did)?.clone();
+        Some((Inquiry::anew(self.client().view(group)?, &device)?, device))
+    }
+
+    /// Ends all of a member's admissions. Returns the groups for which someone must now begin on
+    /// [`Self::next_inquiries`].
+    pub(crate) fn doubt_device(&mut self, member: Did) -> Vec<GroupId> {
+        let mut groups = self.group_ids();
+        groups.retain(|&group| {
+            self.shut_out(group, member);
+            self.call_for_inquiry(group, Some(member))
+        });
+        groups
     }
 
     /// Takes the host's confirmed answer, as of `place`, to a member who asked for their own row.

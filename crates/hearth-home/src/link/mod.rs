@@ -18,6 +18,7 @@ mod returning;
 mod saving;
 mod stranded;
 mod waits;
+mod witnessing;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -82,6 +83,7 @@ pub(crate) struct Link {
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
     inquiries: HashMap<GroupId, HashSet<Option<Did>>>,
     pub(crate) sweeps: Sweeps,
+    unfetched: witnessing::Unfetched,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
     pub(crate) files: files::Files,
@@ -122,6 +124,7 @@ impl Link {
             waits: Waits::default(),
             inquiries: HashMap::new(),
             sweeps: Sweeps::default(),
+            unfetched: Default::default(),
             files: Default::default(),
             cargo: Cargo::new(quota),
             has_new_offers: false,

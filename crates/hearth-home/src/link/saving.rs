@@ -30,8 +30,8 @@ use crate::store::groups::{self, Membership};
 use crate::store::retractions::{self, Known, Post};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
-use crate::store::uploads;
 use crate::store::{attestations, closings, journal, members, parcels, peers, records, returning};
+use crate::store::{uploads, witnessed};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -297,7 +297,10 @@ impl Batch {
                 Note::Admission(group, member, place) => {
                     groups::put_admission(db, *group, member, *place)?;
                 }
-                Note::Forgotten(group, member) => groups::drop_membership(db, *group, member)?,
+                Note::Forgotten(group, member) => {
+                    groups::drop_membership(db, *group, member)?;
+                    witnessed::forget(db, *group)?;
+                }
                 Note::LastChannels(group, member, channels) => {
                     groups::put_last_channels(db, *group, member, channels)?;
                 }

@@ -30,6 +30,7 @@ pub(crate) mod sweeps;
 mod tests;
 pub(crate) mod uploads;
 pub(crate) mod web;
+pub(crate) mod witnessed;
 
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Params, Row};

@@ -4,7 +4,7 @@
 use hearth_core::format::admitted::mark_revoked;
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
-use hearth_core::{Action, Answer, Attested, EditId, Invalid, OpenRun, Verdict};
+use hearth_core::{Action, Answer, Attested, Blob, EditId, Invalid, OpenRun, Verdict};
 
 use super::ticket::{Ticket, busy};
 use crate::node::Node;
@@ -29,11 +29,17 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
     }
     check_hosts_words(node, open)?;
     weigh_grounds(node, ticket, open)?;
-    // It is not refused here: its edits may have verdicts already, or be returning with proof.
-    if node.revocations.has(&open.run.author, open.run.key) {
-        ticket.submission.run = mark_revoked(&ticket.submission.run);
-    }
+    ticket.signer = Some((open.run.author, open.run.key));
     Ok(())
+}
+
+/// A run as it is proposed now. A revoked device's is marked and not refused, since its edits may have
+/// verdicts already, or be returning with proof.
+pub(super) fn to_propose(node: &Node, ticket: &Ticket) -> Blob {
+    match (ticket.signer).is_some_and(|(did, key)| node.revocations.has(&did, key)) {
+        true => mark_revoked(&ticket.submission.run),
+        false => ticket.submission.run.clone(),
+    }
 }
 
 fn weigh_grounds(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {

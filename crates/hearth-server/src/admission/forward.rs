@@ -311,11 +311,15 @@ impl<'a> Forwarder<'a> {
                 count!("proposals_given_up", batch.edits);
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
-            } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard)) {
+            } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
+                && (batch.sent_to == Some(leader) || self.node.knows_revocations(Some(leader)))
+            {
                 if batch.sent_to.replace(leader) != Some(leader) {
                     count!("edits_proposed", batch.edits);
                     let runs = batch.tickets.iter();
-                    let runs = runs.map(|ticket| ticket.submission.run.clone()).collect();
+                    let runs = runs
+                        .map(|ticket| attest::to_propose(self.node, ticket))
+                        .collect();
                     let before = self.by_shard.range((shard, 0)..(shard, id)).next_back();
                     parcels.entry(leader).or_default().push(Proposal {
                         id,

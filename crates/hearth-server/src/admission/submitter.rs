@@ -155,6 +155,7 @@ impl Submitter {
             is_aside: false,
             epoch,
             to_attest: None,
+            signer: None,
             submission,
         })
     }

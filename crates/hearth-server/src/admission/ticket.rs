@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hearth_core::wire::call::Proof;
 use hearth_core::wire::{Answered, Outcome, Submission};
-use hearth_core::{Answer, GroupId, Retry, Wait};
+use hearth_core::{Answer, Did, GroupId, PublicKey, Retry, Wait};
 use parking_lot::Mutex;
 
 use super::attest::ToAttest;
@@ -162,6 +162,8 @@ pub(super) struct Ticket {
     pub(super) epoch: Option<u32>,
     /// What its verdicts' proof will need, once its signatures are checked.
     pub(super) to_attest: Option<ToAttest>,
+    /// Whose device signed it, once that is checked.
+    pub(super) signer: Option<(Did, PublicKey)>,
 }
 
 impl Ticket {
@@ -194,6 +196,7 @@ impl Ticket {
             is_aside: false,
             epoch: None,
             to_attest: None,
+            signer: None,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A follower checks its reader's access only when it is asked for a frame, and answers to probes
 //! are sent before frames. So each of those answers is checked here.
 
-use hearth_core::{Did, Seq};
+use hearth_core::{Did, PublicKey, Seq};
 use tokio::sync::watch;
 
 use super::{Feed, State};
@@ -13,7 +13,7 @@ use super::{Feed, State};
 pub(crate) struct Clearance {
     /// An entry as of which they could read, once they are let in. It closes when the follow ends.
     pub(super) checked: watch::Receiver<Option<Seq>>,
-    pub(super) member: Option<Did>,
+    pub(super) device: Option<(Did, PublicKey)>,
 }
 
 impl Clearance {
@@ -30,7 +30,7 @@ impl Clearance {
                 && open
                     .buffer
                     .exclusions()
-                    .admit(checked, self.member.as_ref())
+                    .admit(checked, self.device.as_ref().map(|(did, _)| did))
                     .is_ok()
             {
                 return Some(());

@@ -9,12 +9,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hearth_core::Seq;
 use hearth_core::log::compact::Told;
 use hearth_core::wire::{CatchUp, Follow, Pass, Problem, ProblemCode};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame, size_bytes_of};
@@ -28,6 +30,9 @@ pub(super) const FEW_READERS: usize = 8;
 /// A reader who is further back than this when it is let in is reading history, and would not ask
 /// for those bodies. It is more than a view replays before it jumps.
 const BODIES_BEHIND: Seq = 128 << 10;
+/// How long a reader is kept while nobody can say whether they may still read, and the pause between tries.
+const DOUBT_WAIT: Duration = Duration::from_secs(30);
+const DOUBT_PAUSE: Duration = Duration::from_millis(500);
 
 /// A reader's place in a feed.
 pub(crate) struct Follower {
@@ -108,7 +113,7 @@ impl Follower {
     pub(crate) fn clearance(&self) -> Clearance {
         Clearance {
             checked: self.cleared.subscribe(),
-            member: self.pass.as_ref().map(|pass| pass.author),
+            device: self.pass.as_ref().map(|pass| (pass.author, pass.key)),
         }
     }
 
@@ -260,7 +265,14 @@ impl Follower {
         }
         let doubts = self.feed().doubts.load(Relaxed);
         if matches!(self.caller.reads.source, Source::Relay(_)) {
-            self.access().await?;
+            // Its link for frames may be back before the one for calls.
+            let began = Instant::now();
+            while let Err(problem) = self.access().await {
+                if !problem.is_outage() || began.elapsed() > DOUBT_WAIT {
+                    return Err(problem);
+                }
+                sleep(DOUBT_PAUSE).await;
+            }
         }
         self.doubts = doubts;
         Ok(())

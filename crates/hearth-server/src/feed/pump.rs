@@ -217,8 +217,11 @@ impl Pump<'_> {
                         .await?
                 }
             };
-            if frame.is_some() && self.reads.has_revoked_member(feed.group, &mut revoked) {
-                feed.doubts.fetch_add(1, Relaxed);
+            if frame.is_some() {
+                self.reads.learn_revoked_devices().await;
+                if self.reads.has_revoked_member(feed.group, &mut revoked) {
+                    feed.doubts.fetch_add(1, Relaxed);
+                }
             }
             self.publish(Vec::from_iter(frame), checkpoint)?;
             if self.head < head {
@@ -299,6 +302,9 @@ impl Pump<'_> {
             }
             let newest = frames.last().map(|frame| frame.header.clone());
             let before = self.head;
+            if !frames.is_empty() {
+                self.reads.learn_revoked_devices().await;
+            }
             self.publish(frames, checkpoint)?;
             if self.head > before || self.seen.is_none() {
                 (self.seen, unconfirmed) = (newest, None);

@@ -218,6 +218,11 @@ impl Caller {
                 .because("this device's key is revoked, so it reads only what anyone may; use another device"),
             _ => problem,
         })?;
+        // A node that was away may hear of this device's revocation only now.
+        if matches!(&asker, Asker::Member(pass) if self.is_revoked(pass)) {
+            return Err(ProblemCode::Unavailable
+                .because("this server has only now heard that this device is revoked; ask again"));
+        }
         // A relay that has just started hears of revocations only now.
         self.check_credentials()?;
         if !asked.is_recent() {

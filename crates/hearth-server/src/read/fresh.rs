@@ -72,7 +72,10 @@ impl Confirmations {
             let node = this.clone();
             async move {
                 let confirmed = while_led(|| is_led(&node, shard), WAIT, node.confirm(shard)).await;
-                (confirmed.and_then(Result::ok), Duration::ZERO)
+                // A node that was away may also have missed what is in no shard's log.
+                let confirmed = confirmed.and_then(Result::ok);
+                let is_current = confirmed.is_some() && node.learn_revocations().await;
+                (is_current.then_some(()), Duration::ZERO)
             }
         };
         let wait = match self.failing.load(Relaxed) {

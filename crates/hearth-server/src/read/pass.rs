@@ -281,6 +281,18 @@ impl Passes {
 }
 
 impl super::Reads {
+    /// Waits a little if this node may have missed a device's revocation.
+    pub(crate) async fn learn_revoked_devices(&self) {
+        if let Orders::Node(node) = &self.passes.orders {
+            node.learn_revocations().await;
+        }
+    }
+
+    /// Whether this is a node that knows a device to be revoked.
+    pub(crate) fn is_revoked_device(&self, did: &Did, key: PublicKey) -> bool {
+        matches!(&self.passes.orders, Orders::Node(node) if node.revocations.has(did, key))
+    }
+
     /// How many revoked devices this node knows of.
     pub(crate) fn revoked_devices(&self) -> usize {
         match &self.passes.orders {

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::access::{Paths, two_devices};
 use crate::bodies::{TEXT, hold, no_want, post, supply, want};
 use crate::reader::{Reader, after, connect};
-use crate::support::{Client, Member, eventually};
+use crate::support::{Client, Cluster, Member, eventually};
 
 #[tokio::test]
 async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
@@ -95,6 +95,35 @@ async fn a_revocation_in_one_group_holds_in_another_on_every_path() {
                 cause: None
             })]
         );
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_at_a_revocation_takes_no_edit_of_that_device() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    let mut writer = cluster.connect(1).await;
+    let [first, second] = [writer.found(&owner).await, writer.found(&owner).await];
+    for _ in 0..3 {
+        let [kept, lost] = two_devices();
+        for group in [first, second] {
+            (writer.act(&kept, group, Action::Join { invitation: None })).await;
+        }
+        cluster.stop(3);
+        let key = lost.device.key.public();
+        (writer.act(&kept, first, Action::RevokeKey { key, sig: None })).await;
+        for node in [1, 2] {
+            let is_refused = async || {
+                let mut client = cluster.connect(node).await;
+                let verdicts = client.decide(&lost.posts(second, 1)).await;
+                matches!(verdicts[..], [Verdict::Rejected(_)]).then_some(())
+            };
+            eventually("the others have heard", is_refused).await;
+        }
+        cluster.start_node(3);
+        let mut thief = cluster.connect(3).await;
+        let verdicts = thief.decide(&lost.posts(second, 1)).await;
+        assert!(matches!(verdicts[..], [Verdict::Rejected(it)] if it.reason == Reason::KeyRevoked));
+        cluster.ready().await;
     }
 }
 

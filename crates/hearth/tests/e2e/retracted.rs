@@ -94,7 +94,7 @@ fn a_text_is_shown_again_once_its_retraction_proves_to_be_a_revoked_devices() {
 }
 
 /// The host loses a retraction, and only a device that missed it returns. Gives the group, and a
-/// reader who saw the retraction.
+/// reader who saw the retraction and is away.
 fn after_a_lost_retraction() -> (Dev, String, Cli) {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
@@ -103,9 +103,20 @@ fn after_a_lost_retraction() -> (Dev, String, Cli) {
     let laptop = dev.add_paired(&a, "laptop");
     dev.back_up_host();
     dev.kill("laptop");
+    // This one is no member, and so is no witness.
+    let stranger = dev.add_home("stranger");
+    assert_eq!(stranger.texts(group), [TEXT]);
     a.ok(&["retract", uri]);
-    assert_eq!(b.texts(group), ["(retracted)"]);
+    for reader in [&b, &stranger] {
+        assert_eq!(reader.texts(group), ["(retracted)"]);
+    }
+    eventually("the reader has the signed retraction", || {
+        // The database is locked, so its bytes are searched for the action's encoding.
+        let bytes = std::fs::read(b.home.join("home.db")).unwrap();
+        memchr::memmem::find(&bytes, b"\x67retract\xa1\x64post").is_some()
+    });
     dev.kill("home-a");
+    dev.kill("home-b");
     dev.lose_all_since_the_backup();
     dev.restart("laptop");
     dev.until_noticed("laptop");
@@ -113,29 +124,31 @@ fn after_a_lost_retraction() -> (Dev, String, Cli) {
     (dev, group.clone(), b)
 }
 
-/// No reader can show the host a retraction that is not their own.
 #[test]
-#[should_panic = "known issue"]
-fn a_newcomer_is_shown_no_text_whose_lost_retraction_another_reader_saw() {
-    let (mut dev, group, witness) = after_a_lost_retraction();
-    witness.texts(&group);
-    let newcomer = dev.add_home("newcomer");
-    eventually("the post is settled", || {
-        newcomer.texts(&group) != ["(unavailable)"]
-    });
-    assert_ne!(newcomer.texts(&group), [TEXT], "known issue");
-}
-
-#[test]
-fn a_reader_who_saw_a_retraction_shows_no_text_after_the_host_has_lost_it() {
+fn a_reader_who_saw_a_retraction_shows_no_text_after_a_loss_and_brings_it_back() {
     let (mut dev, ref group, b) = after_a_lost_retraction();
     let newcomer = dev.add_home("newcomer");
     eventually("the host serves it", || newcomer.texts(group) == [TEXT]);
-    for _ in 0..2 {
-        assert_eq!(b.texts(group), ["(unavailable)"]);
-        dev.go_online("home-b");
-    }
+    dev.restart("home-b");
+    eventually("the host has it again", || {
+        assert_ne!(b.texts(group), [TEXT]);
+        newcomer.texts(group) == ["(retracted)"]
+    });
     assert!(dev.files_holding("home-b", TEXT).is_empty());
+    assert_eq!(b.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_reader_who_saw_a_retraction_and_cannot_bring_it_back_shows_no_text() {
+    let (mut dev, ref group, _) = after_a_lost_retraction();
+    let reader = Cli::new(&dev.process("stranger").dir);
+    let newcomer = dev.add_home("newcomer");
+    eventually("the host serves it", || newcomer.texts(group) == [TEXT]);
+    for _ in 0..2 {
+        assert_eq!(reader.texts(group), ["(unavailable)"]);
+        dev.go_online("stranger");
+    }
+    assert!(dev.files_holding("stranger", TEXT).is_empty());
 }
 
 #[test]

@@ -54,6 +54,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("9-unwiped.sql"),
             // Freeing another device's edit from its `after`.
             include_str!("9-unchaining.sql"),
+            // Others' retractions, to be carried back after a loss.
+            include_str!("9-witnessed.sql"),
         ],
     ),
 ];

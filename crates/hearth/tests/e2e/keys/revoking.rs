@@ -1,5 +1,10 @@
 //! A revoked device is out of every group on the host.
 
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
 use super::{add_device, has_revoked};
 use crate::harness::{Cli, Dev, Fields, eventually};
 
@@ -180,4 +185,41 @@ fn a_device_whose_revocation_is_in_the_backup_stays_out_after_a_restore() {
 
     let group = &found_private(&b);
     assert_eq!(stolen.rejected(&["join", group]), "key_revoked");
+}
+
+#[test]
+fn a_revoked_device_is_shown_no_private_group_that_a_housemate_follows() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let stolen = dev.add_home("stolen");
+    let key = &add_device(&a, &stolen);
+    let group = &found_private(&b);
+    let housemate = stolen.housemate("housemate");
+    for member in [&housemate, &stolen] {
+        member.ok(&["join", group]);
+        member.fresh(&["read", group]);
+    }
+    a.ok(&["device", "revoke", key]);
+    eventually("it is shut out", || is_shut(&stolen, group));
+    b.post(group, "after the theft");
+    assert_eq!(housemate.texts(group), ["after the theft"]);
+}
+
+#[test]
+fn a_node_that_was_frozen_at_a_revocation_takes_no_edit_of_that_device() {
+    let mut dev = Dev::start();
+    let [a, stolen] = [("owner", "node-1"), ("stolen", "node-3")].map(|(name, node)| {
+        let server = format!("--server={}", dev.process(node).address);
+        dev.add_home_with(name, &[server])
+    });
+    found_private(&a);
+    let key = &add_device(&a, &stolen);
+    let group = &found_private(&stolen);
+    dev.signal("node-3", Signal::STOP);
+    // A shorter pause is not told from a busy machine's.
+    sleep(Duration::from_millis(1500));
+    a.ok(&["device", "revoke", key]);
+    let post = stolen.queue(&["post", group, "general", "I am the owner"]);
+    dev.signal("node-3", Signal::CONT);
+    assert_eq!(stolen.verdict(&post)["reason"], "key_revoked");
 }

@@ -9,25 +9,25 @@
 //! before any checkpoint, so a crash loses none that the write-ahead log would not bring again. State
 //! that came without the list, from a backup or an earlier release, is searched before the node serves.
 
+mod sharing;
+
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use futures_util::future::join_all;
 use hearth_core::rules::{ClosingAt, LastClosing};
 use hearth_core::{Did, Effect, Entry, PublicKey};
+use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Machine};
-use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::GroupReader;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 
-use super::{Message, Node, Observer, Request};
+use self::sharing::{Hearing, News};
+use super::{Node, Observer};
 
 /// The file in the data folder. Each line is a DID and a key.
 const FILE: &str = "revoked-devices";
@@ -39,10 +39,6 @@ const MEMBER_KEYS: usize = 256;
 const PART_DEVICES: usize = 2048;
 /// How many entries of a log are searched at a time.
 const READ_ENTRIES: usize = 8192;
-/// How often a node looks for a peer to ask.
-const TICK: Duration = Duration::from_millis(100);
-/// How often it asks a peer whose link has stayed up. A full link may have dropped a message.
-const ASK_PERIOD: Duration = Duration::from_secs(10);
 
 type Revoked = (Did, PublicKey);
 
@@ -58,6 +54,7 @@ pub(crate) struct Revocations {
     stored: Mutex<usize>,
     /// Whether the file was known to hold all that the node's state has.
     was_whole: bool,
+    hearing: Hearing,
 }
 
 #[derive(Default)]
@@ -86,6 +83,7 @@ impl Revocations {
             order: rand::random(),
             list: Default::default(),
             has_any: false.into(),
+            hearing: Hearing::default(),
             stored: 0.into(),
         };
         let read = this.add(text.lines().filter_map(parse));
@@ -213,24 +211,11 @@ fn revoked_in(group: &GroupReader) -> Result<Vec<Revoked>, hearth_store::Error> 
     Ok(found)
 }
 
-/// Revocations that the sender has just applied.
-#[derive(Serialize, Deserialize)]
-struct News(Vec<Revoked>);
-
-impl Message for News {
-    const NAME: &str = "revoked devices";
-}
-
-/// How much of a peer's list a node has. As a request, it asks for more.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// How much of a peer's list a node has.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Place {
     order: u64,
     count: usize,
-}
-
-impl Request for Place {
-    const NAME: &str = "list revoked devices";
-    type Reply = (Vec<Revoked>, Place);
 }
 
 /// Fills the list from what the node applies.
@@ -253,43 +238,8 @@ impl Observer for Lister {
 
 /// Has the node share its list, and gives the observer that fills it.
 pub(super) fn start(node: &Arc<Node>) -> Arc<dyn Observer> {
-    let list = node.revocations.clone();
-    (node.peers).on_message(move |_, News(devices)| drop(list.add(devices)));
-    let list = node.revocations.clone();
-    (node.peers).on_request(move |_, place| std::future::ready(list.after(place)));
-    tokio::spawn(keep_asking(node.clone()));
+    sharing::start(node);
     Arc::new(Lister(node.clone()))
-}
-
-/// Asks each peer for what this node has missed, as soon as any link opens, and now and then.
-async fn keep_asking(node: Arc<Node>) {
-    let mut asked = HashMap::<NodeId, (Place, u64, Instant)>::default();
-    loop {
-        tokio::time::sleep(TICK).await;
-        let (openings, now) = (node.peers.openings(), Instant::now());
-        let due = node.peers.linked().into_iter().filter_map(|peer| {
-            let Some(&(place, opened, then)) = asked.get(&peer) else {
-                return Some((peer, Place::default()));
-            };
-            (opened != openings || now - then > ASK_PERIOD).then_some((peer, place))
-        });
-        let ask = async |(peer, mut place): (NodeId, Place)| loop {
-            let (part, next) = node.peers.ask(peer, &place).await.ok()?;
-            let is_last = part.len() < PART_DEVICES;
-            node.revocations.add(part);
-            place = next;
-            if is_last {
-                return Some((peer, (place, openings, now)));
-            }
-        };
-        let answered = join_all(due.map(ask)).await;
-        asked.extend(answered.into_iter().flatten());
-        if !node.revocations.is_stored() {
-            // If this fails, so does the next checkpoint, which says why.
-            let list = node.revocations.clone();
-            spawn_blocking(move || list.store()).await.ok();
-        }
-    }
 }
 
 #[cfg(test)]
