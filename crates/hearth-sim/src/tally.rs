@@ -22,6 +22,8 @@ const CHUNKS: u64 = 4;
 pub struct Tally {
     /// Set it to stop all background work, as a full or hung disk of the state's own would.
     pub is_hung: bool,
+    /// What it says that erasing a state would gain, since its own files are too small to matter.
+    pub gain_bytes: u64,
     disk: Arc<dyn Disk>,
     flushed: BTreeMap<ShardId, u64>,
     /// The index to store for a shard, and what to report then.
@@ -79,6 +81,7 @@ impl Machine for Tally {
         }
         let tally = Self {
             is_hung: false,
+            gain_bytes: 1 << 20,
             disk,
             flushed: flushed.clone(),
             stores: VecDeque::new(),
@@ -100,6 +103,7 @@ impl Machine for Tally {
             Task::Discard | Task::SetAside { .. } => {
                 self.stores.push_back((shard, 0, Report::Discarded))
             }
+            Task::Weigh => self.reports.push((shard, Report::Weighed(self.gain_bytes))),
             Task::Read(_) | Task::Reopen => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
             Task::Export { export, .. } => {

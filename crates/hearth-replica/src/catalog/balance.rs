@@ -6,7 +6,7 @@
 //! They begin only once a gap passes a margin, so small changes of load cause none.
 //!
 //! A working replica that is moved away stays on as a *lender*, with no vote, until the others have
-//! copied its cached bodies.
+//! copied its cached bodies. One that may have the only cache stays even while it is away.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -40,13 +40,17 @@ pub enum Health {
 }
 
 /// How a shard stands, in the words of its leader.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// The nodes that vote.
     pub voters: Vec<NodeId>,
     /// Whether they are just those of the catalog's placement, with none being added or swapped,
     /// and with their caches filled.
     pub settled: bool,
+    /// Whether any node of the placement has ever filled its cache.
+    pub is_cached: bool,
+    /// The lenders from which no node of the placement has copied everything.
+    pub uncopied: Vec<NodeId>,
 }
 
 /// How a cluster stands.
@@ -70,6 +74,9 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
     for (shard, progress) in &outlook.shards {
         board.repair(*shard, progress);
     }
+    for shard in catalog.given_up() {
+        board.release(*shard);
+    }
     if board.is_calm() {
         while board.even_replicas().is_some() {}
         if board.moves.is_empty() && outlook.shards.keys().all(|it| board.is_settled(*it)) {
@@ -82,7 +89,25 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
         let is_news = nodes != old.nodes || lenders != catalog.lenders(shard);
         is_news.then_some(Change::Move(shard, Placement { version, nodes }, lenders))
     };
-    catalog.placements.iter().filter_map(next).collect()
+    let returned = (catalog.given_up().iter()).filter(|it| outlook.shards.contains_key(it));
+    let moves = catalog.placements.iter().filter_map(next);
+    moves
+        .chain(returned.map(|shard| Change::TakeBack(*shard)))
+        .collect()
+}
+
+impl Outlook {
+    /// The shards that count: all but those that are given up, and have no leader.
+    pub fn living<'a>(
+        &self,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = (&'a ShardId, &'a Placement)> {
+        (catalog.placements.iter()).filter(|(shard, _)| !self.is_lost(catalog, **shard))
+    }
+
+    fn is_lost(&self, catalog: &Catalog, shard: ShardId) -> bool {
+        catalog.given_up().contains(&shard) && !self.shards.contains_key(&shard)
+    }
 }
 
 /// Whether no shard or lead is moving, or is due to. A surge only puts moves off.
@@ -103,7 +128,7 @@ pub fn is_at_rest(
         ..outlook.clone()
     };
     !catalog.placements.is_empty()
-        && catalog.placements.iter().all(is_in_place)
+        && outlook.living(catalog).all(is_in_place)
         && balance(catalog, &later).is_empty()
 }
 
@@ -133,7 +158,11 @@ impl<'a> Board<'a> {
         let weigh = |shard: &ShardId| {
             let load = outlook.loads.get(shard).filter(|_| has_choice);
             let all = IDLE_WEIGHT * catalog.placements.len() as u64;
-            (*shard, IDLE_WEIGHT + all * load.unwrap_or(&0) / total_load)
+            let weight = IDLE_WEIGHT + all * load.unwrap_or(&0) / total_load;
+            (
+                *shard,
+                weight * u64::from(!outlook.is_lost(catalog, *shard)),
+            )
         };
         let is_up = |node: &NodeId| outlook.nodes.get(node) == Some(&Health::Up);
         let mut board = Self {
@@ -182,24 +211,54 @@ impl<'a> Board<'a> {
 
     /// Whether a shard is free to begin another move.
     fn is_settled(&self, shard: ShardId) -> bool {
-        self.outlook.shards[&shard].settled && self.catalog.lenders(shard).is_empty()
+        self.outlook.shards.get(&shard).is_some_and(|it| it.settled)
+            && self.catalog.lenders(shard).is_empty()
     }
 
     /// The nodes that must stay beside `nodes`, which are to hold `shard` from now on.
     fn lenders(&self, shard: ShardId, nodes: &[NodeId]) -> Vec<NodeId> {
         let (placed, mut lenders) = (self.placed(shard), self.catalog.lenders(shard).to_vec());
         let Some(progress) = self.outlook.shards.get(&shard) else {
+            lenders.retain(|_| !self.outlook.is_lost(self.catalog, shard));
             return lenders;
         };
         // A node that is restarting cannot say whether it has copied everything.
         let is_gone = |node: NodeId| self.is_away_for(node, CALL_OFF_S) || self.is_dead(node);
         let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
-        if progress.settled && !placed.iter().any(is_restarting) {
-            lenders.clear();
-        }
-        lenders.extend(placed.iter().filter(|it| progress.voters.contains(it)));
-        lenders.retain(|it| shard != ShardId::CATALOG && !nodes.contains(it) && !is_gone(*it));
+        let is_done = progress.settled && !placed.iter().any(is_restarting);
+        // Only the operator gives up what may be the only cache, by removing a node that is dead.
+        let is_needed = |node: &NodeId| {
+            progress.uncopied.contains(node)
+                && !(placed.len() > 1 && progress.is_cached)
+                && !(self.catalog.duty(*node) == Some(Duty::Leaving) && self.is_dead(*node))
+        };
+        lenders.retain(|it| is_needed(it) || !is_done && !is_gone(*it));
+        lenders.extend(
+            placed
+                .iter()
+                .filter(|it| progress.voters.contains(it) && !is_gone(**it)),
+        );
+        lenders.retain(|it| shard != ShardId::CATALOG && !nodes.contains(it));
         lenders
+    }
+
+    /// Takes a shard that is lost off the nodes that are on their way out. There is nothing to copy.
+    fn release(&mut self, shard: ShardId) {
+        if !self.outlook.is_lost(self.catalog, shard) {
+            return;
+        }
+        let mut nodes = self.placed(shard).to_vec();
+        nodes.retain(|node| self.catalog.duty(*node) == Some(Duty::Serving));
+        while nodes.len() < self.placed(shard).len()
+            && let Some(recruit) = self.recruit(&nodes, &[])
+        {
+            nodes.push(recruit);
+        }
+        // A shard has an odd number of replicas.
+        nodes.truncate(nodes.len().saturating_sub(1) | 1);
+        if !nodes.is_empty() && nodes != self.placed(shard) {
+            self.place(shard, nodes);
+        }
     }
 
     fn share(&self, node: NodeId) -> Share {
@@ -305,7 +364,7 @@ impl<'a> Board<'a> {
                 && placement.nodes.len() == self.catalog.policy.replicas
                 && !(placement.nodes.iter()).any(|it| self.must_leave(*it) || is_in_doubt(*it))
         };
-        !self.outlook.surge && self.catalog.placements.iter().all(is_sound)
+        !self.outlook.surge && self.outlook.living(self.catalog).all(is_sound)
     }
 
     /// The shards that have no change under way, with their weights and nodes.

@@ -79,6 +79,10 @@ pub enum Change {
     /// Stops the writes of a group that a restored cluster has gone on with, if the epoch is still
     /// this one.
     StopGroup(GroupId, u64),
+    /// Ends the giving up of a shard that has a leader again.
+    TakeBack(ShardId),
+    /// The same as `AddGroup`, but takes one of these shards only if there is no other.
+    AddGroupApartFrom(GroupId, Vec<ShardId>),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -145,6 +149,12 @@ impl Catalog {
         self.lenders.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// The nodes that a shard is placed on, and its lenders.
+    pub fn holders(&self, shard: ShardId) -> Vec<NodeId> {
+        let placed = self.placements.get(&shard).map_or(&[][..], |it| &it.nodes);
+        [placed, self.lenders(shard)].concat()
+    }
+
     /// Every group's shard.
     pub fn groups(&self) -> &BTreeMap<GroupId, ShardId> {
         &self.groups
@@ -200,12 +210,26 @@ impl Catalog {
         })
     }
 
+    fn add_group(&mut self, group: GroupId, shunned: &[ShardId]) {
+        let counts = self.group_counts.iter_mut().zip((0..).map(ShardId));
+        let counts = counts.filter(|(_, shard)| !self.given_up.contains(shard));
+        if let Some((count, shard)) =
+            counts.min_by_key(|(count, shard)| (shunned.contains(shard), **count))
+        {
+            *count += 1;
+            self.groups.insert(group, shard);
+        }
+    }
+
     /// Whether making `change` would alter this catalog.
     pub fn lacks(&self, change: &Change) -> bool {
         match change {
             Change::Found(plan) => !self.is_founded() && plan.check().is_ok(),
             _ if !self.is_founded() => false,
-            Change::AddGroup(group) => !self.is_regrouping && !self.groups.contains_key(group),
+            Change::AddGroup(group) | Change::AddGroupApartFrom(group, _) => {
+                !self.is_regrouping && !self.groups.contains_key(group)
+            }
+            Change::TakeBack(shard) => self.given_up.contains(shard),
             Change::Amend(revision, amendment) => {
                 *revision == self.revision && self.check(amendment).is_ok()
             }
@@ -256,14 +280,9 @@ impl Catalog {
                 self.duties = plan.nodes.keys().map(|it| (*it, Duty::Serving)).collect();
                 self.nodes = plan.nodes;
             }
-            Change::AddGroup(group) => {
-                let counts = self.group_counts.iter_mut().zip(0..);
-                let counts = counts.filter(|(_, shard)| !self.given_up.contains(&ShardId(*shard)));
-                if let Some((count, shard)) = counts.min_by_key(|(count, _)| **count) {
-                    *count += 1;
-                    self.groups.insert(group, ShardId(shard));
-                }
-            }
+            Change::AddGroup(group) => self.add_group(group, &[]),
+            Change::AddGroupApartFrom(group, shunned) => self.add_group(group, &shunned),
+            Change::TakeBack(shard) => drop(self.given_up.remove(&shard)),
             Change::Amend(_, amendment) => self.amend(amendment),
             Change::Place(shard, placement) => drop(self.placements.insert(shard, placement)),
             Change::Move(shard, placement, lenders) => {

@@ -10,6 +10,7 @@ use hearth_store::state::Stamp;
 use smallvec::SmallVec;
 
 use super::Consensus;
+use super::replica::Replica;
 use crate::NodeId;
 
 /// A peer's clock that seems this near to the node's own is taken to agree, as packets take time.
@@ -62,10 +63,14 @@ impl Consensus {
         self.clocks.own = Reading { wall_ms, steady_ms };
     }
 
-    /// The time by a majority of a shard's nodes. One that is away counts only if those that are
+    /// The time by a majority of a shard's voters. One that is away counts only if those that are
     /// present are too few.
     pub fn stamp(&self, shard: ShardId) -> Stamp {
-        self.stamp_by(self.nodes_of(shard))
+        // This node's catalog may be old or missing, and a replica knows its own members.
+        match self.replicas.get(&shard).map(Replica::timekeepers) {
+            Some(nodes) if !nodes.is_empty() => self.stamp_by(&nodes),
+            _ => self.stamp_by(self.nodes_of(shard)),
+        }
     }
 
     /// This node's clock, put right as far as a majority of the catalog's nodes can. Until it has

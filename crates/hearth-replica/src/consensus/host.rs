@@ -94,6 +94,12 @@ impl Host {
         self.writer.has_less_free_than(self.config.reserve_bytes)
     }
 
+    /// Whether the disk would no longer be full with this much more free.
+    pub(super) fn would_have_room(&self, gain_bytes: u64) -> bool {
+        let free_bytes = self.writer.space.as_ref().map_or(0, |it| it.free_bytes);
+        gain_bytes > 0 && free_bytes.saturating_add(gain_bytes) >= self.config.reserve_bytes
+    }
+
     /// Whether the machine has room for a checkpoint. One that fails would stop the node, so it
     /// waits until space returns. The first part of the reserve is there for it.
     pub(super) fn can_flush(&self) -> bool {

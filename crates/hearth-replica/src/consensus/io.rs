@@ -80,6 +80,8 @@ pub enum Task {
     /// Erase the shard's state, durably and with any flush under way, and report
     /// [`Report::Discarded`]. Its flushed index is then 0.
     Discard,
+    /// Report [`Report::Weighed`].
+    Weigh,
     /// Go back to the state that is on disk, as a restart would, and report [`Report::Reopened`].
     Reopen,
     /// As [`Task::Discard`], but keep the state's files for the operator, and `log` beside them.
@@ -122,6 +124,9 @@ pub enum Report {
     Flawed(bool),
     /// The files of a damaged state have been mended, so it is worth reopening. This is repeated.
     Mended,
+    /// The answer to [`Task::Weigh`]: at most how many bytes the disk would gain if the state were
+    /// erased, and the snapshot that has begun to come were whole.
+    Weighed(u64),
     /// The answer to [`Task::Reopen`]: the flushed index, unless the state is still damaged.
     Reopened(Option<u64>),
 }

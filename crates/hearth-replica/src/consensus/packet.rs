@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::{self, Position, kind};
 use super::members::{Members, ReplicaId};
+use super::replica::Lineage;
 use super::witness::Testimony;
 use crate::catalog;
 
@@ -73,7 +74,9 @@ impl Message {
     pub(super) fn size_bytes(&self) -> usize {
         64 + match self {
             Self::Shard(_, Body::Raft(raft)) => raft.items.iter().map(|i| 16 + i.data.len()).sum(),
-            Self::Shard(_, Body::Chunk(chunk)) => 256 + chunk.bytes.len(),
+            Self::Shard(_, Body::Chunk(chunk)) => {
+                256 + chunk.lineage.size_bytes() + chunk.bytes.len()
+            }
             Self::Shard(..) => 0,
             Self::Catalog(changes) => 64 * changes.len(),
         }
@@ -118,6 +121,17 @@ pub(super) enum Body {
         round: u64,
         claim: Claim,
     },
+    /// Asks the leader of `term` for the term of its item at `index`.
+    AskTerm {
+        term: u64,
+        index: u64,
+    },
+    /// Its answer, which is `None` if it no longer knows.
+    TermAt {
+        term: u64,
+        index: u64,
+        found: Option<u64>,
+    },
 }
 
 impl Body {
@@ -129,6 +143,8 @@ impl Body {
             | Self::Resigned(term)
             | Self::Read { term, .. }
             | Self::Confirmed { term, .. }
+            | Self::AskTerm { term, .. }
+            | Self::TermAt { term, .. }
             | Self::Survey {
                 vote: Some((term, _)),
                 ..
@@ -184,6 +200,8 @@ pub(super) struct Chunk {
     pub(super) transfer: u64,
     pub(super) number: u64,
     pub(super) position: Position,
+    /// The terms of the items up to there. Only the last chunk has them.
+    pub(super) lineage: Lineage,
     pub(super) bytes: Bytes,
     pub(super) last: bool,
 }

@@ -90,6 +90,7 @@ impl Consensus {
         flushed.extend(catalog_index.map(|index| (ShardId::CATALOG, index)));
 
         let mut replicas = BTreeMap::new();
+        let lineages = values.split_off(&key::NODE);
         for (key, value) in values {
             let shard = ShardId(key as u16);
             let items = logs.remove(&shard).unwrap_or_default();
@@ -100,6 +101,9 @@ impl Consensus {
                 tracing::error!(%shard, "the log cannot be read; waiting for a leader");
                 continue;
             };
+            if let Some(lineage) = lineages.get(&key::lineage(shard)).and_then(|it| decode(it)) {
+                replica.recall(lineage);
+            }
             if condition == Condition::Copied || is_anothers {
                 replica.renew(&mut host, is_anothers);
             }

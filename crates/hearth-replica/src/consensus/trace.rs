@@ -113,6 +113,9 @@ impl Consensus {
         }
         for (shard, replica) in &mut self.replicas {
             let is_lost = own_end.is_none() || self.past.taken.contains(shard);
+            if is_lost {
+                replica.suspect_fork(&self.host);
+            }
             replica.renew(&mut self.host, is_lost);
         }
         self.begin_run();

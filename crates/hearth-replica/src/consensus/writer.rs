@@ -18,6 +18,10 @@ const MAX_LOADS_PER_JOB: usize = 8;
 pub(super) mod key {
     pub(crate) const NODE: u32 = 1 << 16;
     pub(crate) const CATALOG: u32 = NODE + 1;
+
+    pub(crate) fn lineage(shard: super::ShardId) -> u32 {
+        2 * NODE + u32::from(shard.0)
+    }
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Bytes {

@@ -155,6 +155,7 @@ impl Machine {
             Task::Import {
                 index, chunk, last, ..
             } => Job::Import { index, chunk, last },
+            Task::Weigh => Job::Weigh,
             Task::Reopen => Job::Reopen,
             Task::Discard => Job::Discard(Fate::Erased),
             Task::SetAside { log } => Job::Discard(Fate::SetAside(log)),

@@ -68,6 +68,13 @@ impl Machine {
         Ok(())
     }
 
+    pub(super) fn weigh(&self, worker: &Worker, id: ShardId) -> Result<(), Error> {
+        let (old, import) = (self.shard(id), worker.imports.get(&id));
+        let gain_bytes = import.map_or(Ok(0), |(import, _)| import.gain_bytes(&old))?;
+        self.report(id, Report::Weighed(gain_bytes));
+        Ok(())
+    }
+
     /// Drops the parts of snapshots that nobody has gone on with.
     pub(super) fn expire_imports(&self, worker: &mut Worker) -> Result<(), Error> {
         let is_idle = |_: &_, (_, idle): &mut (Import, u32)| {

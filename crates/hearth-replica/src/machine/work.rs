@@ -29,6 +29,7 @@ pub(super) enum Job {
     },
     Discard(Fate),
     Reopen,
+    Weigh,
 }
 
 /// What becomes of a copy that is given up.
@@ -143,6 +144,7 @@ impl Machine {
                 Ok(())
             }
             Job::Import { index, chunk, last } => self.import(worker, id, (index, &chunk, last)),
+            Job::Weigh => self.weigh(worker, id),
             Job::Reopen => self.reopen(worker, id),
             Job::Discard(fate) => self.discard(worker, id, fate),
         };

@@ -86,7 +86,10 @@ impl<'a> Foundings<'a> {
         } else if let Err(problem) = self.check(&ticket) {
             courier.answer(ticket, Outcome::Refused(problem));
         } else {
-            self.node.change_catalog(Change::AddGroup(group));
+            // A group never changes shard, and one that has no leader may never have one again.
+            let shards = catalog.placements().keys().copied();
+            let leaderless = shards.filter(|it| self.node.route(*it).leader.is_none());
+            (self.node).change_catalog(Change::AddGroupApartFrom(group, leaderless.collect()));
             self.waiting.insert(group, (Instant::now(), vec![ticket]));
         }
         None

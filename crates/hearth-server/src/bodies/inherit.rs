@@ -15,6 +15,7 @@ use hearth_core::wire::call::Body;
 use hearth_core::{GroupId, Seq};
 use hearth_replica::catalog::{Duty, Placement};
 use hearth_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::debts::Debt;
@@ -55,6 +56,18 @@ pub(super) struct Arrears {
     unreadable: Option<Instant>,
 }
 
+/// What one node has of the cache of a shard that has lenders.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inheritance {
+    pub(crate) shard: ShardId,
+    /// The version of the placement that names those lenders.
+    pub(crate) version: u64,
+    /// Whether its cache has ever been filled.
+    pub(crate) was_filled: bool,
+    /// The lenders that it needs nothing more from.
+    pub(crate) copied: Vec<NodeId>,
+}
+
 impl Bodies {
     /// The shards placed here whose bodies have yet to follow from a replica that is alive.
     pub(crate) fn unfilled(&self) -> BTreeSet<ShardId> {
@@ -75,6 +88,30 @@ impl Bodies {
         due.map(|debt| debt.shard).collect()
     }
 
+    /// How far this node has got with the cache of each shard that is placed here and has lenders.
+    pub(crate) fn inheritances(&self) -> Vec<Inheritance> {
+        let catalog = self.node.catalog();
+        let of = |(&shard, placement): (&ShardId, &Placement)| {
+            let mut copied = catalog.lenders(shard).to_vec();
+            (!copied.is_empty() && placement.nodes.contains(&self.node.id())).then_some(())?;
+            if let Some(debt) = self.debts.of(shard, Some(placement.version)) {
+                let arrears = self.arrears_of(debt).filter(|it| !it.lacks_room);
+                copied.retain(|node| {
+                    arrears
+                        .as_ref()
+                        .is_some_and(|it| !it.lenders.contains_key(node))
+                });
+            }
+            Some(Inheritance {
+                shard,
+                version: placement.version,
+                was_filled: self.debts.of(shard, None).is_none(),
+                copied,
+            })
+        };
+        catalog.placements().iter().filter_map(of).collect()
+    }
+
     fn owed(&self) -> Vec<Debt> {
         let catalog = self.node.catalog();
         let here = catalog.placements().iter().filter(|(shard, placement)| {
@@ -92,8 +129,7 @@ impl Bodies {
 
     /// The other nodes that may have a shard's bodies.
     fn lenders(&self, shard: ShardId) -> Vec<NodeId> {
-        let mut nodes = self.node.replicas(shard);
-        nodes.extend(self.node.catalog().lenders(shard));
+        let mut nodes = self.node.catalog().holders(shard);
         nodes.retain(|node| *node != self.node.id());
         nodes
     }

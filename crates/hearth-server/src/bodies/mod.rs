@@ -52,6 +52,7 @@ use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 use self::inherit::Arrears;
+pub(crate) use self::inherit::Inheritance;
 use self::recipients::Recipients;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};

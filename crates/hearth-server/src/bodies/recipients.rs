@@ -1,8 +1,8 @@
 //! Which nodes a shard's bodies are sent to.
 //!
-//! The catalog names a shard's new replica before that is ready, and the old one goes on sealing
-//! frames until it is. So the old one is sent bodies for a while longer, or all its readers would
-//! have to ask for each.
+//! Those are the nodes that it is placed on, and its lenders. A replica that was away when its shard
+//! was moved is no lender, but seals frames again if it returns before the new one is ready. So any
+//! that has left is sent bodies for a while longer, or all its readers would have to ask for each.
 
 use std::time::{Duration, Instant};
 

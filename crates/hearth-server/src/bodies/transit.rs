@@ -195,10 +195,9 @@ impl Bodies {
     pub(crate) fn ship(&self, shipment: Shipment) {
         // Shards with the same replicas share one message.
         let mut loads = HashMap::<Vec<NodeId>, Load>::default();
-        let now = Instant::now();
+        let (now, catalog) = (Instant::now(), self.node.catalog());
         for (shard, load) in shipment.0 {
-            let placed = self.node.replicas(shard);
-            let replicas = self.recipients.lock().of(shard, &placed, now);
+            let replicas = (self.recipients.lock()).of(shard, &catalog.holders(shard), now);
             match loads.entry(replicas) {
                 Entry::Vacant(room) => drop(room.insert(load)),
                 Entry::Occupied(mut all) => {

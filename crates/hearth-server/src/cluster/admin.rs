@@ -26,7 +26,10 @@ pub(crate) struct Overview {
     pub(super) groups: usize,
     /// The catalog's own shard counts too.
     pub(super) shards: usize,
+    /// The shards that have no leader, but for those that are given up.
     pub(super) leaderless: usize,
+    #[serde(default)]
+    pub(super) given_up: usize,
     pub(super) moving: usize,
     /// The shards that have fewer voters up than the policy asks for.
     pub(super) short: usize,
@@ -94,7 +97,8 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         policy,
         groups: catalog.groups().len(),
         shards,
-        leaderless: shards - census.leaders.len(),
+        leaderless: census.living() - census.leaders.len(),
+        given_up: shards - census.living(),
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),
         at_rest: is_at_rest(catalog, outlook, |shard| {
@@ -171,7 +175,7 @@ async fn drained(State(Admin { steward, .. }): State<Admin>, Json(node): Json<u1
     let catalog = &census.catalog;
     let is_drained = catalog.duty(node) == Some(Duty::Draining)
         && member(&census, node).shards == 0
-        && census.settled() == catalog.placements().len();
+        && census.settled() == census.living();
     Json(is_drained && steward.bodies.dismiss(node, catalog.revision()).await)
 }
 

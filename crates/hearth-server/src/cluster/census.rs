@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Steward;
+use crate::bodies::Inheritance;
 use crate::node::Request;
 
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -33,6 +34,7 @@ pub(super) struct Answer {
     unfilled: BTreeSet<ShardId>,
     /// How many moves it had heard of before it looked for those.
     moves: u64,
+    inheritances: Vec<Inheritance>,
     loads: Vec<(ShardId, u64)>,
     surge: bool,
     last_invited: NodeId,
@@ -75,6 +77,7 @@ impl Steward {
             led: led.collect(),
             moves: moves_in(&node.catalog()),
             unfilled: self.bodies.unfilled(),
+            inheritances: self.bodies.inheritances(),
             loads,
             surge,
             last_invited: self.door.last_invited(),
@@ -105,12 +108,19 @@ impl Steward {
             last_node: catalog.last_node(),
             catalog,
         };
+        let mut inheritances = Vec::new();
         for (node, answer) in answers {
             let health = match answer {
-                Some(answer) => census.add(node, answer),
+                Some(mut answer) => {
+                    inheritances.append(&mut answer.inheritances);
+                    census.add(node, answer)
+                }
                 None => Health::Away(self.away_s(node)),
             };
             census.outlook.nodes.insert(node, health);
+        }
+        for inheritance in inheritances {
+            census.credit(&inheritance);
         }
         for shard in unfilled {
             (census.outlook.shards.entry(shard)).and_modify(|progress| progress.settled = false);
@@ -128,8 +138,13 @@ impl Census {
         for led in answer.led {
             let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);
             if is_newest && let Some(placement) = self.catalog.placements().get(&led.shard) {
-                let (voters, settled) = (led.voters, led.settled_at == Some(placement.version));
-                (self.outlook.shards).insert(led.shard, Progress { voters, settled });
+                let progress = Progress {
+                    voters: led.voters,
+                    settled: led.settled_at == Some(placement.version),
+                    is_cached: false,
+                    uncopied: self.catalog.lenders(led.shard).to_vec(),
+                };
+                self.outlook.shards.insert(led.shard, progress);
                 self.leaders.insert(led.shard, (led.term, node));
             }
         }
@@ -144,6 +159,22 @@ impl Census {
             true => Health::Up,
             false => Health::Full,
         }
+    }
+
+    fn credit(&mut self, inheritance: &Inheritance) {
+        if let Some(progress) = self.outlook.shards.get_mut(&inheritance.shard)
+            && self.catalog.placements()[&inheritance.shard].version == inheritance.version
+        {
+            progress.is_cached |= inheritance.was_filled;
+            progress
+                .uncopied
+                .retain(|it| !inheritance.copied.contains(it));
+        }
+    }
+
+    /// How many shards there are, but for those that are given up and have no leader.
+    pub(super) fn living(&self) -> usize {
+        self.outlook.living(&self.catalog).count()
     }
 
     /// How many shards have a leader, and just the voters that the catalog names.

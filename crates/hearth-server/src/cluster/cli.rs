@@ -249,6 +249,7 @@ impl Emptying {
 fn troubles(overview: &Overview) -> String {
     let counts = [
         (overview.leaderless, "without a leader"),
+        (overview.given_up, "given up"),
         (overview.short, "short of replicas"),
         (overview.moving, "moving"),
     ];

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hearth_core::Hash;
 use hearth_replica::NodeId;
-use hearth_replica::catalog::Amendment;
+use hearth_replica::catalog::{Amendment, Catalog};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::join::{Application, Welcome, receive, send};
 use super::{Steward, Token};
@@ -25,6 +25,8 @@ const LONGEST: Duration = Duration::from_secs(24 * 3600);
 const CALLERS: usize = 64;
 /// How long a caller has to show the secret.
 const SECRET_WAIT: Duration = Duration::from_secs(5);
+/// The pause after the catalog has not taken this node's address.
+const PUBLISH_PAUSE: Duration = Duration::from_secs(5);
 
 /// What the holder of the authority's key leaves with a node, for a newcomer to collect.
 #[derive(Serialize, Deserialize)]
@@ -67,6 +69,32 @@ impl Door {
 }
 
 impl Steward {
+    /// Has the catalog name the address that this node's own settings give for it, since that is
+    /// where newcomers are told to dial it.
+    pub(super) async fn publish_address(self: Arc<Self>) {
+        let (me, mut catalogs) = (self.node.id(), self.node.watch_catalog());
+        let Some(address) = self.door.config.peers.get(&me.0) else {
+            return;
+        };
+        let is_outdated =
+            |it: &Arc<Catalog>| it.nodes().get(&me).is_some_and(|it| it.address != *address);
+        while catalogs.wait_for(is_outdated).await.is_ok() {
+            let description = |catalog: &Catalog| {
+                let mut info = catalog.nodes().get(&me).cloned().unwrap_or_default();
+                info.address.clone_from(address);
+                Amendment::Describe(me, info)
+            };
+            if let Err(problem) = self.amend(description).await {
+                tracing::warn!(
+                    address,
+                    "the cluster has not taken this node's new address: {}",
+                    problem.message
+                );
+                sleep(PUBLISH_PAUSE).await;
+            }
+        }
+    }
+
     pub(super) fn invite(&self, deposit: Deposit) -> Result<Token> {
         let Deposit { node, files, .. } = deposit;
         let valid = Duration::from_secs(deposit.valid_s.into());
@@ -85,7 +113,15 @@ impl Steward {
             "another token was made at the same time; try again"
         );
         let token = Token {
-            inviter: (me, own.address.clone()),
+            inviter: (
+                me,
+                self.door
+                    .config
+                    .peers
+                    .get(&me.0)
+                    .unwrap_or(&own.address)
+                    .clone(),
+            ),
             node,
             authority: Hash::of(&[authority.as_bytes()]).0,
             secret: rand::random(),

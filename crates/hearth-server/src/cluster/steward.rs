@@ -50,6 +50,7 @@ impl Steward {
         (node.peers()).on_request(move |_, Question| this.clone().answer());
         tokio::spawn(steward.clone().count_seconds());
         tokio::spawn(steward.clone().run());
+        tokio::spawn(steward.clone().publish_address());
         (steward.clone(), steward.open_door())
     }
 
@@ -98,7 +99,7 @@ impl Steward {
             }
         }
         // A node that no placement names goes on voting until its shards have settled.
-        if changes.is_empty() && census.settled() == catalog.placements().len() {
+        if changes.is_empty() && census.settled() == census.living() {
             let removal = |node| Amendment::Assign(node, Duty::Removed);
             let leaving = catalog.with_duty(Duty::Leaving);
             let ready = Vec::from_iter(leaving.filter(|it| catalog.check(&removal(*it)).is_ok()));

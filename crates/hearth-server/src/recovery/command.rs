@@ -45,6 +45,7 @@ impl RecoverArgs {
             epoch,
             has_new_catalog,
             lost,
+            has_given_up,
             late,
             unreadable,
         } = client.post(&path, &key)?;
@@ -71,7 +72,12 @@ impl RecoverArgs {
              disk of each and try again, restore a backup, or run `hearth cluster give-up`",
             lost.join(", ")
         );
-        println!("Every shard has a leader. Writes resume as the empty nodes catch up.");
+        let which = if has_given_up {
+            " that is not given up"
+        } else {
+            ""
+        };
+        println!("Every shard{which} has a leader. Writes resume as the empty nodes catch up.");
         Ok(())
     }
 }

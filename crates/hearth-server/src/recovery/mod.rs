@@ -49,6 +49,9 @@ pub(crate) struct Report {
     has_new_catalog: bool,
     /// The shards of which no running node has a copy.
     lost: Vec<String>,
+    /// Whether there are more such, which the operator has given up.
+    #[serde(default)]
+    has_given_up: bool,
     /// Those that did not resume in time.
     late: Vec<String>,
     /// What the shards' leaders cannot read.
@@ -214,6 +217,7 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     Ok(Report {
         epoch: epoch as u32,
         lost: names(&lost - node.catalog().given_up()),
+        has_given_up: !lost.is_disjoint(node.catalog().given_up()),
         has_new_catalog,
         late: names(late),
         unreadable: unreadable.into_iter().flatten().flatten().collect(),

@@ -12,10 +12,10 @@ use serde_json::{Value, json};
 use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, until_copies};
 use crate::calls::newest;
 use crate::damage::only_file;
-use crate::support::{Cluster, Member, eventually};
+use crate::support::{Cluster, Member, eventually, verdicts};
 
 impl Cluster {
-    async fn until_at_rest(&self, node: usize) {
+    pub(crate) async fn until_at_rest(&self, node: usize) {
         let rests = async || (self.admin(node, "/cluster").await["atRest"] == true).then_some(());
         eventually("the cluster is at rest", rests).await;
     }
@@ -148,9 +148,10 @@ async fn a_revision_that_is_replayed_keeps_its_text_and_a_first_fresh_read_finds
     assert_eq!(cluster.copies_on(1, FILE), 0);
 }
 
-#[tokio::test]
-async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_buffers() {
-    const POSTS: usize = 700;
+const POSTS: usize = 700;
+
+/// A lone node with more cached bodies than a shelf buffers, which is being drained to node 2.
+async fn moving_host() -> Cluster {
     let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
     let alone = json!({"replicas": 1});
     (cluster
@@ -170,8 +171,74 @@ async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_b
     let new = cluster.join(&cluster.token()).await.unwrap();
     cluster.start_node(new);
     cluster.drain(1);
+    cluster
+}
+
+#[tokio::test]
+async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_buffers() {
+    let cluster = moving_host().await;
     cluster.until_drained(1).await;
-    assert_eq!(cluster.copies_on(new, TEXT), POSTS);
+    assert_eq!(cluster.copies_on(2, TEXT), POSTS);
+}
+
+#[tokio::test]
+async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_that_is_done() {
+    let mut cluster = moving_host().await;
+    eventually("the new node has the only vote", async || {
+        let shards = cluster.admin(2, "/status").await["shards"].take();
+        let has_moved = |it: &Value| it["leader"] == 2 && it["replica"]["settled"] == true;
+        (shards.as_array()?.iter().filter(|it| has_moved(it)).count() == 2).then_some(())
+    })
+    .await;
+    cluster.kill(1);
+    eventually("it has been away for long", async || {
+        let away_s = cluster.admin(2, "/cluster").await["nodes"][0]["awayS"].as_u64();
+        away_s.filter(|away_s| *away_s >= 15)
+    })
+    .await;
+    cluster.start_node(1);
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(2, TEXT), POSTS);
+}
+
+#[tokio::test]
+async fn a_text_that_is_posted_during_a_move_reaches_the_replica_that_is_leaving() {
+    let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
+    let alone = json!({"replicas": 1});
+    (cluster
+        .admin_client(1)
+        .post::<Value>("/cluster/policy", &alone))
+    .unwrap();
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    for _ in 0..100 {
+        client.save(&owner.backlog(group, 1, 250)).await;
+    }
+    for node in [2, 3] {
+        assert_eq!(cluster.join(&cluster.token()).await, Ok(node));
+    }
+    cluster.drain(3);
+    cluster.start_node(3);
+    cluster.ready().await;
+    cluster.drain(1);
+    cluster.start_node(2);
+    eventually("the move has begun", async || {
+        let shards = cluster.admin(3, "/status").await["shards"].take();
+        (shards[0]["replicas"] == json!([2])).then_some(())
+    })
+    .await;
+    // The new node keeps nothing of what it is sent now.
+    cluster.kill(2);
+    let mut client = cluster.connect(3).await;
+    let run = [attach(post(&owner, group).1, TEXT, false)];
+    let is_saved = verdicts(&client.submit(&run).await).is_some();
+    cluster.start_node(2);
+    if !is_saved {
+        client.save(&run).await;
+    }
+    drop(client);
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(2, TEXT), 1);
 }
 
 #[tokio::test]

@@ -106,6 +106,27 @@ async fn a_node_with_an_empty_disk_is_found_though_it_knows_no_node_that_is_up()
     cluster.ready().await;
 }
 
+#[tokio::test]
+async fn a_node_joins_by_one_that_has_moved_to_another_address() {
+    let mut cluster = Cluster::start(3).await;
+    let address = free_address();
+    (1..=3).for_each(|node| cluster.stop(node));
+    cluster.configs.get_mut(&1).unwrap().peer_listen = address;
+    for node in 1..=3 {
+        let config = cluster.configs.get_mut(&node).unwrap();
+        config.peers.insert(1, address.to_string());
+        cluster.start_node(node);
+    }
+    cluster.ready().await;
+    eventually("the cluster knows the address", async || {
+        let listed = cluster.admin(2, "/cluster").await["nodes"][0]["address"].take();
+        (listed == address.to_string()).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.join(&cluster.token()).await, Ok(4));
+    assert_eq!(cluster.configs[&4].peers[&1], address.to_string());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_key_crosses_the_network_in_the_clear() {
     let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();

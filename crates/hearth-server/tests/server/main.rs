@@ -13,6 +13,7 @@ mod damage;
 mod dropping;
 mod feeds;
 mod founding;
+mod giving_up;
 mod inheriting;
 mod joining;
 mod limits;

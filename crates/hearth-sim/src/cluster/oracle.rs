@@ -172,7 +172,11 @@ impl Oracle {
                 self.outdated.remove(&(node, shard));
                 return;
             }
-            Task::Import { .. } | Task::Export { .. } | Task::EndExport { .. } | Task::Reopen => {
+            Task::Import { .. }
+            | Task::Export { .. }
+            | Task::EndExport { .. }
+            | Task::Reopen
+            | Task::Weigh => {
                 return;
             }
         };

@@ -16,6 +16,21 @@ impl<M: Machine> Cluster<M> {
         recovered.expect("there is enough to go on from");
     }
 
+    /// Lets the running nodes go on from their logs, though one that is down has more. A story
+    /// that forks a log on purpose says so with this.
+    pub fn accept_fork(&mut self) {
+        let others = self.running();
+        let head = |shard| {
+            others
+                .iter()
+                .filter_map(|id| Some(self.view(*id)?.status().get(&shard)?.last_index))
+                .max()
+        };
+        let heads = BTreeMap::from_iter(self.shards().map(|shard| (shard, head(shard))));
+        (self.oracle)
+            .forget_after(|shard| heads.get(&shard).copied().flatten().unwrap_or(u64::MAX));
+    }
+
     /// Plans a recovery through `id`, and gives the nodes that it reaches. Only what none of those has
     /// applied may then be lost, or what those that are left over from an earlier epoch have.
     pub fn plan_recovery(

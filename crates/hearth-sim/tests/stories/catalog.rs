@@ -17,9 +17,10 @@ pub(super) fn change(cluster: &mut Cluster, through: NodeId, change: Change) {
 }
 
 pub(super) fn amend(cluster: &mut Cluster, amendment: Amendment) {
-    let revision = cluster.view(A).unwrap().catalog().revision();
-    change(cluster, A, Change::Amend(revision, amendment.clone()));
-    assert!(cluster.view(A).unwrap().catalog().shows(&amendment));
+    let first = cluster.running()[0];
+    let revision = cluster.view(first).unwrap().catalog().revision();
+    change(cluster, first, Change::Amend(revision, amendment.clone()));
+    assert!(cluster.view(first).unwrap().catalog().shows(&amendment));
 }
 
 pub(super) fn join(cluster: &mut Cluster) {
@@ -32,10 +33,11 @@ pub(super) fn join(cluster: &mut Cluster) {
 }
 
 pub(super) fn start_move(cluster: &mut Cluster, shard: ShardId, nodes: &[u16]) {
-    let version = cluster.view(A).unwrap().catalog().placements()[&shard].version + 1;
+    let first = cluster.running()[0];
+    let version = cluster.view(first).unwrap().catalog().placements()[&shard].version + 1;
     let nodes = nodes.iter().copied().map(NodeId).collect();
     let placement = Placement { version, nodes };
-    change(cluster, A, Change::Place(shard, placement));
+    change(cluster, first, Change::Place(shard, placement));
 }
 
 pub(super) fn place<const N: usize>(cluster: &mut Cluster, shard: ShardId, nodes: [u16; N]) {

@@ -48,3 +48,17 @@ fn a_new_leader_knows_a_right_clock_from_its_first_moment() {
         write(&mut cluster, B);
     }
 }
+
+#[test]
+fn a_node_with_no_catalog_goes_by_the_clocks_of_the_shards_voters() {
+    let cluster = &mut catalog::five_nodes_with_three_replicas();
+    catalog::place(cluster, ShardId::CATALOG, [3, 4, 5]);
+    catalog::place(cluster, SHARD, [3, 1, 2]);
+    cluster.kill(NodeId(4));
+    cluster.swap_disk(C, Default::default());
+    cluster.jump_clock(C, DAY_MS);
+    cluster.start(C);
+    cluster.wait_until("it leads", |cluster| leader(cluster, C, SHARD) == Some(C));
+    assert!(!cluster.view(C).unwrap().catalog().is_founded());
+    assert_eq!(days_off(cluster, C), [0, 0]);
+}

@@ -192,6 +192,20 @@ fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
 }
 
 #[test]
+fn an_old_state_is_kept_if_its_snapshot_would_not_fit_without_it_either() {
+    let mut cluster = cluster(3);
+    write_past_compaction(&mut cluster, A);
+    cluster.kill(C);
+    write_past_compaction(&mut cluster, A);
+    cluster.set_free_bytes(C, Some(10_000));
+    cluster.start(C);
+    cluster.machine(C).unwrap().gain_bytes = 10_000;
+    cluster.wait(5_000);
+    assert!(cluster.applied(C, SHARD) > 0);
+    converge(&mut cluster);
+}
+
+#[test]
 fn an_old_catalog_is_never_erased_to_make_room() {
     let mut cluster = cluster(3);
     let add_group = |cluster: &mut Cluster, byte| {
@@ -307,4 +321,25 @@ fn a_crash_in_a_snapshot_and_a_start_without_the_state_cost_no_vote() {
         assert!(status(&cluster, C).votes, "after {changes} changes");
         converge(&mut cluster);
     }
+}
+
+#[test]
+fn a_replica_that_cannot_read_an_item_which_it_has_yet_to_apply_fetches_a_snapshot() {
+    with_3_and_5(|cluster| {
+        // Its second checkpoint waits for the first, and so do all the items after it.
+        cluster.machine(C).unwrap().is_hung = true;
+        for _ in 0..3 {
+            write(cluster, A);
+            cluster.wait(1_000);
+        }
+        write_many(cluster, A, 100);
+        cluster.wait(1_000);
+        let mut segments = cluster.disk(C).paths();
+        segments.retain(|path| path.ends_with(".wal"));
+        let file = cluster.disk(C).open(&segments[1]).unwrap();
+        file.write_at(4_000, &[0; 2_000]).unwrap();
+        cluster.machine(C).unwrap().is_hung = false;
+        converge(cluster);
+        assert_eq!((cluster.life(C), cluster.summary().snapshots), (1, 1));
+    });
 }

@@ -173,7 +173,7 @@ fn a_peer_that_was_away_or_went_back_condemns_no_sound_disk_however_often_that_r
 }
 
 /// Grows a cluster of one node, and saves writes that the first disks lack. Gives the last index.
-fn grow(cluster: &mut Cluster, nodes: u16) -> u64 {
+pub(super) fn grow(cluster: &mut Cluster, nodes: u16) -> u64 {
     (1..nodes).for_each(|_| join(cluster));
     for shard in Vec::from_iter(cluster.shards().chain([ShardId::CATALOG])) {
         start_move(cluster, shard, &Vec::from_iter(1..=nodes));

@@ -7,6 +7,7 @@ mod custody;
 mod disks;
 mod failover;
 mod forgetting;
+mod forks;
 mod recovery;
 mod replication;
 

@@ -32,6 +32,8 @@ struct Device {
     next_inode: u64,
     capacity_bytes: u64,
     is_out_of_names: bool,
+    /// How many more writes succeed before all find the disk full.
+    writes_left: Option<u64>,
     /// How many more changes succeed before all fail.
     changes_left: Option<u64>,
 }
@@ -105,6 +107,12 @@ impl MemoryDisk {
     /// Sets whether a new folder fails with `StorageFull`, as on a disk with no inode left.
     pub fn set_out_of_names(&self, is_out: bool) {
         self.device.lock().is_out_of_names = is_out;
+    }
+
+    /// Lets this many more writes succeed, and fails all after them with `StorageFull`, even those
+    /// in place, as a copy-on-write file system does. `None` makes room again.
+    pub fn fill_after(&self, writes: Option<u64>) {
+        self.device.lock().writes_left = writes;
     }
 
     /// Lets this many more writes, syncs and changes of name succeed, and fails all after them.
@@ -284,6 +292,9 @@ impl File for MemoryFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if let Some(left) = &mut self.device.lock().writes_left {
+            *left = left.checked_sub(1).ok_or(ErrorKind::StorageFull)?;
+        }
         self.change(|inode, free_bytes| {
             let place = offset..offset + bytes.len() as u64;
             inode.unreadable.take_if(|at| place.contains(at));

@@ -29,6 +29,7 @@ use frame::Frame;
 pub use job::{
     Change, Condition, Done, Error, Item, Items, Job, Load, Recovered, Stub, Unreadable,
 };
+use mark::Mark;
 use recovery::Files;
 use trace::Tracer;
 pub use trace::{TRACE_NAME, Trace};
@@ -234,9 +235,21 @@ impl Wal {
             // after a crash, and the job is done again.
             return Ok(fitted(mark.write(mark_file))?.is_some());
         }
-        mark.fingerprint = self.fingerprint;
-        mark.write_durably(mark_file)?;
-        Ok(true)
+        let fingerprint = self.fingerprint;
+        self.change_mark(|mark| mark.fingerprint = fingerprint)
+    }
+
+    /// Changes the mark for good, or gives `false` if the disk is full. It may then be found either
+    /// way after a crash.
+    fn change_mark(&mut self, change: impl FnOnce(&mut Mark)) -> Result<bool, Error> {
+        let (mark, mark_file) = self.files.mark();
+        let mut changed = *mark;
+        change(&mut changed);
+        let is_written = fitted(changed.write_durably(mark_file))?.is_some();
+        if is_written {
+            *mark = changed;
+        }
+        Ok(is_written)
     }
 
     fn start_segment(&mut self) -> Result<bool, Error> {
@@ -340,9 +353,9 @@ impl Wal {
         if !rewrites.is_empty() && !self.write(&rewrites)? {
             return Ok(());
         }
-        let (mark, mark_file) = self.files.mark();
-        mark.first_segment += 1;
-        mark.write_durably(mark_file)?;
+        if !self.change_mark(|mark| mark.first_segment += 1)? {
+            return Ok(());
+        }
         self.files.segments.pop_front();
         match self.spares.len() < SPARES {
             true => self.spares.push(oldest),

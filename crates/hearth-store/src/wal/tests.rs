@@ -326,6 +326,38 @@ fn a_full_disk_hands_the_job_back_and_takes_it_when_there_is_room() {
 }
 
 #[test]
+fn a_disk_with_no_room_for_the_mark_stops_neither_a_reclaim_nor_a_copys_first_job() {
+    for (is_copy, writes) in [false, true]
+        .into_iter()
+        .flat_map(|it| (0..8).map(move |n| (it, n)))
+    {
+        let disk = if is_copy {
+            written_disk().copy()
+        } else {
+            written_disk()
+        };
+        let (mut wal, _) = open(&disk);
+        let reclaim = |changes| Job {
+            changes,
+            reclaim: true,
+            ..Job::default()
+        };
+        disk.fill_after(Some(writes));
+        let done = wal
+            .run(reclaim(vec![append(BUSY, 31), Change::Compact(BUSY, 29)]))
+            .unwrap();
+        disk.fill_after(None);
+        assert_eq!(items_of(&open(&disk.image()).0, BUSY, 30)[0], item(30));
+        let again = done.refused.unwrap_or_else(|| reclaim(Vec::new()));
+        assert!(wal.run(again).unwrap().refused.is_none());
+        assert!(wal.files.mark.first_segment > open(&written_disk()).0.files.mark.first_segment);
+        let (wal, recovered) = open(&disk);
+        assert_eq!(recovered.condition, Condition::Intact);
+        assert_eq!(items_of(&wal, BUSY, 30), [item(30), item(31)]);
+    }
+}
+
+#[test]
 fn a_crash_at_any_step_keeps_every_finished_job_and_is_never_called_damage() {
     for seed in 0..300 {
         let (disk, mut rng) = (MemoryDisk::default(), StdRng::seed_from_u64(seed));

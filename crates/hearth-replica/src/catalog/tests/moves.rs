@@ -27,7 +27,12 @@ impl World {
     fn finish_moves(&mut self) {
         for (shard, placement) in self.catalog.placements() {
             let (voters, settled) = (placement.nodes.clone(), true);
-            let progress = Progress { voters, settled };
+            let progress = Progress {
+                voters,
+                settled,
+                is_cached: true,
+                ..Progress::default()
+            };
             self.outlook.shards.insert(*shard, progress);
         }
     }
@@ -158,7 +163,14 @@ fn a_replica_that_moves_away_lends_until_its_successor_is_filled_or_it_dies() {
         let (shard, settled) = (ShardId(0), false);
         let voters = world.catalog.placements()[&shard].nodes.clone();
         assert!(voters.len() == replicas && !voters.contains(&old));
-        (world.outlook.shards).insert(shard, Progress { voters, settled });
+        (world.outlook.shards).insert(
+            shard,
+            Progress {
+                voters,
+                settled,
+                ..Progress::default()
+            },
+        );
         world.start_moves();
         assert_eq!(world.catalog.lenders(shard), [old]);
         match dies {
@@ -168,6 +180,44 @@ fn a_replica_that_moves_away_lends_until_its_successor_is_filled_or_it_dies() {
         world.start_moves();
         assert_eq!(world.catalog.lenders(shard), []);
     }
+}
+
+#[test]
+fn a_lender_with_the_only_cache_stays_until_that_is_copied_or_it_is_dead_and_removed() {
+    for (replicas, is_cached) in [(1, false), (1, true), (3, false), (3, true)] {
+        let (mut world, old) = (World::new(&vec![""; replicas], replicas), NodeId(1));
+        let shard = ShardId(0);
+        world.catalog.policy.replicas = replicas;
+        world.join("");
+        amend(&mut world.catalog, Amendment::Assign(old, Duty::Draining)).unwrap();
+        world.start_moves().unwrap();
+        let is_needed = replicas == 1 || !is_cached;
+        let steps = [
+            (Health::Up, Duty::Draining, is_needed),
+            (Health::Away(9999), Duty::Draining, is_needed),
+            (Health::Away(60), Duty::Leaving, is_needed),
+            (Health::Away(9999), Duty::Leaving, false),
+        ];
+        for (health, duty, stays) in steps {
+            // The newcomer has stopped copying, for lack of room or of its lender.
+            world.finish_moves();
+            let progress = world.outlook.shards.get_mut(&shard).unwrap();
+            (progress.is_cached, progress.uncopied) = (is_cached, vec![old]);
+            world.outlook.nodes.insert(old, health);
+            amend(&mut world.catalog, Amendment::Assign(old, duty)).unwrap();
+            world.start_moves();
+            assert_eq!(world.catalog.lenders(shard) == [old], stays, "{health:?}");
+        }
+    }
+}
+
+#[test]
+fn shards_are_evened_out_beside_one_that_is_given_up() {
+    let (mut world, lost) = (World::new(&[""; 3], 3), ShardId(7));
+    world.join("");
+    world.outlook.shards.remove(&lost);
+    world.catalog.apply(Change::GiveUp(vec![lost]));
+    assert_eq!(world.start_moves(), Some(4));
 }
 
 #[test]

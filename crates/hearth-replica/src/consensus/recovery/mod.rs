@@ -57,7 +57,7 @@ pub(super) struct Holding {
     pub(super) has_state: bool,
     /// Whether part of that cannot be read.
     pub(super) is_flawed: bool,
-    /// Whether a leader's log differed from what it had committed.
+    /// Whether a leader's log differed from what it had committed, or it may have gone on alone.
     pub(super) is_contradicted: bool,
 }
 

@@ -4,15 +4,19 @@
 //! anything. It changes the replica's [`Custody`], and only a leader's notice can then end the copy:
 //!
 //! - It is *erased* only when a leader of its epoch says that a sound majority has all that it had
-//!   committed, and it is no longer wanted here or leaves no room for the snapshot that it needs.
+//!   committed, and it is no longer wanted here or the snapshot that it needs fits only without it.
 //! - One that cannot be continued is *set aside* whole, under a sound leader that has as much, or
 //!   under any leader of a later epoch.
 //! - State that is missing or damaged is replaced only by a whole snapshot. The log beside it has
 //!   forgotten nothing, so the replica goes on voting and acknowledging meanwhile.
 //! - A committed log that is contradicted within an epoch is kept, and the shard halts on every node.
+//!   Where Raft compares no items, the leader is [asked](super::lineage) whether it is.
+
+use std::ops::RangeInclusive;
 
 use hearth_store::wal::{self, Items, Unreadable};
 
+use super::lineage::Kinship;
 use super::{Replica, Saved};
 use crate::NodeId;
 use crate::consensus::host::Host;
@@ -42,6 +46,14 @@ pub(super) enum Custody {
     Dismissed,
 }
 
+/// How much more space the disk would have, once the state was erased and its snapshot whole.
+#[derive(Clone, Copy)]
+pub(super) enum Spare {
+    Unknown,
+    Asked,
+    Bytes(u64),
+}
+
 impl Replica {
     /// A replica with a new identity and no log, which keeps the state that was flushed at `index`.
     pub(in crate::consensus) fn keeping(
@@ -55,10 +67,11 @@ impl Replica {
         replica
     }
 
-    /// Notes that the disk is old. If it has led alone, as it did before the cluster grew, it has
-    /// done so in the terms that the real log did, so Raft could not tell their items apart.
+    /// Notes that the disk is old. If it could lead alone, as it did before the cluster grew, it may
+    /// have done so in this run or an earlier one, and in the terms that the real log did. Raft could
+    /// then not tell their items apart. Call it before [`Replica::renew`], which saves this.
     pub(in crate::consensus) fn suspect_fork(&mut self, host: &Host) {
-        self.may_be_forked |= host.vouched && self.members.rests_on(host.node);
+        self.may_be_forked |= self.members.rests_on(host.node);
     }
 
     /// Whether the log is intact, and the state is missing or damaged.
@@ -152,12 +165,25 @@ impl Replica {
                     // Every node follows the catalog, even before its leader knows of the node.
                     && self.shard != crate::ShardId::CATALOG
                 {
-                    self.custody = Custody::Dismissed;
+                    self.leave(host, notice);
                 }
             }
             _ => {}
         }
         self.takes_part(host)
+    }
+
+    /// Ends a copy that is no longer wanted here. It is erased only if the leader's log is known to
+    /// go on from it.
+    fn leave(&mut self, host: &mut Host, notice: &Notice) {
+        match self.kinship(host, notice.leader.node(), notice.term) {
+            Some(Kinship::Proven) => self.custody = Custody::Dismissed,
+            Some(Kinship::Unknown) => {
+                self.renew(host, true);
+                self.set_aside(host);
+            }
+            None => {}
+        }
     }
 
     pub(super) fn on_contradicted(&mut self, host: &mut Host) {
@@ -167,6 +193,7 @@ impl Replica {
              this copy is kept, and the shard stops until `hearth cluster recover`"
         );
         self.stand_by(host, Custody::Contradicted);
+        self.save(host);
     }
 
     /// Gives up the lead, and the leader, of a shard that has halted.
@@ -192,15 +219,33 @@ impl Replica {
     }
 
     /// Acts on an item that the write-ahead log has lost. Once the machine has had it, a checkpoint
-    /// will stand for it, and a follower that lacks it gets a snapshot.
+    /// will stand for it, and a follower that lacks it gets a snapshot. If the machine has yet to
+    /// have it, this replica needs such a snapshot itself.
     pub(in crate::consensus) fn on_unreadable(&mut self, host: &mut Host, item: Unreadable) {
-        if self.custody != Custody::Whole || item.index > self.feed.given_index {
-            let failure = Failure::Log(wal::Error::Damaged(item.what));
-            host.output.events.push(Event::Failed(failure));
-        } else if item.index > self.unreadable_index {
+        if item.index > self.unreadable_index {
             tracing::error!(shard = %self.shard, "the write-ahead log is damaged ({}); a checkpoint will stand for that part", item.what);
             self.unreadable_index = item.index;
         }
+        let is_needed =
+            item.index > self.feed.given_index && item.index < self.log().first_cached();
+        match self.custody {
+            Custody::Whole if is_needed && self.members.rests_on(host.node) => {
+                let failure = Failure::Log(wal::Error::Damaged(item.what));
+                host.output.events.push(Event::Failed(failure));
+            }
+            Custody::Whole if is_needed => self.stop_serving(host, Custody::Stateless),
+            Custody::Packing(first_index) if first_index <= item.index => {
+                self.custody = Custody::Packing(item.index + 1);
+                self.load(host, item.index + 1, usize::MAX);
+            }
+            _ => {}
+        }
+    }
+
+    /// The flushed indexes of the states that this log can go on from.
+    pub(super) fn continuable(&self) -> RangeInclusive<u64> {
+        let past_damage = self.log().position(self.unreadable_index);
+        past_damage.as_ref().unwrap_or(self.log().base()).task_index..=self.effective_index()
     }
 
     pub(super) fn drop_unreadable(&mut self, host: &mut Host) {
@@ -209,17 +254,28 @@ impl Replica {
         }
     }
 
-    /// Erases a state that a sound majority has left behind, if its snapshot does not fit beside it.
-    /// The catalog is kept, since without it the node could not pass on requests for any group.
+    /// Asks what would come of erasing a state that a sound majority has left behind, if its
+    /// snapshot does not fit beside it. The catalog is kept, since without it the node could not pass
+    /// on requests for any group.
     pub(super) fn make_room(&mut self, host: &mut Host) {
-        if self.shard != crate::ShardId::CATALOG
-            && self.ailment().is_none()
-            && host.is_disk_full()
-            && self.feed.flushed_index > 0
+        if self.shard == crate::ShardId::CATALOG
+            || self.ailment().is_some()
+            || !host.is_disk_full()
+            || self.feed.flushed_index == 0
         {
-            tracing::warn!(shard = %self.shard, "erasing an old state to make room for its snapshot");
-            self.stop_serving(host, Custody::Stateless);
-            host.output.tasks.push((self.shard, Task::Discard));
+            return;
+        }
+        match std::mem::replace(&mut self.spare, Spare::Asked) {
+            Spare::Unknown => host.output.tasks.push((self.shard, Task::Weigh)),
+            Spare::Asked => {}
+            Spare::Bytes(gain_bytes) => {
+                self.spare = Spare::Unknown;
+                if host.would_have_room(gain_bytes) {
+                    tracing::warn!(shard = %self.shard, "erasing an old state to make room for its snapshot");
+                    self.stop_serving(host, Custody::Stateless);
+                    host.output.tasks.push((self.shard, Task::Discard));
+                }
+            }
         }
     }
 

@@ -83,7 +83,7 @@ impl Replica {
             members: self.possible_members().cloned().collect(),
             has_state: self.has_state(),
             is_flawed: self.is_flawed,
-            is_contradicted: self.custody == Custody::Contradicted,
+            is_contradicted: self.custody == Custody::Contradicted || self.may_be_forked,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::Replica;
+use super::{Lineage, Replica};
 use crate::NodeId;
 use crate::consensus::Task;
 use crate::consensus::host::Host;
@@ -73,6 +73,7 @@ impl Replica {
                 transfer,
                 number: 0,
                 position: self.log().base().clone(),
+                lineage: self.lineage_to(self.log().base().index),
                 bytes: Bytes::new(),
                 last: true,
             };
@@ -112,6 +113,10 @@ impl Replica {
         let chunk = Chunk {
             transfer,
             number,
+            lineage: match last {
+                true => self.lineage_to(position.index),
+                false => Lineage::default(),
+            },
             position,
             bytes,
             last,

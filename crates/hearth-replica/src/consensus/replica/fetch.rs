@@ -10,7 +10,7 @@
 
 use raft::Unstable;
 
-use super::{Custody, Replica};
+use super::{Custody, Lineage, Replica};
 use crate::NodeId;
 use crate::consensus::Task;
 use crate::consensus::host::Host;
@@ -41,7 +41,7 @@ enum Stage {
     /// The last chunk is here, and its position is being synced.
     Saving(Chunk),
     /// The machine has the last chunk.
-    Finishing(Position),
+    Finishing(Position, Lineage),
     /// The same, of a snapshot that the log goes on from.
     Restoring(Position),
     /// The machine is going back to its own files, in place of a snapshot.
@@ -51,7 +51,7 @@ enum Stage {
 impl Fetch {
     pub(super) fn incoming(&self) -> Option<&Position> {
         match &self.stage {
-            Stage::Saving(Chunk { position, .. }) | Stage::Finishing(position) => Some(position),
+            Stage::Saving(Chunk { position, .. }) | Stage::Finishing(position, _) => Some(position),
             _ => None,
         }
     }
@@ -73,6 +73,7 @@ impl Replica {
             && host.ailment(source, self.shard).is_none()
             && host.spare_fetches > 0
             && !host.is_disk_full()
+            && self.kinship(host, source, self.raft.term).is_some()
         {
             tracing::info!(shard = %self.shard, %source, "fetching a snapshot");
             host.spare_fetches -= 1;
@@ -127,8 +128,7 @@ impl Replica {
         let is_valid = (1..MAX_NUMBER).contains(term) && task_index <= index && *index < MAX_NUMBER;
         let is_news =
             *index > self.raft.raft_log.committed && self.log().term_at(*index) != Some(*term);
-        let is_logged =
-            (self.log().base().task_index..=self.effective_index()).contains(task_index);
+        let is_logged = self.continuable().contains(task_index);
         let is_of_use = match self.lacks_state() {
             true => *task_index > 0 && (is_news || is_logged || !chunk.last),
             false => is_news,
@@ -177,7 +177,7 @@ impl Replica {
             && host.writer.is_synced(self.write_job)
         {
             let chunk = chunk.clone();
-            fetch.stage = Stage::Finishing(chunk.position.clone());
+            fetch.stage = Stage::Finishing(chunk.position.clone(), chunk.lineage.clone());
             if chunk.position.task_index == 0 {
                 // The shard has never had a command.
                 self.on_imported(host, Some(0));
@@ -193,7 +193,10 @@ impl Replica {
         };
         match (fetch.stage, next) {
             (Stage::Importing, Some(next)) => self.ask(host, fetch.source, fetch.transfer, next),
-            (Stage::Finishing(position), Some(_)) => self.install(host, position),
+            (Stage::Finishing(position, lineage), Some(_)) => {
+                self.set_lineage(host, lineage);
+                self.install(host, position);
+            }
             (Stage::Restoring(position), Some(_)) => {
                 let base_index = self.log().base().index;
                 self.take_state(host, position.task_index, base_index);
@@ -220,7 +223,7 @@ impl Replica {
     }
 
     pub(super) fn on_reopened(&mut self, host: &mut Host, flushed_index: Option<u64>) {
-        let fits = self.log().base().task_index..=self.effective_index();
+        let fits = self.continuable();
         if (self
             .fetch
             .take_if(|it| matches!(it.stage, Stage::Reopening)))

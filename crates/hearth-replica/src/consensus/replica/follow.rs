@@ -3,6 +3,7 @@
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use super::lineage::Kinship;
 use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::log::{kind, to_item};
@@ -133,7 +134,8 @@ impl Replica {
             self.raft.raft_log.commit_to(index);
             self.acknowledge_commit();
         } else {
-            if are_held {
+            let leader = self.leader().unwrap_or(host.node);
+            if are_held && self.kinship(host, leader, self.raft.term) == Some(Kinship::Proven) {
                 self.make_room(host);
             }
             self.start_fetch(host);

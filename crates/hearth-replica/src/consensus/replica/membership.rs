@@ -7,6 +7,7 @@
 
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
+use smallvec::SmallVec;
 
 use super::{Custody, Replica};
 use crate::NodeId;
@@ -60,6 +61,14 @@ impl Replica {
         listed
             .filter(|listed| listed.version > own.version)
             .unwrap_or(own)
+    }
+
+    /// The nodes whose clocks date the shard's commands: its voters, or those that it is gathering.
+    pub(in crate::consensus) fn timekeepers(&self) -> SmallVec<[NodeId; 5]> {
+        match self.members.is_formed {
+            true => self.members.voters.iter().map(|id| id.node()).collect(),
+            false => self.members.placement.nodes.iter().copied().collect(),
+        }
     }
 
     /// As leader, proposes the next step towards the wanted membership, if there is one.

@@ -19,6 +19,7 @@ mod feed;
 mod fetch;
 mod follow;
 mod lead;
+mod lineage;
 mod membership;
 mod proposals;
 mod reads;
@@ -38,7 +39,8 @@ use super::members::{Members, ReplicaId};
 use super::packet::{Body, RaftMessage};
 use super::{ReplicaStatus, Report, Route};
 use crate::NodeId;
-use custody::Custody;
+use custody::{Custody, Spare};
+pub(super) use lineage::Lineage;
 use saved::Saved;
 
 /// The most appends that a follower may have yet to acknowledge. Then items pile into larger ones.
@@ -67,6 +69,10 @@ pub(super) struct Replica {
     is_flawed: bool,
     /// Whether it went on alone from an old disk. It is set aside under any sound leader.
     may_be_forked: bool,
+    lineage: Lineage,
+    /// The term of the last leader that was asked whether its log goes on from this one, and its answer.
+    kinship: Option<(u64, lineage::Kinship)>,
+    spare: Spare,
     /// The last item that the write-ahead log could not read. The log is compacted past it.
     unreadable_index: u64,
     /// Whether its state is fit to answer reads from.
@@ -132,7 +138,10 @@ impl Replica {
             former: saved.former.clone(),
             custody: Custody::Whole,
             is_flawed: false,
-            may_be_forked: false,
+            may_be_forked: saved.may_be_forked,
+            lineage: Lineage::default(),
+            kinship: None,
+            spare: Spare::Unknown,
             unreadable_index: 0,
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
@@ -228,6 +237,8 @@ impl Replica {
             Body::NoChunk(transfer) => self.on_no_chunk(transfer),
             Body::Survey { round, vote } => self.on_survey(host, from, round, vote),
             Body::Claim { round, claim } => self.survey.record(from, round, claim),
+            Body::AskTerm { term, index } => self.on_ask_term(host, from, term, index),
+            Body::TermAt { term, index, found } => self.on_term_at(host, term, index, found),
         }
         self.settle(host);
     }
@@ -248,6 +259,7 @@ impl Replica {
                 self.is_flawed = is_flawed;
                 self.fail_exports(host);
             }
+            Report::Weighed(gain_bytes) => self.spare = Spare::Bytes(gain_bytes),
             Report::Mended => self.on_mended(host),
             Report::Reopened(index) => self.on_reopened(host, index),
             Report::Discarded => self.on_cleared(host),

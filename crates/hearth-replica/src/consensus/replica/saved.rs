@@ -10,6 +10,7 @@ use crate::consensus::Failure;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
+use crate::consensus::writer::key;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved {
@@ -22,6 +23,9 @@ pub(super) struct Saved {
     base: Position,
     /// A snapshot that the machine may have taken in since this was written.
     incoming: Option<Position>,
+    /// Formats up to 3 end before this field.
+    pub(super) may_be_forked: bool,
+    is_contradicted: bool,
 }
 
 impl Saved {
@@ -34,6 +38,8 @@ impl Saved {
             commit: 0,
             base: Position::default(),
             incoming: None,
+            may_be_forked: false,
+            is_contradicted: false,
         }
     }
 }
@@ -54,6 +60,8 @@ impl Replica {
             commit: self.raft.raft_log.committed,
             base: self.log().base().clone(),
             incoming: incoming.or(earlier.map(|(_, at)| at)).cloned(),
+            may_be_forked: self.may_be_forked,
+            is_contradicted: self.custody == Custody::Contradicted,
         };
         self.write_job = host.writer.put(self.shard.0.into(), &saved);
         self.saved_vote = (saved.term, saved.vote);
@@ -63,7 +71,9 @@ impl Replica {
 
     /// Removes all of a shard from the write-ahead log.
     pub(super) fn erase(host: &mut Host, shard: ShardId) {
-        host.writer.push(Change::Put(shard.0.into(), Bytes::new()));
+        for key in [shard.0.into(), key::lineage(shard)] {
+            host.writer.push(Change::Put(key, Bytes::new()));
+        }
         Self::erase_items(host, shard);
     }
 
@@ -85,7 +95,8 @@ impl Replica {
         (first_index, mut stubs): (u64, Vec<Stub>),
         flushed: u64,
     ) -> Result<Option<Self>, Failure> {
-        let Ok(mut saved) = postcard::from_bytes::<Saved>(value) else {
+        // A value of an earlier format lacks the last fields, and takes these zeros for them.
+        let Ok(mut saved) = postcard::from_bytes::<Saved>(&[value, &[0; 2]].concat()) else {
             return Ok(None);
         };
         if !stubs.is_empty() && first_index != saved.base.index + 1 {
@@ -163,6 +174,8 @@ impl Replica {
         }
         if flushed > last_index {
             replica.renew(host, true);
+        } else if saved.is_contradicted {
+            replica.on_contradicted(host);
         }
         if was_installing {
             Self::erase_items(host, shard);
@@ -190,6 +203,7 @@ impl Replica {
         if index > log.base().index
             && let Some(base) = log.position(index)
         {
+            self.set_lineage(host, self.lineage_to(index));
             self.raft.mut_store().compact(base);
             host.writer.push(Change::Compact(self.shard, index));
             self.save(host);

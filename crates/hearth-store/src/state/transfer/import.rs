@@ -115,6 +115,24 @@ impl Import {
         Ok(Shard::new(space, head))
     }
 
+    /// At most how much space the disk would gain if `old` were erased, and this snapshot whole. One
+    /// that has not been listed since the start is taken to be as large as `old`.
+    pub fn gain_bytes(&self, old: &Shard) -> io::Result<u64> {
+        let (mut old_bytes, mut held_bytes) = (0, 0);
+        for name in Name::list(&*self.disk)? {
+            if name.is_in(self.shard, old.space.number) {
+                old_bytes += self.disk.open(&name.text)?.size_bytes()?;
+            } else if name.shard == self.shard && name.kind() == folder::PART {
+                held_bytes += self.disk.open(&name.text)?.size_bytes()?;
+            }
+        }
+        let whole_bytes = match self.parts.is_empty() {
+            true => old_bytes,
+            false => self.parts.iter().map(|it| it.listed.whole.size_bytes).sum(),
+        };
+        Ok((old_bytes + held_bytes).saturating_sub(whole_bytes))
+    }
+
     /// Drops what has come so far.
     pub fn abandon(mut self) -> io::Result<()> {
         self.parts.clear();

@@ -1,0 +1,84 @@
+//! The rest of a host goes on beside shards of which no copy is left.
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, Member, eventually};
+
+/// Three nodes with one replica, of which one has just been killed.
+struct Scene {
+    cluster: Cluster,
+    /// The node that has the catalog.
+    keeper: usize,
+    victim: usize,
+    dead: Vec<u16>,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let mut cluster =
+            Cluster::start_with(3, |layout| (layout.replicas, layout.shards) = (1, 6)).await;
+        cluster.until_at_rest(1).await;
+        let shards = cluster.admin(1, "/status").await["shards"].take();
+        let shards = shards.as_array().unwrap();
+        let keeper = shards.last().unwrap()["leader"].as_u64().unwrap() as usize;
+        let victim = keeper % 3 + 1;
+        let dead = Vec::from_iter((0..6).filter(|it| shards[usize::from(*it)]["leader"] == victim));
+        cluster.kill(victim);
+        eventually("its shards have no leader", async || {
+            let shards = cluster.admin(keeper, "/status").await["shards"].take();
+            (dead
+                .iter()
+                .all(|it| shards[usize::from(*it)]["leader"].is_null()))
+            .then_some(())
+        })
+        .await;
+        Self {
+            cluster,
+            keeper,
+            victim,
+            dead,
+        }
+    }
+
+    fn order(&self, path: &str, input: Value) {
+        let admin = self.cluster.admin_client(self.keeper);
+        admin.post::<Value>(path, &input).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_new_group_falls_to_a_shard_that_has_no_leader() {
+    let scene = Scene::new().await;
+    let (mut client, owner) = (scene.cluster.connect(scene.keeper).await, Member::new());
+    for _ in 0..6 {
+        client.found(&owner).await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_are_removed_once_dead_shards_are_given_up() {
+    let scene = Scene::new().await;
+    scene.order("/give-up", json!(scene.dead));
+    let sound = scene.victim % 3 + 1;
+    for (node, left) in [(sound, 2), (scene.victim, 1)] {
+        scene.order("/cluster/node", json!({"node": node, "duty": "leaving"}));
+        eventually("the node is removed", async || {
+            let overview = scene.cluster.admin(scene.keeper, "/cluster").await;
+            (overview["nodes"].as_array()?.len() == left).then_some(())
+        })
+        .await;
+    }
+    scene.cluster.until_at_rest(scene.keeper).await;
+}
+
+#[tokio::test]
+async fn a_shard_whose_disk_returns_is_given_up_no_more() {
+    let mut scene = Scene::new().await;
+    scene.order("/give-up", json!(scene.dead));
+    scene.cluster.start_node(scene.victim);
+    eventually("it is taken back", async || {
+        let status = scene.cluster.admin(scene.keeper, "/status").await;
+        (status["givenUp"] == json!([])).then_some(())
+    })
+    .await;
+}

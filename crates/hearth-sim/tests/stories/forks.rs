@@ -1,0 +1,125 @@
+//! Two logs in one epoch, which only disks that went back unseen can bring about.
+
+use super::catalog::{join, start_move};
+use super::custody::write_past_compaction;
+use super::forgetting::grow;
+use super::*;
+
+/// A saves writes with a bare majority and goes down. The rest of that majority go back in time,
+/// and elect a leader with the others. Gives the last index that A alone now has.
+fn the_others_go_on_without_what_a_has(cluster: &mut Cluster) -> u64 {
+    let is_laggard = |id: &NodeId| *id == C || id.0 == 5;
+    let (laggards, holders): (Vec<_>, Vec<_>) = cluster.ids().into_iter().partition(is_laggard);
+    cluster.wait(500);
+    laggards.iter().for_each(|id| cluster.kill(*id));
+    cluster.wait(500);
+    let images = Vec::from_iter(holders.iter().map(|id| (*id, cluster.disk(*id).image())));
+    let index = write_many(cluster, A, 20);
+    cluster.wait(500);
+    cluster.kill(A);
+    for (id, image) in images.into_iter().skip(1) {
+        cluster.swap_disk(id, image);
+        cluster.lose_trace(id);
+    }
+    (cluster.ids().into_iter().skip(1)).for_each(|id| cluster.start(id));
+    cluster.accept_fork();
+    cluster.wait_until("the others have a leader", |cluster| {
+        leader(cluster, C, SHARD).is_some()
+    });
+    index
+}
+
+fn write_until_all_have_compacted(cluster: &mut Cluster, index: u64) {
+    for id in cluster.running() {
+        while status(cluster, id).first_index <= index + 10 {
+            write_past_compaction(cluster, id);
+        }
+    }
+}
+
+fn assert_halted_and_kept(cluster: &mut Cluster, index: u64) {
+    cluster.wait(2_000);
+    let ids = cluster.running();
+    assert_stopped(cluster, &ids);
+    assert!((index..index + 10).contains(&status(cluster, A).commit_index));
+}
+
+#[test]
+fn a_fork_that_the_leader_has_compacted_halts_the_shard() {
+    for nodes in [3, 5] {
+        let cluster = &mut cluster(nodes);
+        let index = the_others_go_on_without_what_a_has(cluster);
+        write_until_all_have_compacted(cluster, index);
+        for id in cluster.running() {
+            cluster.kill(id);
+            cluster.start(id);
+        }
+        write(cluster, C);
+        cluster.start(A);
+        assert_halted_and_kept(cluster, index);
+    }
+}
+
+#[test]
+fn the_true_copy_of_a_forked_shard_is_kept_though_the_shard_has_moved() {
+    let cluster = &mut cluster(3);
+    let index = the_others_go_on_without_what_a_has(cluster);
+    write_until_all_have_compacted(cluster, index);
+    // The shard is then led by a node that has it from a snapshot.
+    join(cluster);
+    let heir = NodeId(4);
+    start_move(cluster, SHARD, &[heir.0, 2, 3]);
+    cluster.wait_until("it has moved", |cluster| {
+        leader(cluster, C, SHARD) == Some(heir) && status(cluster, heir).settled
+    });
+    cluster.start(A);
+    assert_halted_and_kept(cluster, index);
+}
+
+#[test]
+fn a_contradiction_outlasts_a_restart() {
+    let cluster = &mut cluster(3);
+    let index = the_others_go_on_without_what_a_has(cluster);
+    cluster.wait(100);
+    cluster.start(A);
+    assert_halted_and_kept(cluster, index);
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    cluster.heal();
+    for _ in 0..5_000 {
+        cluster.step();
+        assert!(!answers(cluster, A) && leader(cluster, C, SHARD).is_none());
+    }
+}
+
+#[test]
+fn a_log_that_went_on_alone_is_not_joined_to_the_real_one_after_a_restart() {
+    for (nodes, has_heard) in [(3, false), (3, true), (5, false), (5, true)] {
+        let cluster = &mut cluster(1);
+        write(cluster, A);
+        cluster.wait(1_000);
+        let image = cluster.disk(A).image();
+        // The real log begins its second term later than the image will.
+        write(cluster, A);
+        cluster.kill(A);
+        cluster.start(A);
+        write(cluster, A);
+        let index = grow(cluster, nodes);
+        cluster.swap_disk(A, image);
+        cluster.lose_trace(A);
+        cluster.isolate(A);
+        cluster.start(A);
+        cluster.wait_until("it leads", |cluster| leader(cluster, A, SHARD) == Some(A));
+        cluster.wait(200);
+        if has_heard {
+            // One peer shows it that it is old, and no leader can act on that before the restart.
+            let others = cluster.ids().split_off(2);
+            others.into_iter().for_each(|id| cluster.kill(id));
+            cluster.mend_cuts();
+            cluster.wait(1_000);
+        }
+        cluster.kill(A);
+        cluster.heal();
+        assert!(write(cluster, B) > index);
+        converge(cluster);
+    }
+}

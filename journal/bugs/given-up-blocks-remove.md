@@ -1,0 +1,9 @@
+# A shard that was given up blocked every drain and removal
+
+- **Found by** a model checking a record of clients' requests (`given-up-blocks-remove`), and by the model that wrote `give-up`.
+- **How it showed.** After `give-up`, `drain` and `remove` never ended, and a new node got no shards. A founding that fell to a dead shard before that stayed pending.
+- **Cause.** The balancer and the steward wanted a leader for every shard. The catalog gave out shards by their counts alone.
+- **Fix.** One function says which shards count. A lost shard's placement leaves a node that is on its way out. A shard that has a leader again is taken back, so that an election
+  cannot make it pass for lost. A founding names the shards that have no leader, and gets another.
+- **Tests.** `hearth-server/tests/server/giving_up.rs`, and `catalog::tests::moves::shards_are_evened_out_beside_*`.
+- **Left.** A founding whose shard dies after it was assigned stays pending. It may have been saved there, so another shard would give the group two logs.
