@@ -7,3 +7,7 @@
   cannot make it pass for lost. A founding names the shards that have no leader, and gets another.
 - **Tests.** `hearth-server/tests/server/giving_up.rs`, and `catalog::tests::moves::shards_are_evened_out_beside_*`.
 - **Left.** A founding whose shard dies after it was assigned stays pending. It may have been saved there, so another shard would give the group two logs.
+
+A model testing the operator's tools also found that a disk which returned after `give-up` was taken for old (`disk-returns-after-give-up`). A node forgot where its other folders
+were left off once it was ready, and `give-up` made it ready. The same mistake vouched for a copy that was in doubt. Both now wait until every shard has a leader.
+The tests are the simulator's `forgetting::a_disk_that_returns_after_*` and `giving_a_shard_up_vouches_*`.

@@ -311,6 +311,13 @@ impl Consensus {
             .collect()
     }
 
+    /// Whether it is ready, and not only because shards were given up. Those may still rest on a
+    /// folder that is away, or on a copy that is in doubt.
+    pub fn lacks_nothing(&self) -> bool {
+        let has_leader = |shard: &ShardId| self.route(*shard).leader.is_some();
+        self.is_ready() && self.catalog().given_up().iter().all(has_leader)
+    }
+
     /// Whether every shard has a leader or was given up, and every replica that belongs here votes and answers.
     pub fn is_ready(&self) -> bool {
         let is_ready = |(shard, placement): (&ShardId, &catalog::Placement)| {

@@ -126,7 +126,7 @@ impl Consensus {
     pub(super) fn trace(&mut self) -> Option<Trace> {
         let (last, cluster) = (self.record.witness.reach()?, self.record.cluster?);
         let epoch = self.catalog().epoch().max(1);
-        if epoch > self.past.epoch || !self.past.left_off.is_empty() && self.is_ready() {
+        if epoch > self.past.epoch || !self.past.left_off.is_empty() && self.lacks_nothing() {
             self.past.left_off.clear();
             self.past.taken.clear();
         }

@@ -26,8 +26,8 @@ pub(crate) struct Overview {
     pub(super) groups: usize,
     /// The catalog's own shard counts too.
     pub(super) shards: usize,
-    /// The shards that have no leader, but for those that are given up.
     pub(super) leaderless: usize,
+    /// How many of those are given up.
     #[serde(default)]
     pub(super) given_up: usize,
     pub(super) moving: usize,
@@ -97,7 +97,7 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         policy,
         groups: catalog.groups().len(),
         shards,
-        leaderless: census.living() - census.leaders.len(),
+        leaderless: shards - census.leaders.len(),
         given_up: shards - census.living(),
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),

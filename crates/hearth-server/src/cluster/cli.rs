@@ -229,7 +229,7 @@ impl Emptying {
             };
             ensure!(member.duty == duty, "node {node} was given another duty");
             if duty == Duty::Draining
-                && member.shards + overview.moving + overview.leaderless == 0
+                && member.shards + overview.moving + overview.leaderless == overview.given_up
                 && admin.post("/cluster/drained", &node)?
             {
                 writeln!(out, "Node {node} is drained, and can be stopped.")?;
@@ -248,7 +248,7 @@ impl Emptying {
 
 fn troubles(overview: &Overview) -> String {
     let counts = [
-        (overview.leaderless, "without a leader"),
+        (overview.leaderless - overview.given_up, "without a leader"),
         (overview.given_up, "given up"),
         (overview.short, "short of replicas"),
         (overview.moving, "moving"),

@@ -1,5 +1,7 @@
 //! Nodes that may have forgotten what they acknowledged, and nodes that only seem to have.
 
+use hearth_core::GroupId;
+use hearth_replica::catalog::Change;
 use hearth_sim::Damage;
 use hearth_store::disk::MemoryDisk;
 
@@ -420,4 +422,47 @@ fn a_trace_from_an_old_backup_condemns_no_disk() {
     *cluster.credentials(A) = backup;
     cluster.start(A);
     assert!(write(cluster, A) > index);
+}
+
+/// B has the only replica of a shard, and starts on `disk`. That shard is then given up. Gives B's
+/// own disk too, and the shard's last index.
+fn b_runs_on_until_its_shard_is_given_up(
+    disk: impl FnOnce(&Cluster) -> MemoryDisk,
+) -> (Cluster, MemoryDisk, u64) {
+    let mut cluster = Cluster::new(
+        Settings {
+            replicas: 1,
+            ..Settings::small(3)
+        },
+        1,
+    );
+    catalog::place(&mut cluster, ShardId::CATALOG, [1]);
+    catalog::place(&mut cluster, ShardId(1), [1]);
+    catalog::place(&mut cluster, SHARD, [2]);
+    let index = write(&mut cluster, B);
+    cluster.kill(B);
+    let own = cluster.disk(B).clone();
+    cluster.swap_disk(B, disk(&cluster));
+    cluster.start(B);
+    cluster.wait(5_000);
+    catalog::change(&mut cluster, A, Change::GiveUp(vec![SHARD]));
+    cluster.wait_until("all are ready", Cluster::is_ready);
+    catalog::change(&mut cluster, A, Change::AddGroup(GroupId([1; 20])));
+    cluster.wait(1_000);
+    (cluster, own, index)
+}
+
+#[test]
+fn a_disk_that_returns_after_its_shard_was_given_up_goes_on() {
+    let (mut cluster, own, index) =
+        b_runs_on_until_its_shard_is_given_up(|_| MemoryDisk::default());
+    cluster.swap_disk(B, own);
+    cluster.start(B);
+    assert!(write(&mut cluster, A) > index);
+}
+
+#[test]
+fn giving_a_shard_up_vouches_for_no_copy_of_it() {
+    let (mut cluster, ..) = b_runs_on_until_its_shard_is_given_up(|it| it.disk(B).copy());
+    assert_stopped(&mut cluster, &[B]);
 }
