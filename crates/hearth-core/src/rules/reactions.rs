@@ -4,8 +4,7 @@
 //! from before may hold several such spellings, so every rule here looks at all of them.
 //!
 //! A raid can leave millions of hidden reactions on one post, and a rejected edit costs its author
-//! nothing. So since version 4 no `react` walks through them: it looks up one row for each hidden
-//! member at most.
+//! nothing. So since version 4 a post's room is judged from its mark, without the reactors pages.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -128,54 +127,28 @@ impl<L: Ledger> Case<'_, L> {
             return Ok(ensure(!spellings.is_empty(), Reason::LimitReached)?);
         }
         let hidden = self.core()?.hidden_reactors();
-        let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
-        if fits && self.room_taken(at, &hidden)? < limits::EMOJIS {
-            return Ok(());
-        }
-        for reaction in spellings {
-            if self.shows(at, reaction, &hidden)? {
-                return Ok(());
-            }
-        }
-        Err(Reason::LimitReached.into())
-    }
-
-    /// How many different reactions take a post's room. Before version 4, all that show did.
-    fn room_taken(&mut self, at: PostAt, hidden: &[MemberNo]) -> Ruling<usize, L> {
         let unlisted = match self.rules {
-            ..4 => Some(self.hidden_givers(at, hidden)?),
+            ..4 => Some(self.hidden_givers(at, &hidden)?),
             _ => None,
         };
-        let takes_room = |it: &&Reaction| {
-            it.surely_shows(hidden)
-                || unlisted
-                    .as_ref()
-                    .is_some_and(|all| all.shown(it, hidden) > 0)
+        let takes_room = |it: &Reaction| {
+            let shows = |unlisted: &HiddenGivers| unlisted.shown(it, &hidden) > 0;
+            it.surely_shows(&hidden) || unlisted.as_ref().is_some_and(shows)
         };
+        if spellings.iter().any(takes_room) {
+            return Ok(());
+        }
         let kind = match self.rules {
             2 => |it: &Reaction| KeyDigest::of_key(&text::key_2(&it.emoji)),
             _ => Reaction::kind,
         };
         let reactions = self.mark(at)?.into_iter().flat_map(|mark| &mark.reactions);
-        Ok(BTreeSet::from_iter(reactions.filter(takes_room).map(kind)).len())
-    }
-
-    /// Whether a reaction has a giver who is not hidden.
-    fn shows(&mut self, at: PostAt, reaction: &Reaction, hidden: &[MemberNo]) -> Ruling<bool, L> {
-        if reaction.surely_shows(hidden) {
-            return Ok(true);
-        }
-        let mut left = reaction.unlisted();
-        let page_of = |member: &MemberNo| PageKey::reactors(at, *member);
-        for members in hidden.chunk_by(|a, b| page_of(a) == page_of(b)) {
-            if left == 0 {
-                break;
-            }
-            let page = self.page(page_of(&members[0]))?;
-            let gives = |member: &&MemberNo| Reactor::is_in(page, **member, &reaction.emoji);
-            left = left.saturating_sub(members.iter().filter(gives).count());
-        }
-        Ok(left > 0)
+        let taken: BTreeSet<_> = reactions.filter(|it| takes_room(it)).map(kind).collect();
+        let fits = held < limits::HELD_EMOJIS || !spellings.is_empty();
+        Ok(ensure(
+            fits && taken.len() < limits::EMOJIS,
+            Reason::LimitReached,
+        )?)
     }
 
     /// The hidden members in a post's reactors pages. They are read only if they could leave a

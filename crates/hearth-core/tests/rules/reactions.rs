@@ -193,14 +193,15 @@ fn raided(rules: u16) -> (Stage, EditId) {
 }
 
 #[test]
-fn the_room_for_a_new_reaction_is_judged_without_the_rows_of_a_raid() {
+fn the_room_for_a_reaction_is_judged_without_the_rows_of_a_raid() {
     let (mut s, post) = raided(3);
     s.reject("ann", give(post, "🎉", true), Reason::LimitReached, None);
     s.rules = 4;
     s.save("ann", give(post, "🎉", true));
     s.reject("ann", give(post, "🔥", true), Reason::LimitReached, None);
     assert_eq!(shown(&s).len(), limits::EMOJIS);
-    // It still has a giver, so anyone may join them.
+    s.reject("ann", give(post, "spam", true), Reason::LimitReached, None);
+    s.rules = 3;
     s.save("ann", give(post, "spam", true));
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, NODES, Tap, Writer, eventually, post};
+use crate::harness::{Cli, Dev, Fields, NODES, Writer, eventually, post};
 
 /// Longer than a follower may lag before it is stale.
 const STALL: Duration = Duration::from_secs(6);
@@ -121,23 +121,21 @@ fn a_text_that_its_entry_was_printed_without_follows_when_it_comes() {
     assert_eq!([&text["seq"], &text["uri"]], [&entry["seq"], &entry["uri"]]);
 }
 
-/// What a follower prints of the posts that `meanwhile` makes while its link is cut.
+/// What a follower prints of the posts that `meanwhile` makes while its node is down.
 fn catching_up(count: usize, meanwhile: impl FnOnce(&Cli, &str, &mut Writer)) -> Vec<Value> {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
-    let tap = Tap::to(dev.process("node-1").address.parse().unwrap());
-    let bot = dev.add_home_with("bot", &[format!("--server={}", tap.address)]);
+    let node = format!("--server={}", dev.process("node-3").address);
+    let bot = dev.add_home_with("bot", &[node]);
     bot.fresh(&["read", group]);
     let following = Following::begin(&bot, &[group]);
     following.until_stale_is(false);
-    tap.cut();
-    meanwhile(&a, group, &mut Writer::new(&dev, &a, group));
+    let mut writer = Writer::new(&dev, &a, group);
+    dev.kill("node-3");
+    meanwhile(&a, group, &mut writer);
     // A node that has just started sends entries without their bodies.
-    dev.kill("node-1");
-    dev.restart("node-1");
-    dev.until_ready("node-1");
-    tap.mend();
+    dev.restart("node-3");
     following.texts(count)
 }
 

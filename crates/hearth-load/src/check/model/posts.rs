@@ -106,17 +106,18 @@ impl Posts {
             let gives = |member: &&Print| self.reactions.contains(&Print::of(&(kind, member)));
             givers(kind) > hidden.keys().filter(gives).count()
         };
-        if kinds.len() < limits::EMOJIS || shows(&&kind) {
+        let surely = |kind: &&Print| {
+            shows(kind) && (!self.overflowed.contains(kind) || givers(kind) > hidden.len())
+        };
+        if kinds.len() < limits::EMOJIS || surely(&&kind) {
             return Some(true);
         }
         let fits = kinds.len() < limits::HELD_EMOJIS || kinds.contains(&kind);
-        let shown = Vec::from_iter(kinds.iter().filter(shows));
-        let takes_room =
-            |kind: &&&Print| !self.overflowed.contains(kind) || givers(kind) > hidden.len();
-        match fits && shown.iter().filter(takes_room).count() < limits::EMOJIS {
-            true => (shown.len() < limits::EMOJIS).then_some(true),
-            false => Some(false),
+        if fits && kinds.iter().filter(shows).count() < limits::EMOJIS {
+            return Some(true);
         }
+        let may_fit = fits && kinds.iter().filter(surely).count() < limits::EMOJIS;
+        (!may_fit && !shows(&&kind)).then_some(false)
     }
 
     fn spelling(&self, kind: Print, emoji: &str) -> String {
