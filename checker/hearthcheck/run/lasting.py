@@ -48,9 +48,10 @@ async def run_lasting(hearth: Path, folder: Path, faults: Sequence[str]) -> None
 class Lasting:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.faults = cluster, Faults(cluster, Random(0), [0])
-        names = ("owner", *WAYS)
+        names = ("owner", "holder", *WAYS)
         homes = map(self._plan, names, cluster.members_addresses(len(names)))
-        self.owner, *self.members = homes
+        # The holder is behind a relay, and writes nothing during a fault.
+        self.owner, self.holder, *self.members = homes
         self.groups: list[str] = []
         """One in each shard. The owner keeps them busy."""
         self.quiet = ""
@@ -66,7 +67,10 @@ class Lasting:
         return Home(self.cluster.hearth, folder / name, process, peer_listen)
 
     def close(self) -> None:
-        for process in (self._relay, *(home.process for home in (self.owner, *self.members))):
+        for process in (
+            self._relay,
+            *(home.process for home in (self.owner, self.holder, *self.members)),
+        ):
             process.close()
         self.cluster.close()
         if self._volume:
@@ -145,12 +149,13 @@ class Lasting:
 
         await asyncio.gather(
             until(is_on_first, "a member to pick the first node"),
+            self.holder.restart([urls["relay-1"]]),
             *(home.restart([url]) for home, url in zip(others, ways, strict=True)),
         )
 
     async def _outlast(self, fault: str) -> None:
         log.info("%s", fault)
-        posts = await asyncio.gather(*map(self._prepare, self.members))
+        _, *posts = await asyncio.gather(*map(self._prepare, (self.holder, *self.members)))
         async with self._strikes()[fault]():
             began = monotonic()
             await asyncio.gather(*map(self._is_served, self.members, posts))
