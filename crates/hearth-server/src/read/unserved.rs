@@ -16,6 +16,9 @@ use crate::api::{Outgoing, Part};
 /// The most groups that wait to be named on one connection. Its client will ask about the rest again.
 const UNSENT: usize = 256;
 
+/// Stands for the list of groups. No group has this id, so it depends on the catalog as that list does.
+const NO_GROUP: GroupId = GroupId([0; _]);
+
 /// It must come before the parts that take the messages.
 pub(crate) struct UnservedWatch {
     reads: Arc<Reads>,
@@ -34,7 +37,7 @@ fn groups_in(message: &ClientMessage) -> Vec<GroupId> {
         ClientMessage::Follow(follow) => vec![follow.group],
         ClientMessage::Probe(probe) => vec![probe.group],
         ClientMessage::CatchUp(ask) => vec![ask.group],
-        ClientMessage::Call(request) => Vec::from_iter(request.call.group()),
+        ClientMessage::Call(request) => vec![request.call.group().unwrap_or(NO_GROUP)],
         ClientMessage::Submit(submit) => {
             Vec::from_iter(submit.runs.iter().filter_map(|it| group_of(&it.run)))
         }

@@ -99,6 +99,12 @@ impl Forwarder {
                         self.unsent_bytes = 0;
                     }
                     let (bytes, message) = ready!(pipe.poll_next(cx))?;
+                    // Not every client moves by itself, and this one can lose nothing by it.
+                    if matches!(message, ServerMessage::CutOff(_))
+                        && self.upstreams.has_one_in_touch()
+                    {
+                        return Poll::Ready(Err(pipe.lost()));
+                    }
                     if let ServerMessage::Answers(answers) = message {
                         self.unanswered_runs =
                             self.unanswered_runs.saturating_sub(answers.runs.len());

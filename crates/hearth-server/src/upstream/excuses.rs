@@ -17,6 +17,7 @@ const GROUPS: usize = 1 << 16;
 #[derive(Default)]
 pub(super) struct Excuses {
     latest: Option<Instant>,
+    cut_off: Option<Instant>,
     /// For each group that it has named, and has confirmed no head of since.
     groups: HashMap<GroupId, Instant>,
 }
@@ -27,7 +28,10 @@ impl Excuses {
             self.groups.clear();
         }
         let now = *self.latest.insert(Instant::now());
-        self.groups.extend(group.map(|group| (group, now)));
+        match group {
+            Some(group) => drop(self.groups.insert(group, now)),
+            None => self.cut_off = Some(now),
+        }
     }
 
     pub(super) fn served(&mut self, group: &GroupId) {
@@ -37,6 +41,11 @@ impl Excuses {
     /// Whether it has just given any.
     pub(super) fn are_recent(&self) -> bool {
         self.latest.is_some_and(|at| at.elapsed() < REPEATED)
+    }
+
+    /// Whether it has just said that it can serve nothing.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.cut_off.is_some_and(|at| at.elapsed() < REPEATED)
     }
 
     /// Whether it has just given one for `group`.

@@ -78,6 +78,11 @@ impl Routes {
         (self.upstreams.iter()).any(|it| it.vigil.excuses.lock().are_recent())
     }
 
+    /// Whether any upstream answers, and has not just said that it is cut off.
+    pub(crate) fn has_one_in_touch(&self) -> bool {
+        (self.upstreams.iter()).any(|it| it.has_greeted() && !it.vigil.excuses.lock().is_cut_off())
+    }
+
     /// Whether an upstream has just said that it cannot serve `group`, and no other is left to try.
     pub(crate) fn is_unserved(&self, group: &GroupId) -> bool {
         let mut all = self.upstreams.iter();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hearth_client::Start;
-use hearth_core::wire::call::GetGroup;
+use hearth_core::wire::call::{GetGroup, ListGroups, Method};
 use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Submit};
 use hearth_core::{Action, FrameHeader, GroupId, Signed};
 use tokio::time::{sleep, timeout};
@@ -245,6 +245,39 @@ async fn a_relay_whose_nodes_cannot_serve_a_group_says_so() {
         names(&mut reader.client, group.id).await.then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_node_says_so_if_it_cannot_list_the_groups() {
+    let mesh = Mesh::start().await;
+    mesh.cut_off_first().await;
+    eventually("the node says so", async || {
+        let mut client = mesh.cluster.connect(1).await;
+        let list = serde_json::from_str::<ListGroups>("{}").unwrap();
+        client.ask([list.into_call()]).await;
+        let said = client.receive_any().await?;
+        matches!(said, ServerMessage::Unserved(it) if it.group == GroupId([0; 20])).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_relay_sends_a_writer_away_from_a_node_that_is_cut_off() {
+    let mesh = Mesh::start().await;
+    let node = Wire::to(mesh.cluster.address(2)).await;
+    node.carries.send_replace(false);
+    let relay = mesh.cluster.relay(&[mesh.cluster.address(1), node.address]);
+    let mut writer = eventually("a post is saved by way of the first node", async || {
+        let mut writer = connect(relay.address()).await;
+        writer.send_runs(&mesh.owner.posts(mesh.groups[0], 1)).await;
+        matches!(writer.receive().await?, ServerMessage::Answers(_)).then_some(writer)
+    })
+    .await;
+    node.carries.send_replace(true);
+    mesh.cut_off_first().await;
+    let is_sent_away =
+        async { while !matches!(writer.receive().await, Some(ServerMessage::Error(_))) {} };
+    timeout(DEADLINE, is_sent_away).await.unwrap();
 }
 
 /// Whether the server calls `group` unserved before its next pong.
