@@ -14,7 +14,7 @@ use hearth_core::wire::{Outcome, Problem, ProblemCode, Submission, Submit};
 use hearth_core::{Action, Answer, Edit, GroupId, Nonce, PageKey, Reason};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
@@ -22,6 +22,9 @@ use crate::node::{Node, Request};
 
 /// A node that takes longer is taken to be away.
 const REPLY_WAIT: Duration = Duration::from_secs(8);
+/// How long a shard is given to have a leader, and the pause between looks.
+const LEADER_WAIT: Duration = Duration::from_secs(3);
+const LEADER_PAUSE: Duration = Duration::from_millis(100);
 
 /// Asks a node about the shards that it leads: about one group, or all.
 #[derive(Serialize, Deserialize)]
@@ -58,12 +61,22 @@ pub(crate) fn answer_peers(node: &Arc<Node>) {
     let this = node.clone();
     node.peers().on_request(move |_, Question(only)| {
         let node = this.clone();
-        let look = tokio::task::spawn_blocking(move || led_here(&node, only));
-        async { look.await.unwrap_or_default() }
+        async move {
+            // A new leader may have yet to apply what its predecessor saved.
+            let shards = Vec::from_iter(node.catalog().placements().keys().copied());
+            let led = (shards.into_iter()).filter(|it| node.route(*it).leader == Some(node.id()));
+            let confirm = async |shard| {
+                let confirmed = timeout(LEADER_WAIT, node.confirm(shard)).await;
+                matches!(confirmed, Ok(Ok(()))).then_some(shard)
+            };
+            let current = Vec::from_iter(join_all(led.map(confirm)).await.into_iter().flatten());
+            let look = tokio::task::spawn_blocking(move || led_here(&node, &current, only));
+            look.await.unwrap_or_default()
+        }
     });
 }
 
-fn led_here(node: &Node, only: Option<GroupId>) -> Vec<(ShardId, Vec<Sealed>)> {
+fn led_here(node: &Node, shards: &[ShardId], only: Option<GroupId>) -> Vec<(ShardId, Vec<Sealed>)> {
     let (catalog, epoch) = (node.catalog(), node.epoch());
     let of_shard = |&shard: &ShardId| {
         let route = node.route(shard);
@@ -86,7 +99,7 @@ fn led_here(node: &Node, only: Option<GroupId>) -> Vec<(ShardId, Vec<Sealed>)> {
         }
         Some((shard, sealed))
     };
-    catalog.placements().keys().filter_map(of_shard).collect()
+    shards.iter().filter_map(of_shard).collect()
 }
 
 pub(super) async fn list(
@@ -105,10 +118,18 @@ pub(super) async fn list(
             .ok()?
             .ok()
     };
-    let replies = join_all(catalog.nodes().keys().copied().map(ask)).await;
-    let shards = replies.into_iter().flatten().flatten();
-    let shards = shards.filter(|(shard, _)| unknown.remove(shard));
-    let mut groups = Vec::from_iter(shards.flat_map(|(_, groups)| groups));
+    // Just after a restore, shards are being handed from one leader to another.
+    let (began, mut groups) = (Instant::now(), Vec::new());
+    loop {
+        let replies = join_all(catalog.nodes().keys().copied().map(ask)).await;
+        let shards = replies.into_iter().flatten().flatten();
+        let shards = shards.filter(|(shard, _)| unknown.remove(shard));
+        groups.extend(shards.flat_map(|(_, groups)| groups));
+        if unknown.is_empty() || began.elapsed() > LEADER_WAIT {
+            break;
+        }
+        sleep(LEADER_PAUSE).await;
+    }
     groups.sort_by_key(|it| it.group);
     let unknown = unknown.into_iter().collect();
     Ok(Json(Seals { groups, unknown }))

@@ -312,7 +312,7 @@ impl<'a> Forwarder<'a> {
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
-                && (batch.sent_to == Some(leader) || self.node.knows_revocations(Some(leader)))
+                && (batch.sent_to == Some(leader) || self.node.knows_revocations(leader))
             {
                 if batch.sent_to.replace(leader) != Some(leader) {
                     count!("edits_proposed", batch.edits);

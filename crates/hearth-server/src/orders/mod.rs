@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use self::book::PART_ORDERS;
 use self::halts::Halts;
@@ -38,8 +38,7 @@ use crate::node::{Node, Request, Unreachable};
 
 /// How often a node passes on the orders that the replicated catalog lacks.
 const PRESS_PERIOD: Duration = Duration::from_secs(1);
-/// How often a node looks for a new link, and how often it compares books even without one.
-const COMPARE_PERIODS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
+
 /// How long an order waits for other nodes' disks. The catalog brings it to a slow node anyway.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
@@ -94,7 +93,7 @@ impl Orders {
         self.book.lock().clone()
     }
 
-    fn digest(&self) -> Hash {
+    pub(crate) fn digest(&self) -> Hash {
         book::digest(&self.book())
     }
 
@@ -197,15 +196,6 @@ impl Request for Recall {
     type Reply = Vec<Given>;
 }
 
-/// Asks whether a node's book has another digest than this.
-#[derive(Serialize, Deserialize)]
-struct Differs(Hash);
-
-impl Request for Differs {
-    const NAME: &str = "compare orders";
-    type Reply = bool;
-}
-
 /// Has the node keep its book, and share it. It must be called inside the server's runtime.
 pub(crate) fn start(node: &Arc<Node>) {
     let orders = node.orders.clone();
@@ -216,31 +206,14 @@ pub(crate) fn start(node: &Arc<Node>) {
         let book = orders.book.lock();
         ready(book.iter().skip(skipped).take(PART_ORDERS).collect())
     });
-    let orders = node.orders.clone();
-    (node.peers()).on_request(move |_, Differs(theirs)| ready(theirs != orders.digest()));
     halts::start(node);
     tokio::spawn(keep_pressing(node.clone()));
-    tokio::spawn(keep_comparing(node.clone()));
 }
 
-async fn keep_comparing(node: Arc<Node>) {
-    loop {
-        let (openings, began) = (node.peers().openings(), Instant::now());
-        for peer in everyone(&node).filter(|it| *it != node.id()) {
-            tokio::spawn(learn_from(node.clone(), peer));
-        }
-        while node.peers().openings() == openings && began.elapsed() < COMPARE_PERIODS.1 {
-            sleep(COMPARE_PERIODS.0).await;
-        }
-    }
-}
-
-async fn learn_from(node: Arc<Node>, peer: NodeId) -> Result<(), Unreachable> {
-    let ours = Differs(node.orders.digest());
-    if node.peers().ask(peer, &ours).await? {
-        let theirs = recall(&node, peer).await?;
-        node.orders.clone().take(theirs).await;
-    }
+/// Takes the orders of a peer whose book has another digest.
+pub(crate) async fn learn_from(node: &Node, peer: NodeId) -> Result<(), Unreachable> {
+    let theirs = recall(node, peer).await?;
+    node.orders.clone().take(theirs).await;
     Ok(())
 }
 

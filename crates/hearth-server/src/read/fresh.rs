@@ -74,7 +74,7 @@ impl Confirmations {
                 let confirmed = while_led(|| is_led(&node, shard), WAIT, node.confirm(shard)).await;
                 // A node that was away may also have missed what is in no shard's log.
                 let confirmed = confirmed.and_then(Result::ok);
-                let is_current = confirmed.is_some() && node.learn_revocations().await;
+                let is_current = confirmed.is_some() && node.catch_up().await;
                 (is_current.then_some(()), Duration::ZERO)
             }
         };

@@ -284,7 +284,7 @@ impl super::Reads {
     /// Waits a little if this node may have missed a device's revocation.
     pub(crate) async fn learn_revoked_devices(&self) {
         if let Orders::Node(node) = &self.passes.orders {
-            node.learn_revocations().await;
+            node.catch_up().await;
         }
     }
 

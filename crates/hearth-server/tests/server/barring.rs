@@ -144,3 +144,25 @@ async fn a_node_that_was_away_learns_the_orders_without_the_catalog() {
     cluster.start_node(5);
     eventually("it obeys", async || obeys(&cluster, 5).await).await;
 }
+
+#[tokio::test]
+async fn a_node_that_was_down_at_a_purge_confirms_no_reply_with_that_text() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    for _ in 0..4 {
+        let (post, _) = client.post(&owner, group, TEXT).await;
+        until_copies(&cluster, TEXT, 3).await;
+        cluster.stop(3);
+        let order = Order::Purge(group.id, post);
+        eventually("it is ordered", async || give(&cluster, order).ok()).await;
+        cluster.start_node(3);
+        let mut reader = cluster.connect(3).await;
+        let first = eventually("a confirmed reply", async || {
+            let reply = reader.call(crate::calls::newest(group), None).await;
+            reply.ok().filter(|it| !it.stale)
+        });
+        let bytes = hearth_core::cbor::encode(&first.await);
+        assert!(!bytes.windows(TEXT.len()).any(|it| it == TEXT));
+        until_copies(&cluster, TEXT, 0).await;
+        cluster.ready().await;
+    }
+}

@@ -4,16 +4,22 @@
 //! would let a revoked device in. So each opening of a link and each freeze begins a new *spell*, in which
 //! the node must be told by others before it proposes an edit or vouches for a reader. Those are nodes that
 //! it needs for that anyway, so this costs one round trip and no availability.
+//!
+//! The operator's [orders](crate::orders) are in no group's log either, and the same answer says whether the
+//! other node's book differs. Readers also wait until that is fetched.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use hearth_client::now_ms;
+use hearth_core::Hash;
 use hearth_replica::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -25,7 +31,7 @@ const TICK_MS: u64 = 100;
 /// A node that has not run for this long was frozen.
 const FREEZE_MS: u64 = 1000;
 /// How often it asks a peer whose link has stayed up. A full link may have dropped a message.
-const ASK_PERIOD_MS: u64 = 10_000;
+const ASK_PERIOD_MS: u64 = 5_000;
 /// How long a read waits to be told, and how often it looks.
 const READ_WAIT: Duration = Duration::from_secs(1);
 const READ_PAUSE: Duration = Duration::from_millis(2);
@@ -36,16 +42,26 @@ pub(super) struct Hearing {
     /// When it was last seen to run.
     ran_ms: AtomicU64,
     freezes: AtomicU64,
-    /// The last spell in which most of its peers had told it.
-    settled: AtomicU64,
+    /// For each [`Need`], the last spell in which half of its peers had met it.
+    settled: [AtomicU64; 2],
     peers: Mutex<HashMap<NodeId, Heard>>,
+}
+
+/// What a node must have been told.
+#[derive(Clone, Copy)]
+enum Need {
+    Revocations,
+    /// Those, and the orders.
+    All,
 }
 
 #[derive(Default)]
 struct Heard {
     place: Place,
-    /// The last spell in which it gave all that it has.
-    told: u64,
+    /// For each [`Need`], the last spell in which it met that.
+    told: [u64; 2],
+    /// Whether its orders are being fetched.
+    is_recalled: bool,
     /// In which spell it was last asked, and when.
     asked: (u64, u64),
 }
@@ -68,9 +84,9 @@ impl Message for Question {
     const LANE: Lane = Lane::Quick;
 }
 
-/// That spell, the next part, and the place after it.
+/// That spell, the next part, the place after it, and the digest of the sender's orders.
 #[derive(Serialize, Deserialize)]
-struct Part(u64, Vec<Revoked>, Place);
+struct Part(u64, Vec<Revoked>, Place, Hash);
 
 impl Message for Part {
     const NAME: &str = "listed revoked devices";
@@ -89,11 +105,11 @@ impl Node {
         (spell, now_ms)
     }
 
-    /// Whether `peer` has told its list in this spell. It is asked if not, or if that was long ago.
-    fn is_told_by(&self, peer: NodeId, (spell, now_ms): (u64, u64)) -> bool {
+    /// Whether `peer` has met `need` in this spell. It is asked if not, or if that was long ago.
+    fn is_told_by(&self, peer: NodeId, need: Need, (spell, now_ms): (u64, u64)) -> bool {
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(peer).or_default();
-        let is_told = heard.told >= spell;
+        let is_told = heard.told[need as usize] >= spell;
         let pause_ms = if is_told { ASK_PERIOD_MS } else { TICK_MS };
         if heard.asked.0 < spell || heard.asked.1 + pause_ms <= now_ms {
             heard.asked = (spell, now_ms);
@@ -102,39 +118,85 @@ impl Node {
         is_told
     }
 
-    fn heard_peers(&self) -> Vec<NodeId> {
-        let mut peers = Vec::from_iter(self.catalog().nodes().keys().copied());
+    fn heard_peers(&self) -> BTreeSet<NodeId> {
+        let mut peers = BTreeSet::from_iter(self.peers.linked());
+        peers.extend(self.catalog().nodes().keys());
         peers.retain(|it| self.peers.is_heard(*it));
         peers
     }
 
-    /// Whether this node knows the revocations that `leader` does. With none, or with itself, half of the
-    /// nodes that it hears must have told it.
-    pub(crate) fn knows_revocations(&self, leader: Option<NodeId>) -> bool {
-        let (now, settled) = (self.spell(), &self.revocations.hearing.settled);
-        if let Some(leader) = leader.filter(|it| *it != self.id()) {
-            return self.is_told_by(leader, now);
-        }
+    /// Whether half of the nodes that this one hears have met `need` in this spell.
+    fn is_told(&self, need: Need) -> bool {
+        let (now, settled) = (
+            self.spell(),
+            &self.revocations.hearing.settled[need as usize],
+        );
         if settled.load(Relaxed) == now.0 {
             return true;
         }
         let peers = self.heard_peers();
-        let told = peers.iter().filter(|it| self.is_told_by(**it, now)).count();
-        let knows = 2 * told >= peers.len();
-        if knows && told > 0 {
+        let told = (peers.iter())
+            .filter(|it| self.is_told_by(**it, need, now))
+            .count();
+        let is_enough = 2 * told >= peers.len();
+        if is_enough && told > 0 {
             settled.store(now.0, Relaxed);
         }
-        knows
+        is_enough
     }
 
-    /// Waits a little until it [knows](Node::knows_revocations) them, and says whether it does.
-    pub(crate) async fn learn_revocations(&self) -> bool {
+    /// Whether this node has missed no revocation that matters to a proposal for `leader`.
+    pub(crate) fn knows_revocations(&self, leader: NodeId) -> bool {
+        match leader == self.id() {
+            true => self.is_told(Need::Revocations),
+            false => self.is_told_by(leader, Need::Revocations, self.spell()),
+        }
+    }
+
+    /// Waits a little until it has missed no revocation or order, and says whether that is so.
+    pub(crate) async fn catch_up(&self) -> bool {
         let learn = async {
-            while !self.knows_revocations(None) {
+            while !self.is_told(Need::All) {
                 sleep(READ_PAUSE).await;
             }
         };
-        self.knows_revocations(None) || Box::pin(timeout(READ_WAIT, learn)).await.is_ok()
+        self.is_told(Need::All) || Box::pin(timeout(READ_WAIT, learn)).await.is_ok()
+    }
+
+    fn hear_part(self: &Arc<Self>, from: NodeId, Part(spell, part, next, digest): Part) {
+        let is_last = part.len() < PART_DEVICES;
+        self.revocations.add(part);
+        let has_orders = is_last && digest == self.orders.digest();
+        let mut peers = self.revocations.hearing.peers.lock();
+        let heard = peers.entry(from).or_default();
+        let is_news = std::mem::replace(&mut heard.place, next) != next;
+        if !is_last {
+            is_news.then(|| self.peers.send(from, &Question(spell, next)));
+            return;
+        }
+        heard.meet(Need::Revocations, spell);
+        if has_orders {
+            heard.meet(Need::All, spell);
+        } else if !std::mem::replace(&mut heard.is_recalled, true) {
+            tokio::spawn(self.clone().fetch_orders(from, spell));
+        }
+    }
+
+    async fn fetch_orders(self: Arc<Self>, from: NodeId, spell: u64) {
+        let is_learnt = crate::orders::learn_from(&self, from).await.is_ok();
+        let mut peers = self.revocations.hearing.peers.lock();
+        let heard = peers.entry(from).or_default();
+        heard.is_recalled = false;
+        if is_learnt {
+            heard.meet(Need::All, spell);
+        }
+    }
+}
+
+impl Heard {
+    fn meet(&mut self, need: Need, spell: u64) {
+        let told = &mut self.told[need as usize];
+        *told = spell.max(*told);
     }
 }
 
@@ -143,22 +205,17 @@ pub(super) fn start(node: &Arc<Node>) {
     let list = node.revocations.clone();
     (node.peers).on_message(move |_, News(devices)| drop(list.add(devices)));
     let (list, peers) = (node.revocations.clone(), node.peers.clone());
+    let orders = node.orders.clone();
     node.peers.on_message(move |from, Question(spell, place)| {
         let (part, next) = list.after(place);
-        peers.send(from, &Part(spell, part, next)).ok();
+        peers
+            .send(from, &Part(spell, part, next, orders.digest()))
+            .ok();
     });
-    let (list, peers) = (node.revocations.clone(), node.peers.clone());
-    node.peers.on_message(move |from, Part(spell, part, next)| {
-        let is_last = part.len() < PART_DEVICES;
-        list.add(part);
-        let mut all = list.hearing.peers.lock();
-        let heard = all.entry(from).or_default();
-        let is_news = std::mem::replace(&mut heard.place, next) != next;
-        if is_last {
-            heard.told = heard.told.max(spell);
-        } else if is_news {
-            peers.send(from, &Question(spell, next)).ok();
-        }
+    let (this, runtime) = (node.clone(), Handle::current());
+    node.peers.on_message(move |from, part| {
+        let _inside = runtime.enter();
+        this.hear_part(from, part);
     });
     tokio::spawn(keep_asking(node.clone()));
 }
@@ -168,7 +225,7 @@ async fn keep_asking(node: Arc<Node>) {
         sleep(Duration::from_millis(TICK_MS)).await;
         let now = node.spell();
         for peer in node.heard_peers() {
-            node.is_told_by(peer, now);
+            node.is_told_by(peer, Need::All, now);
         }
         if !node.revocations.is_stored() {
             // If this fails, so does the next checkpoint, which says why.
