@@ -151,7 +151,8 @@ impl Host {
     fn deliver(&mut self, written: &Written) -> Answer {
         self.now_ms += 10;
         let run = Run::open_admitted(&written.run).unwrap();
-        let Ok(step) = seal::before_run(&mut self.stage.ledger, &run, self.epoch);
+        let rules = self.rules;
+        let Ok(step) = seal::before_run(&mut self.stage.ledger, &run, self.epoch, rules);
         self.take_step(step);
         if let Some(seal) = self.core().seal.as_ref().filter(|_| self.waives) {
             let members = seal.awaited.iter().map(|it| Waiver::Member(it.did));

@@ -756,3 +756,16 @@ fn nothing_waits_for_a_lost_post_that_its_own_author_has_abandoned() {
     assert!(is_rejected(host.submit(&mut post), Reason::Abandoned));
     assert!(host.take_back(&mut reply) && !host.take_back(&mut reaction));
 }
+
+#[test]
+fn a_role_that_survived_and_is_sent_again_seals_nothing() {
+    let mut host = Host::new();
+    let (role, member, on) = (host.moderators, did("bob"), true);
+    let mut given = host.keep("owner", Action::AssignRole { role, member, on });
+    host.keep("owner", ban("bob", true));
+    host.back_up();
+    host.restore_sealed();
+    host.report_moderators();
+    host.take_back(&mut given);
+    assert_eq!(host.awaited(), []);
+}

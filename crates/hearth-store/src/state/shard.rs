@@ -192,7 +192,7 @@ impl Live {
             desk.reset_time(now_ms)?;
         }
         let epoch = desk.admission.epoch;
-        let step = seal::before_run(&mut desk, run, epoch)?;
+        let step = seal::before_run(&mut desk, run, epoch, terms.rules)?;
         desk.take_step(step, now_ms)?;
         let first = desk.entries.entries().len();
         let answers = rules::admit(&mut desk, run, terms)?;

@@ -5,7 +5,7 @@
 
 use super::{LineageOf, is_unlisted, lineage, state};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
-use crate::rules::{Barred, Ledger, Memo, reset, returning};
+use crate::rules::{Barred, Decided, Ledger, Memo, reset, returning};
 use crate::{
     Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
     RoleSpec, Standing, Verdict, limits,
@@ -26,6 +26,7 @@ pub fn before_run<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
     epoch: u32,
+    rules: u16,
 ) -> Result<Option<SealStep>, L::Error> {
     if epoch <= 1 || ledger.head() == 0 {
         return Ok(None);
@@ -53,8 +54,13 @@ pub fn before_run<L: Ledger>(
     }
     let is_closer = devices.iter().any(|it| it.did == run.run.author);
     let has_a_say = returns || (is_awaited || is_closer) && !is_revoked(ledger, run)?;
-    for (_, edit) in run.edits.iter().filter(|_| has_a_say) {
-        devices.extend(shown_by(ledger, run, &edit.action)?);
+    for (id, edit) in run.edits.iter().filter(|_| has_a_say) {
+        let shown = shown_by(ledger, run, &edit.action)?;
+        // A revoked device cannot ask what has survived, and sends it all. That shows nothing lost.
+        let may_be_old = rules >= 4 && !shown.is_empty();
+        if !(may_be_old && matches!(ledger.decided(id)?, Some(Decided::Saved { .. }))) {
+            devices.extend(shown);
+        }
     }
     let step = wait_for(ledger, since, devices, false)?;
     let is_news = matches!(&step, SealStep::Waits { awaited, .. } if !awaited.is_empty());
