@@ -1,5 +1,6 @@
 //! A reader who lags or is cut off is told so, and is shown no text that has been withdrawn.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::process::Child;
 use std::sync::{Arc, Mutex};
@@ -43,16 +44,14 @@ impl Following {
         printed.iter().find(|line| line["event"] == event).cloned()
     }
 
-    /// The texts of the entries that bring one, once there are so many.
-    #[track_caller]
-    fn texts(&self, count: usize) -> Vec<Value> {
-        let texts = || {
-            let printed = self.1.lock().unwrap();
-            let brings = |it: &&Value| it["event"] == "entry" && !it["uri"].is_null();
-            Vec::from_iter(printed.iter().filter(brings).map(|it| it["text"].clone()))
-        };
-        eventually("all are printed", || texts().len() >= count);
-        texts()
+    /// The texts of the entries that bring one, whether they came with the entry or late.
+    fn texts(&self) -> Vec<Value> {
+        let printed = self.1.lock().unwrap();
+        let lines = printed.iter().filter(|it| !it["uri"].is_null());
+        let by_seq = lines.map(|it| (it["seq"].as_u64(), it["text"].clone()));
+        let mut texts = BTreeMap::new();
+        texts.extend(by_seq);
+        texts.into_values().collect()
     }
 
     #[track_caller]
@@ -108,6 +107,7 @@ fn a_text_that_its_entry_was_printed_without_follows_when_it_comes() {
     let mut writer = Writer::new(&dev, &a, group);
     let author = writer.join();
     writer.flush();
+    a.texts(group);
     let following = Following::begin(&a, &[group]);
     following.until_stale_is(false);
     let body = writer.post_bare(&author, "late");
@@ -121,7 +121,8 @@ fn a_text_that_its_entry_was_printed_without_follows_when_it_comes() {
     assert_eq!([&text["seq"], &text["uri"]], [&entry["seq"], &entry["uri"]]);
 }
 
-/// What a follower prints of the posts that `meanwhile` makes while its node is down.
+/// What a follower prints of the posts that `meanwhile` makes while its node is down, once it has the
+/// last `count` of their texts.
 fn catching_up(count: usize, meanwhile: impl FnOnce(&Cli, &str, &mut Writer)) -> Vec<Value> {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
@@ -136,7 +137,16 @@ fn catching_up(count: usize, meanwhile: impl FnOnce(&Cli, &str, &mut Writer)) ->
     meanwhile(&a, group, &mut writer);
     // A node that has just started sends entries without their bodies.
     dev.restart("node-3");
-    following.texts(count)
+    eventually("every text is printed", || {
+        following
+            .texts()
+            .iter()
+            .rev()
+            .take_while(|it| !it.is_null())
+            .count()
+            >= count
+    });
+    following.texts()
 }
 
 #[test]
@@ -146,12 +156,12 @@ fn a_follower_that_catches_up_prints_more_text_than_a_view_holds() {
         (0..200).for_each(|_| _ = writer.post(&author, &"x".repeat(60_000), None));
         writer.flush();
     });
-    assert_eq!(texts.iter().filter(|text| text.is_null()).count(), 0);
+    assert_eq!(texts, vec!["x".repeat(60_000); 200]);
 }
 
 #[test]
 fn a_hiding_or_ban_that_was_lifted_takes_no_later_text_from_a_follower() {
-    let texts = catching_up(3, |a, group, writer| {
+    let texts = catching_up(2, |a, group, writer| {
         let (uri, cy) = (&a.post(group, "first"), writer.join());
         writer.flush();
         a.ok(&["hide", uri]);
@@ -181,7 +191,8 @@ fn a_follower_that_stalls_prints_no_text_whose_retraction_is_still_pending() {
     a.queue(&["retract", uri]);
     assert_eq!(a.stale_texts(group), [Value::Null]);
     signal(Signal::CONT);
-    assert_eq!(following.texts(1), [Value::Null]);
+    eventually("it goes on", || !following.texts().is_empty());
+    assert_eq!(following.texts(), [Value::Null]);
 }
 
 #[test]

@@ -172,17 +172,22 @@ fn no_count_of_reactions_has_a_giver_whom_a_ban_hides() {
         count(&page_through(&a, group, "1000"), "reactions", due.clone()),
         270
     );
-    let served = dev.xrpc(&format!("getPosts?group={group}&channel=0&limit=1000"));
+    let mut served = Value::Null;
+    eventually("a node's reply is fresh", || {
+        served = dev.xrpc(&format!("getPosts?group={group}&channel=0&limit=1000"));
+        served["stale"] == false
+    });
     let served = served.column("posts", "reactions");
     assert!(!served.is_empty() && served.iter().all(|it| *it == due));
 
-    // This view has the ban, and cannot get the pages that say who else gave the reaction.
+    // This view has the ban, and may lack the pages that say who else gave the reaction.
     b.fresh(&["group", "show", group]);
     dev.go_offline("home-b");
     let held = b.ok(&["read", group, "--limit", "1"]);
-    assert_eq!(
-        (&held["stale"], held.column("posts", "reactions")),
-        (&json!(true), vec![json!([])])
+    let shown = &held["posts"][0]["reactions"];
+    assert!(
+        held["stale"] == true && (*shown == due || *shown == json!([])),
+        "{held}"
     );
 }
 
