@@ -8,7 +8,7 @@ use hearth_core::{Invalid, limits};
 
 use super::Client;
 use crate::follow::Outline;
-use crate::link::Owed;
+use crate::link::{Excuse, Owed};
 use crate::outbox::Sign;
 use crate::session::{Asker, Session};
 use crate::{Event, Output, Socket, count};
@@ -271,7 +271,13 @@ impl Client {
                 session.link.ponged(session.now_ms, beat.token);
             }
             ServerMessage::CutOff(_) => session.link.cut_off(session.now_ms, &mut session.rng),
-            ServerMessage::Unserved(_) => session.link.unserved(session.now_ms, &mut session.rng),
+            ServerMessage::Unserved(unserved) => {
+                let excuse = Excuse {
+                    group: Some(unserved.group),
+                    upload: session.uplink.upload(session.now_ms),
+                };
+                (session.link).unserved(session.now_ms, excuse, &mut session.rng);
+            }
             ServerMessage::Slow(_) => session.link.advise_any(session.now_ms, &mut session.rng),
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}

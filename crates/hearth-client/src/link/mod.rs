@@ -26,6 +26,7 @@ use self::attempt::Attempt;
 pub(crate) use self::current::Owed;
 use self::current::{Current, crowding_ms};
 use self::escape::Escape;
+pub(crate) use self::escape::Excuse;
 use crate::count;
 
 /// How long an attempt to connect runs alone before the next server is tried beside it. It doubles
@@ -157,10 +158,13 @@ impl Link {
     }
 
     /// The server in use said that it cannot serve some group.
-    pub(crate) fn unserved(&mut self, now_ms: u64, rng: &mut SmallRng) {
+    pub(crate) fn unserved(&mut self, now_ms: u64, excuse: Excuse, rng: &mut SmallRng) {
         // If it is suspect anyway, the others are being tried already.
-        if let Some(in_use) = self.server().filter(|_| self.attempts.is_empty())
-            && let Some(server) = self.escape.told(now_ms, in_use, self.servers, rng)
+        if let Some(in_use) = self
+            .socket()
+            .zip(self.server())
+            .filter(|_| self.attempts.is_empty())
+            && let Some(server) = self.escape.told(now_ms, excuse, in_use, self.servers, rng)
         {
             self.drop_advice();
             count!("dials.unserved");
@@ -396,7 +400,8 @@ impl Link {
         };
         current.cut_off = self.servers > 1;
         if self.servers == 1 && current.owed == Owed::Watch {
-            self.unserved(now_ms, rng);
+            let (group, upload) = (None, None);
+            self.unserved(now_ms, Excuse { group, upload }, rng);
         }
     }
 

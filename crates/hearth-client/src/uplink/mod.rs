@@ -48,6 +48,8 @@ pub(crate) struct Uplink {
     long: VecDeque<Long>,
     /// When the last piece of one was sent.
     cut_ms: Option<u64>,
+    /// How many have been sent to their ends.
+    longs_sent: u64,
     /// What is counted already, and goes next.
     due: VecDeque<ClientMessage>,
     /// What each urgency above bulk has sent since the window was last open. Each may send one stretch.
@@ -64,6 +66,7 @@ impl Uplink {
             control: VecDeque::new(),
             long: VecDeque::new(),
             cut_ms: None,
+            longs_sent: 0,
             due: VecDeque::new(),
             overdrawn_bytes: [0; 3],
             supplies_first: true,
@@ -88,6 +91,14 @@ impl Uplink {
     /// Whether an upload may explain the server's silence. It does not while a ping ahead of it is unanswered.
     pub(crate) fn is_uploading(&self) -> bool {
         self.window.is_behind_bytes()
+    }
+
+    /// The number of the long message that is being sent, or of the next while that one's end may
+    /// still be on the line.
+    pub(crate) fn upload(&self, now_ms: u64) -> Option<u64> {
+        const END_MS: u64 = 10_000;
+        let is_ending = self.is_uploading() && self.cut_ms.is_some_and(|at| now_ms < at + END_MS);
+        (is_ending || !self.long.is_empty()).then_some(self.longs_sent)
     }
 
     /// What the server owes for edits. It cannot answer those that have yet to reach it.
@@ -205,6 +216,7 @@ impl Uplink {
         let (bytes, last) = (Blob(rest.split_to(size_bytes)), rest.is_empty());
         if last {
             self.long.pop_front();
+            self.longs_sent += 1;
         }
         self.cut_ms = Some(now_ms);
         let piece = ClientMessage::Piece(Piece { bytes, last });

@@ -337,6 +337,31 @@ fn a_group_that_no_server_can_serve_costs_few_dials_and_stops_no_other() {
 }
 
 #[test]
+fn each_side_of_a_split_has_its_turn_every_few_seconds() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.health = [Health::Stranded, Health::Stranded, Health::Split];
+    for is_far in [true, false].repeat(30) {
+        let waited_ms = world.until(|world| (world.servers().last() == Some(&2)) == is_far);
+        assert!(waited_ms < 15_000, "{waited_ms}");
+    }
+}
+
+#[test]
+fn a_group_that_no_server_can_serve_does_not_break_a_long_upload() {
+    let mut world = World::offline();
+    (world.health, world.uplink_bytes_s) = ([Health::Stranded; 3], Some(4_000));
+    world.client.connect();
+    world.client.follow(world.host.group, Following::default());
+    world.run(1_000);
+    world.post("ann", &"x".repeat(60_000));
+    world.drain();
+    assert_eq!(world.client.sent(), 1);
+    let dials = world.dials;
+    world.run(10_000);
+    assert!(world.dials > dials);
+}
+
+#[test]
 fn a_returning_backlog_waits_to_be_greeted_until_a_member_writes() {
     let mut world = World::offline();
     world.health[0] = Health::Frozen;

@@ -29,6 +29,8 @@ pub(crate) enum Health {
     Queueing,
     /// Works, but says with each head that there is another group which it cannot serve.
     Stranded,
+    /// The same, of yet another group.
+    Split,
 }
 
 struct Line {
@@ -431,6 +433,10 @@ impl World {
                         group: GroupId([7; 20]),
                     });
                     said.extend((health == Health::Stranded).then_some(other));
+                    let another = ServerMessage::Unserved(Unserved {
+                        group: GroupId([8; 20]),
+                    });
+                    said.extend((health == Health::Split).then_some(another));
                     said.push(ServerMessage::Head(Head {
                         group,
                         token,
