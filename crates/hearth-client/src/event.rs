@@ -20,6 +20,9 @@ pub enum Event {
         author: Did,
         answers: Vec<(EditId, Answer)>,
     },
+    /// An edit is being sent freed from its `after`, which waits for something
+    /// that this one does not need.
+    Unchained { group: GroupId, edit: EditId },
     /// The verdicts just given came with their proof; see [`set_epoch`](crate::Client::set_epoch).
     Attested { group: GroupId, proof: Box<Proof> },
     /// The server will never take the run that held these edits. They have left the outbox, and

@@ -48,6 +48,9 @@ impl Client {
         let session = &mut self.session;
         if let Some(socket) = session.link.socket() {
             let message = (session.uplink).poll(session.now_ms, has_room, &mut session.outbox);
+            let unchained = session.outbox.unchained.drain(..);
+            (session.events)
+                .extend(unchained.map(|(group, edit)| Event::Unchained { group, edit }));
             if let Some(message) = message {
                 return Some(Output::Send { socket, message });
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Answered, Hello, Outcome, Submission, Submit};
-use hearth_core::{Answer, EditId, GroupId, Retry, Wait, limits};
+use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Wait, limits};
 
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
@@ -257,6 +257,11 @@ impl Outbox {
                 let key = lane.key;
                 let (run, ordinals) =
                     lane.seal(kind, order, self.serial, waiting.min(room), most_bytes);
+                if let Some(Grounds::Unchained(_)) = run.grounds.as_deref()
+                    && let Some(edit) = lane.queue(kind).get_mut(ordinals.start)
+                {
+                    self.unchained.push((key.group, edit.draft.id));
+                }
                 bytes += run_bytes(&run);
                 self.live_flights += usize::from(!run.backlog);
                 self.unanswered[kind as usize] += ordinals.len();

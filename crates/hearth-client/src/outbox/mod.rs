@@ -79,6 +79,8 @@ pub(crate) struct Outbox {
     erasing: BTreeMap<(GroupId, Did), BTreeSet<u64>>,
     /// Answers to the server in use, oldest first.
     supplies: VecDeque<Supply>,
+    /// The edits that were sealed as unchained, which the caller has yet to be told of.
+    pub(crate) unchained: Vec<(GroupId, EditId)>,
     /// Whether the server's last word was that it has no majority, or it let a run time out.
     cut_off: bool,
     /// Whether that has lasted, or the network seems full, and no verdict has come since.

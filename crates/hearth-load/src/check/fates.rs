@@ -22,6 +22,8 @@ pub(super) struct Fate {
     has_verdict: bool,
     /// Whether its author gave up on it.
     pub(super) dropped: bool,
+    /// Whether its author freed it from its `after`.
+    pub(super) unchained: bool,
     /// Whether the replay has met it.
     pub(super) logged: bool,
 }
@@ -62,6 +64,10 @@ impl Fates {
         self.row(id).dropped = true;
     }
 
+    pub(super) fn unchained(&mut self, id: &EditId) {
+        self.row(id).unchained = true;
+    }
+
     pub(super) fn answered(
         &mut self,
         id: &EditId,
@@ -99,6 +105,7 @@ impl Fates {
             verdict: Verdict::Saved(0).into(),
             has_verdict: false,
             dropped: false,
+            unchained: false,
             logged: false,
         })
     }

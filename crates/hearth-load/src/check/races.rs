@@ -2,6 +2,8 @@
 //!
 //! It does so only if that `after` waits for someone else's edit which the host lacks. The record
 //! shows when that can have been so: an edit was sent before the one that it names had its verdict.
+//! An edit is let off only if that is so and its client says that it freed it. It must still follow
+//! the rest of its chain.
 
 use foldhash::HashSet;
 use hearth_core::EditId;
@@ -35,20 +37,26 @@ impl Races {
         Ok(Self(races))
     }
 
-    /// The `after` of `request`, unless it may have been freed from that.
+    /// The nearest edit in the chain of `request` that it must follow. That is its `after`, unless
+    /// its author has said that they freed it.
     pub(super) fn binding_after(
         &self,
         request: &Request,
         fates: &Fates,
         part: &mut Part,
     ) -> anyhow::Result<Option<EditId>> {
-        let after = request.after().filter(|_| !self.0.is_empty());
-        let Some(offset) = after.and_then(|it| fates.get(&it)?.offset()) else {
-            return Ok(request.after());
-        };
-        let before = Request::decode(part.sent_at(offset)?)?;
-        let has_raced = |target| self.0.contains(&(before.author, target));
-        let is_freed = before.author == request.author && before.targets().any(has_raced);
-        Ok(after.filter(|_| !is_freed))
+        let mut after = request.after();
+        if !fates.get(&request.id).is_some_and(|it| it.unchained) {
+            return Ok(after);
+        }
+        while let Some(offset) = after.and_then(|it| fates.get(&it)?.offset()) {
+            let before = Request::decode(part.sent_at(offset)?)?;
+            let has_raced = |target| self.0.contains(&(before.author, target));
+            if before.author != request.author || !before.targets().any(has_raced) {
+                break;
+            }
+            after = before.after();
+        }
+        Ok(after)
     }
 }

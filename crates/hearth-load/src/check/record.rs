@@ -31,6 +31,7 @@ pub(super) enum Event {
         steps: Vec<Step>,
     },
     Viewed(View),
+    Unchained(EditId),
 }
 
 /// An edit, as it was handed to an outbox.
@@ -68,6 +69,12 @@ impl Record {
     /// The author stopped trying to send an edit, which then needs no verdict.
     pub fn dropped(group: GroupId, id: EditId) -> Self {
         let event = Event::Dropped(id);
+        Self { group, event }
+    }
+
+    /// The author sent an edit freed from its `after`.
+    pub fn unchained(group: GroupId, id: EditId) -> Self {
+        let event = Event::Unchained(id);
         Self { group, event }
     }
 

@@ -38,6 +38,7 @@ pub(super) fn gather(part: &Part, report: &mut Report) -> anyhow::Result<Vec<Gro
                 group.fates.answered(&id, verdict, at_us, findings);
             }
             Event::Dropped(id) => group.fates.dropped(&id),
+            Event::Unchained(id) => group.fates.unchained(&id),
             Event::Followed { reader, steps } => group.readers.followed(reader, &steps, findings),
             Event::Viewed(view) => group.readers.viewed(view, findings),
         }

@@ -265,32 +265,90 @@ fn an_edit_that_overtakes_its_after_is_caught() {
     story.breaks_only(Property::Order);
 }
 
-#[test]
-fn only_an_after_that_named_someone_elses_unanswered_edit_may_be_overtaken() {
-    for (is_own, is_early) in [(false, true), (false, false), (true, true)] {
+/// Alice writes a post, a reaction and a third edit, each after the one before. The host decides the
+/// third ahead of the reaction.
+#[derive(Clone, Copy, Debug, Default)]
+struct Overtaking {
+    /// Whether the reaction is to her own post.
+    is_own: bool,
+    /// Whether it was written only after the post that it names was answered.
+    is_late: bool,
+    /// Whether her client does not say that it freed the third.
+    is_silent: bool,
+    /// Whether the third is decided ahead of her post too.
+    passes_both: bool,
+    /// Whether the third is rejected, for a reason that held only until her post.
+    is_rejected: bool,
+}
+
+impl Overtaking {
+    fn story(self) -> Story {
         let (mut story, alice) = (story(), member(1));
-        let world = &mut story.world;
-        let own = world.write(&alice, post(story.channel, b"own"));
-        let reaction = Action::React {
-            post: if is_own { own } else { story.posts[1] },
+        let (world, channel) = (&mut story.world, story.channel);
+        let own = world.write(&alice, post(channel, b"own"));
+        let react = |post, on| Action::React {
+            post,
             emoji: "+".into(),
-            on: true,
+            on,
         };
-        let first = world.draft(&alice, reaction, None, 1);
-        // The host decides it as one with no `after`.
-        let second = world.draft(&alice, post(story.channel, b"freed"), None, 2);
-        let chained = world.draft(&alice, post(story.channel, b"freed"), Some(first.id), 2);
-        world.submit(&alice, &[&second, &first]);
-        let (group, key, id) = (world.group, alice.key.public(), second.id);
-        let first_us = if is_early { 0 } else { world.now_us };
-        for (draft, at_us) in [(first, first_us), (Draft { id, ..chained }, world.now_us)] {
+        let (earliest, last) = match self.is_rejected {
+            true => (react(own, true), react(own, false)),
+            false => (post(channel, b"first"), post(channel, b"freed")),
+        };
+        let first = world.draft(&alice, earliest, None, 1);
+        let reaction = react(if self.is_own { own } else { story.posts[1] }, true);
+        // The host decides them as edits with no `after`, and the record has them chained.
+        let second = world.draft(&alice, reaction.clone(), None, 2);
+        let third = world.draft(&alice, last.clone(), None, 3);
+        let (group, key, now_us) = (world.group, alice.key.public(), world.now_us);
+        match self.passes_both {
+            true => world.submit(&alice, &[&third]),
+            false => world.submit(&alice, &[&first, &third]),
+        };
+        world.submit(&alice, &[&first, &second][usize::from(!self.passes_both)..]);
+        let second_us = if self.is_late { now_us } else { 0 };
+        for (id, action, after, at_us) in [
+            (second.id, reaction, first.id, second_us),
+            (third.id, last, second.id, now_us),
+        ] {
+            let draft = Draft {
+                id,
+                ..world.draft(&alice, action, Some(after), 2)
+            };
             (world.records).push(Record::sent(group, &alice.author, &key, &draft, at_us));
         }
-        match is_early && !is_own {
-            true => assert!(story.report().holds(), "{}", story.report()),
-            false => story.breaks_only(Property::Order),
+        if !self.is_silent {
+            world.records.push(Record::unchained(group, third.id));
         }
+        story
     }
+}
+
+#[test]
+fn an_edit_may_pass_only_a_link_that_raced_and_only_if_its_client_freed_it() {
+    let freed = Overtaking::default();
+    assert!(freed.story().report().holds(), "{}", freed.story().report());
+    let changes: [fn(&mut Overtaking); 4] = [
+        |it| it.is_own = true,
+        |it| it.is_late = true,
+        |it| it.is_silent = true,
+        |it| it.passes_both = true,
+    ];
+    for change in changes {
+        let mut wrong = freed;
+        change(&mut wrong);
+        wrong.story().breaks_only(Property::Order);
+    }
+}
+
+#[test]
+fn the_rejection_of_a_freed_edit_must_be_true_after_the_rest_of_its_chain() {
+    let early = Overtaking {
+        is_rejected: true,
+        passes_both: true,
+        ..Overtaking::default()
+    };
+    early.story().breaks_only(Property::TrueReasons);
 }
 
 #[test]

@@ -31,6 +31,7 @@ use self::resident::Resident;
 use self::storm::Storm;
 use super::dial::Meter;
 use super::shared::{Caller, Shared};
+use crate::check::Record;
 use crate::clock::{self, Micros, SECOND};
 use crate::control::{HomeTrace, Notice, Presence};
 use crate::population::{Home, Member, People};
@@ -202,6 +203,7 @@ impl PersonalServer {
                 answers,
             } => self.on_answers(group, &author, answers),
             Event::Refused { edits, problem, .. } => self.on_refusal(edits, &problem),
+            Event::Unchained { group, edit } => self.shared.record(Record::unchained(group, edit)),
             Event::Attested { .. } => count!("attestations"),
             Event::Want(want) => self.supply(want),
             Event::Fault { invalid, .. } => {

@@ -223,6 +223,7 @@ impl State {
                     }
                 }
             }
+            Event::Unchained { group, edit } => book.add(Record::unchained(group, edit)),
             Event::Refused { problem, .. } => self.refusal = Some(problem.to_string()),
             _ => {}
         }
