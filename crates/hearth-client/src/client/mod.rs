@@ -14,7 +14,7 @@ use hearth_core::wire::call::Body;
 use hearth_core::wire::{Call, ClientMessage, Hold, Submission};
 use hearth_core::{
     Blob, ChannelNo, Device, Did, Edit, EditId, GroupId, Invalid, Nonce, PageKey, PostUri,
-    PublicKey, Signed, Verdict,
+    PublicKey, Signature, Signed, Verdict,
 };
 use rand::Rng;
 
@@ -154,6 +154,12 @@ impl Client {
         (self.session.outbox).expect((group, author), (id, edit), (key, false), core);
     }
 
+    /// Lets this client free an [expected](Client::expect) edit from its `after`, as it does its own,
+    /// with the [signature](hearth_core::Grounds::unchaining) that the edit's device has made for that.
+    pub fn permit(&mut self, group: GroupId, author: Did, id: EditId, unchaining: Signature) {
+        self.session.outbox.permit((group, author), id, unchaining);
+    }
+
     /// Says that an edit holds up no later one: it has this verdict, or is no longer pending.
     pub fn settle(&mut self, group: GroupId, author: Did, id: EditId, verdict: Option<Verdict>) {
         self.session.outbox.settle((group, author), id, verdict);
@@ -196,7 +202,7 @@ impl Client {
     /// Whether an edit, other than a withdrawal, is pending here and would keep its order in a
     /// carrier's hands.
     pub fn may_entrust(&mut self, group: GroupId, author: Did, id: EditId) -> bool {
-        self.session.outbox.hold_on((group, author), &id) == Some(None)
+        self.session.outbox.may_entrust((group, author), &id)
     }
 
     /// Drafts and pushes, for a caller that stores nothing.
@@ -286,6 +292,7 @@ impl Client {
     pub fn unfollow(&mut self, group: GroupId) -> Option<View> {
         let mut follower = self.followers.remove(&group)?;
         follower.unsubscribe(&mut self.session);
+        self.session.outbox.review(group, None, false);
         self.note(group, follower.noted, (None, false));
         if !follower.view.barred.is_empty() {
             (self.barred).insert(group, std::mem::take(&mut follower.view.barred));
@@ -431,6 +438,8 @@ impl Client {
         let follower = self.followers.get_mut(&group)?;
         let result = input(follower, &mut self.session);
         follower.drive(&mut self.session);
+        let is_stale = !(follower.is_light() || follower.status(self.session.now_ms).fresh);
+        (self.session.outbox).review(group, follower.view.core(), is_stale);
         let expectant = follower.owed() == Owed::Progress;
         let new = (follower.deadline_ms(&self.session), expectant);
         let old = std::mem::replace(&mut follower.noted, new);

@@ -10,7 +10,7 @@ use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce};
 pub struct Writing {
     /// What is asked.
     pub action: Action,
-    /// The author's clock, in microseconds since 1970.
+    /// The author's clock, in microseconds since 1970. It is raised past that of their pending edits.
     pub created_us: u64,
     /// The encoded record that the action pins.
     pub body: Option<Blob>,

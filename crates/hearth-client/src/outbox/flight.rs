@@ -275,7 +275,10 @@ impl Outbox {
                     backlog: run.backlog,
                     sending: Sending {
                         ends: order.map_or(0, |it| it.ends),
-                        is_unchained: run.grounds.is_some() || key.carried.is_some(),
+                        is_unchained: run.grounds.is_some()
+                            || key.carried.is_some_and(|id| {
+                                order.and_then(|it| it.unchaining(&id)).is_none()
+                            }),
                     },
                 };
                 runs.push(run);

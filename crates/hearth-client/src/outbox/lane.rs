@@ -284,7 +284,19 @@ impl Lane {
         let queue = &mut self.queues[kind as usize];
         let gate = |edit: &Pending| order.and_then(|it| it.gate(&edit.draft.id));
         let (places, run, grounds) = match &self.sealer {
-            Sealer::Carried(run, grounds) => (0..queue.edits.len(), run.clone(), grounds.clone()),
+            Sealer::Carried(run, grounds) => {
+                let first = &queue.edits[0];
+                let is_freed = queue.edits.len() == 1 && gate(first) == Some(Gate::Unchained);
+                let sig = order
+                    .filter(|_| is_freed)
+                    .and_then(|it| it.unchaining(&first.draft.id));
+                let freeing = sig.map(|sig| Box::new(Grounds::Unchained(sig)));
+                (
+                    0..queue.edits.len(),
+                    run.clone(),
+                    grounds.clone().or(freeing),
+                )
+            }
             Sealer::Device(device) => {
                 let first = queue.cursor - queue.base;
                 let founds = queue.edits[first].topic == Topic::Founding;

@@ -57,6 +57,8 @@ pub(crate) struct Outbox {
     orders: BTreeMap<Pair, Box<Order>>,
     /// The orders that have changed in a way that their lanes have yet to follow.
     stale: BTreeSet<Pair>,
+    /// The groups whose views are stale, and so may not show that a channel has become slow.
+    stale_views: BTreeSet<GroupId>,
     /// Whether the last server was too old to free an edit from its `after`.
     lacks_unchaining: bool,
     /// For each kind, the lanes that may have something to send. They take turns.
@@ -140,6 +142,10 @@ impl Outbox {
             after: None,
             action: writing.action,
         };
+        let order = group.and_then(|group| self.orders.get(&(group, device.author)));
+        if let Some(order) = order.filter(|_| edit.action.class() != Class::Withdrawal) {
+            edit.created_us = order.date(edit.created_us);
+        }
         let mut backlog = writing.backlog;
         if let Some(group) = group.filter(|_| writing.chained) {
             (edit.after, backlog) =

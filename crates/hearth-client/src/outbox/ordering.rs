@@ -1,7 +1,7 @@
 //! Keeping each member's [`Order`] in step with the lanes that send their edits.
 
 use hearth_core::page::Core;
-use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Verdict};
+use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Signature, Verdict};
 
 use super::Outbox;
 use super::lane::Kind;
@@ -20,8 +20,7 @@ impl Outbox {
         core: Option<&Core>,
     ) {
         if Order::takes(edit) {
-            let new = || Box::new(Order::new(!self.lacks_unchaining));
-            self.orders.entry(pair).or_insert_with(new);
+            self.begin_order(pair);
         }
         self.with_order(pair, |order| {
             order.look_at(core, &edit.action);
@@ -37,8 +36,7 @@ impl Outbox {
         key: PublicKey,
         turn: u64,
     ) {
-        let new = || Box::new(Order::new(!self.lacks_unchaining));
-        self.orders.entry(pair).or_insert_with(new);
+        self.begin_order(pair);
         self.with_order(pair, |order| order.add_apart(id, edit, key, turn));
     }
 
@@ -69,6 +67,33 @@ impl Outbox {
             Gate::Held(awaited) => Some(awaited),
             Gate::Open | Gate::Unchained => None,
         })
+    }
+
+    pub(crate) fn may_entrust(&mut self, pair: Pair, id: &EditId) -> bool {
+        self.replan(pair);
+        self.orders.get(&pair).is_some_and(|it| it.may_entrust(id))
+    }
+
+    pub(crate) fn permit(&mut self, pair: Pair, id: EditId, unchaining: Signature) {
+        self.with_order(pair, |order| order.permit(id, unchaining));
+    }
+
+    /// Says what a group's view has of its channels, and whether that is stale.
+    pub(crate) fn review(&mut self, group: GroupId, core: Option<&Core>, is_stale: bool) {
+        let is_stale = is_stale && core.is_some();
+        let is_news = match is_stale {
+            true => self.stale_views.insert(group),
+            false => self.stale_views.remove(&group),
+        };
+        if is_news {
+            self.with_orders(Some(group), |order| order.review(core, is_stale));
+        }
+    }
+
+    fn begin_order(&mut self, pair: Pair) {
+        let (may_unchain, stale) = (!self.lacks_unchaining, &self.stale_views);
+        let new = || Box::new(Order::new(may_unchain, stale.contains(&pair.0)));
+        self.orders.entry(pair).or_insert_with(new);
     }
 
     /// Changes a member's order, if they have one.

@@ -2,8 +2,8 @@
 
 use foldhash::HashSet;
 use hearth_core::{
-    Action, Attestation, Blob, Claim, Content, Did, EditId, GroupId, Invalid, PostUri, Record, Run,
-    Signed, Verdict,
+    Action, Attestation, Blob, Claim, Content, Did, EditId, Grounds, GroupId, Invalid, PostUri,
+    Record, Run, Signature, Signed, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,10 @@ pub struct Item {
     /// The host's proofs of its verdict, unless an earlier item of the batch has brought them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attestations: Vec<Signed<Attestation>>,
+    /// What [frees it](Grounds::unchaining) from its `after`, if it is pending. Only the author's own
+    /// devices are given that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchaining: Option<Signature>,
     /// Whether its body may go only to the author's own devices, since the host has lost who may read it.
     #[serde(skip)]
     pub withheld: bool,
@@ -90,12 +94,15 @@ impl Genuine {
     }
 
     /// Checks all but the signatures, which it hands to `claim`.
-    pub(super) fn read(item: Item, claim: impl FnMut(Claim)) -> Result<Self, Invalid> {
+    pub(super) fn read(item: Item, mut claim: impl FnMut(Claim)) -> Result<Self, Invalid> {
         let open = Run::open(&item.run)?;
-        open.claims().chain(open.grant()?).for_each(claim);
+        open.claims().chain(open.grant()?).for_each(&mut claim);
         let Ok([(id, edit)]) = <[_; 1]>::try_from(open.edits) else {
             return Err(Invalid::Shape("a peer's run holds exactly one edit"));
         };
+        if let Some(sig) = item.unchaining {
+            claim(Grounds::unchaining_claim(open.run.key, id, sig));
+        }
         let pins = |body: &Blob| edit.action.content().is_some_and(|it| it.matches(body));
         if !item.body.as_ref().is_none_or(pins) {
             return Err(Invalid::Mismatch("an edit's record"));

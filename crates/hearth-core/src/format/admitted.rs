@@ -45,7 +45,18 @@ impl Grounds {
 
     /// Frees an edit that `device` signed from its `after`.
     pub fn unchain(device: &Device, id: EditId) -> Self {
-        Self::Unchained(device.key.sign(&unchain_message(id)))
+        Self::Unchained(Self::unchaining(device, id))
+    }
+
+    /// The signature in those grounds, with which whoever holds it can free the edit.
+    pub fn unchaining(device: &Device, id: EditId) -> Signature {
+        device.key.sign(&unchain_message(id))
+    }
+
+    /// What must hold for `sig` to be that, for an edit that `key` signed.
+    pub fn unchaining_claim(key: PublicKey, id: EditId, sig: Signature) -> Claim {
+        let message = unchain_message(id);
+        Claim { key, message, sig }
     }
 
     /// About how much memory they take.
@@ -71,8 +82,7 @@ impl Grounds {
         let all = match self {
             Self::Attested(all) => all,
             &Self::Unchained(sig) => {
-                let (key, message) = (open.run.key, unchain_message(id));
-                return match (Claim { key, message, sig }).holds() {
+                return match Self::unchaining_claim(open.run.key, id, sig).holds() {
                     true => Ok(Some(wrap(encoded, None))),
                     false => Err(Invalid::Mismatch("the signature that unchains an edit")),
                 };

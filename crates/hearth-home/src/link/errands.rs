@@ -125,6 +125,9 @@ impl Home {
                 link.client().settle(group, author, stored.id(), None);
                 continue;
             }
+            if let Some(unchaining) = stored.unchaining {
+                link.client().permit(group, author, stored.id(), unchaining);
+            }
             link.errands.unanswered.insert(stored.id());
             link.carry(&stored, record, true, None)?;
         }

@@ -210,6 +210,7 @@ impl Checked {
                         refusal,
                         attestations: Vec::new(),
                         withheld: false,
+                        unchaining: None,
                     });
                 }
             }

@@ -9,7 +9,7 @@ use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, It
 use hearth_client::{Client, View};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt};
+use hearth_core::{Action, Class, Device, Did, EditId, Grounds, GroupId, Receipt};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
@@ -73,7 +73,7 @@ impl Site for Resident {
     }
 
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {
-        let did = self.member.did;
+        let (did, device) = (self.member.did, self.member.device.clone());
         let groups = self.groups().into_iter();
         let in_doubt = |group: &GroupId| self.home.link.lock().is_in_doubt(*group, did);
         let in_doubt = HashSet::<_>::from_iter(groups.filter(in_doubt));
@@ -89,7 +89,11 @@ impl Site for Resident {
                     break;
                 }
                 batch.answered += 1;
-                if let Some(stored) = edits::get(db, id)?.filter(|stored| stored.author == did) {
+                if let Some(mut stored) = edits::get(db, id)?.filter(|it| it.author == did) {
+                    let is_chained = stored.fate == Fate::Pending && stored.edit.after.is_some();
+                    if is_chained && stored.key == device.key.public() {
+                        stored.unchaining = Some(Grounds::unchaining(&device, id));
+                    }
                     let withheld = stored.withheld || in_doubt.contains(&stored.group);
                     let mut item = whole_item(db, stored, bare)?;
                     item.withheld = withheld;
@@ -249,6 +253,7 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     Ok(Item {
         attestations: Vec::new(),
         withheld: false,
+        unchaining: stored.unchaining,
         parts,
         run: stored.run,
         uncached: record.as_ref().is_some_and(|record| record.uncached),

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
     Action, Blob, Class, Did, Draft, Edit, EditId, GroupId, Invalid, PostUri, PublicKey, Reason,
-    Rejection, Run, Seq, Standing, Verdict,
+    Rejection, Run, Seq, Signature, Standing, Verdict,
 };
 use rusqlite::{Connection, Params, Row};
 
@@ -76,6 +76,8 @@ pub(crate) struct Stored {
     pub(crate) resent: Option<EditId>,
     /// Whether its body may be given to nobody but the author's own devices.
     pub(crate) withheld: bool,
+    /// What frees it from its `after`, if another device signed it and has given that.
+    pub(crate) unchaining: Option<Signature>,
 }
 
 impl Stored {
@@ -96,6 +98,7 @@ impl Stored {
             fate,
             resent: None,
             withheld: false,
+            unchaining: None,
         })
     }
 
@@ -201,8 +204,9 @@ impl Stored {
 /// Adds an edit, and returns whether it is new. One that is here already only learns its fate,
 /// as hearsay.
 pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
-    let sql = "INSERT OR IGNORE INTO edits (id, author, grp, run, post, shapes, withdraws, nonce)
-               VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO edits
+               (id, author, grp, run, post, shapes, withdraws, nonce, unchaining)
+               VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let withdraws = stored.edit.action.class() == Class::Withdrawal;
     let post = stored.uri().map(|uri| uri.post.0);
     let (id, author, run) = (stored.id(), stored.author.as_str(), &stored.run[..]);
@@ -215,6 +219,7 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
         stored.shapes(),
         withdraws,
         stored.edit.nonce.0,
+        stored.unchaining.map(|it| it.0),
     );
     let added = execute(db, sql, params)? > 0;
     set_fate(db, id, &stored.fate, !added)?;
@@ -323,7 +328,7 @@ pub(crate) fn next(
     place: u64,
 ) -> Result<Option<(u64, Stored)>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, place, {WITHHELD} FROM edits
+        "SELECT run, seq, reason, cause, refusal, place, unchaining, {WITHHELD} FROM edits
                WHERE author = ? AND place > ? ORDER BY place LIMIT 1"
     );
     let placed = |row: &Row| Ok((row.get(5)?, stored(row)?));
@@ -438,8 +443,9 @@ pub(super) fn select(
     rest: &str,
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
-    let sql =
-        format!("SELECT run, seq, reason, cause, refusal, {RESENT}, {WITHHELD} FROM edits {rest}");
+    let sql = format!(
+        "SELECT run, seq, reason, cause, refusal, unchaining, {RESENT}, {WITHHELD} FROM edits {rest}"
+    );
     rows(db, &sql, params, |row| {
         let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
         Ok(Stored {
@@ -451,8 +457,11 @@ pub(super) fn select(
 
 fn stored(row: &Row) -> Result<Stored, Error> {
     let stored = Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)?;
-    let withheld = row.get("is_withheld")?;
-    Ok(Stored { withheld, ..stored })
+    Ok(Stored {
+        withheld: row.get("is_withheld")?,
+        unchaining: row.get::<_, Option<_>>("unchaining")?.map(Signature),
+        ..stored
+    })
 }
 
 fn fate(row: &Row) -> Result<Fate, Error> {

@@ -67,7 +67,7 @@ pub(crate) fn unsaved(
 }
 
 /// A retracted post leaves nothing to send again or to dismiss.
-const UNERASED: &str = "NOT EXISTS (SELECT 1 FROM tombstones AS it
+const UNERASED: &str = "NOT EXISTS (SELECT 1 FROM retracted AS it
     WHERE (it.post, it.owner, it.grp) = (edits.post, edits.author, edits.grp))";
 
 /// A member's rejected edits that are not dismissed.

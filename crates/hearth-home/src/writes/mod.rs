@@ -68,7 +68,8 @@ fn record_of(stored: &Stored, body: Option<Blob>, uncached: bool) -> Option<Body
 impl Prepared {
     /// An edit that another server had, and whose signatures and record have been checked.
     pub(crate) fn of(item: Item) -> Result<Self, Invalid> {
-        let stored = Stored::open(item.run, Fate::of(item.verdict, item.refusal))?;
+        let mut stored = Stored::open(item.run, Fate::of(item.verdict, item.refusal))?;
+        stored.unchaining = item.unchaining;
         let record = record_of(&stored, item.body, item.uncached);
         Ok(Self {
             stored,

@@ -1,5 +1,7 @@
 //! One member's servers.
 
+mod random;
+
 use std::time::{Duration, Instant};
 
 use serde_json::Value;

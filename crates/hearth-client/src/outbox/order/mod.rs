@@ -1,6 +1,6 @@
 //! The order of one member's pending edits to one group, whichever device signed them.
 //!
-//! An edit is decided after all that were written before it. Only these overtake:
+//! An edit is decided after all that were [written before it](merging). Only these overtake:
 //!
 //! 1. A withdrawal passes anything.
 //! 2. A [guard](Rank::Guard) passes light edits that it does not name.
@@ -19,13 +19,14 @@
 //! answers, so it is the same after a restart.
 
 mod mark;
+mod merging;
 mod plan;
 
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::page::Core;
-use hearth_core::{Action, Edit, EditId, PublicKey, Reason, Retry, Verdict, Wait};
+use hearth_core::{Action, Edit, EditId, PublicKey, Reason, Retry, Signature, Verdict, Wait};
 
 use self::mark::{Mark, Move, Rank};
 use self::plan::Plan;
@@ -78,6 +79,8 @@ struct Entry {
     signer: u64,
     /// Whether this client has that key.
     is_own: bool,
+    /// If not, that key's signature which frees it from its `after`.
+    unchaining: Option<Box<Signature>>,
     prospect: Prospect,
     /// How the host's last answer jams it.
     told: Option<Jam>,
@@ -99,6 +102,10 @@ struct Entry {
     ends_strand: bool,
     /// Whether an edit is held for it.
     is_awaited: bool,
+    /// The newest edit whose verdict must come first for its own to be right, and that it does not name.
+    tie: Option<EditId>,
+    /// The edit that must have its verdict before a carrier is given this one.
+    anchor: Option<EditId>,
 }
 
 impl Entry {
@@ -131,7 +138,15 @@ pub(super) struct Order {
     next: Place,
     withdrawals: HashMap<EditId, Withdrawn>,
     slow_channels: HashSet<u64>,
+    /// Whether any other may be slow too, since the view that says which are is stale.
+    doubts_channels: bool,
     may_unchain: bool,
+    /// The highest id that it has held.
+    newest: Option<EditId>,
+    /// Whether it has held another device's edit.
+    is_shared: bool,
+    /// Whether an edit has come after one that was written later.
+    is_unsorted: bool,
     plan: Plan,
     /// Whether the plan must be made anew before it is used.
     pub(super) is_stale: bool,
@@ -140,9 +155,10 @@ pub(super) struct Order {
 }
 
 impl Order {
-    pub(super) fn new(may_unchain: bool) -> Self {
+    pub(super) fn new(may_unchain: bool, doubts_channels: bool) -> Self {
         Self {
             may_unchain,
+            doubts_channels,
             next: FIRST_NEW,
             ..Self::default()
         }
@@ -188,6 +204,7 @@ impl Order {
         let (mark, place) = (Mark::of(edit), self.next);
         if mark.has_place() {
             self.next += 1;
+            self.arrive(id, is_own);
             self.insert(place, id, mark, key, is_own);
         }
     }
@@ -207,6 +224,7 @@ impl Order {
             mark,
             signer: subject(key),
             is_own,
+            unchaining: None,
             prospect: Prospect::Sound,
             told: None,
             is_cut: false,
@@ -219,6 +237,8 @@ impl Order {
             strand: place,
             ends_strand: true,
             is_awaited: false,
+            tie: None,
+            anchor: None,
         };
         self.entries.insert(place, Box::new(entry));
         self.places.insert(id, place);
@@ -234,6 +254,28 @@ impl Order {
         {
             self.note_slow(subject(channel));
         }
+    }
+
+    /// The group's view has become fresh, with this `core`, or else stale.
+    pub(super) fn review(&mut self, core: Option<&Core>, is_stale: bool) {
+        let channels = core.into_iter().flat_map(|it| &it.channels);
+        let slow = channels.filter(|it| it.slow > 0);
+        self.slow_channels.extend(slow.map(|it| subject(it.id)));
+        (self.doubts_channels, self.is_stale) = (is_stale, true);
+    }
+
+    /// Takes the signature that frees another device's edit from its `after`.
+    pub(super) fn permit(&mut self, id: EditId, unchaining: Signature) {
+        if let Some(&place) = self.places.get(&id) {
+            let entry = self.entry_mut(place);
+            entry.unchaining = Some(Box::new(unchaining));
+            self.is_stale |= entry.jam.is_some();
+        }
+    }
+
+    /// What [`Order::permit`] was given.
+    pub(super) fn unchaining(&self, id: &EditId) -> Option<Signature> {
+        self.get(id)?.unchaining.as_deref().copied()
     }
 
     /// An edit has its verdict, or will never get one from this client.
@@ -285,6 +327,7 @@ impl Order {
     /// Takes the host's word that an edit has no verdict for now. `has_lost` is whether the host has
     /// ever lost data, if that is known.
     pub(super) fn hear(&mut self, id: EditId, retry: Retry, sent: Sending, has_lost: Option<bool>) {
+        self.merge();
         let Some(&place) = self.places.get(&id) else {
             return;
         };
@@ -358,6 +401,7 @@ impl Order {
 
     /// Makes the plan anew.
     pub(super) fn replan(&mut self) {
+        self.merge();
         (self.plan, self.is_stale) = (Plan::default(), false);
         for place in Vec::from_iter(self.entries.keys().copied()) {
             self.entry_mut(place).is_awaited = false;
@@ -368,6 +412,13 @@ impl Order {
     /// Whether an edit may be sent, if it is here.
     pub(super) fn gate(&self, id: &EditId) -> Option<Gate> {
         self.get(id).map(|it| it.gate)
+    }
+
+    /// Whether an edit is here, and would keep its order in a carrier's hands.
+    pub(super) fn may_entrust(&self, id: &EditId) -> bool {
+        self.get(id).is_some_and(|it| {
+            !matches!(it.gate, Gate::Held(_)) && it.anchor.is_none_or(|it| self.get(&it).is_none())
+        })
     }
 
     /// Whether an edit is here, and is not jammed.

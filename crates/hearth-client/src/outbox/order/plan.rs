@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
+use hearth_core::EditId;
 
 use super::mark::{Mark, Move, Rank, retraction_of};
 use super::{Entry, Gate, Jam, Order, Place, Prospect};
@@ -178,6 +179,46 @@ impl Order {
         earlier <= later && self.entries[&earlier].strand == self.entries[&later].strand
     }
 
+    /// The [`tie`](Entry::tie) and the [`anchor`](Entry::anchor) of an edit at `place`.
+    ///
+    /// A carrier's copy rests on its chain, in which a link that is abandoned or unchained is decided
+    /// early. So it must not rely on a link to keep it behind a tie. Nor is a text handed out while
+    /// someone who is about to lose the right to read it could be given it.
+    fn moorings(
+        &self,
+        place: Place,
+        mark: &Mark,
+        needs: &[Place],
+        follows: Option<Place>,
+    ) -> (Option<EditId>, Option<EditId>) {
+        let departs = mark.moves == Some(Move::Departs);
+        let mut ties = match departs {
+            true => needs.to_vec(),
+            false => self.ties(place, mark),
+        };
+        ties.retain(|it| !self.is_named(mark, *it));
+        let anchors = ties.iter().filter_map(|&tie| {
+            let entry = &self.entries[&tie];
+            match Some(tie) == follows {
+                true if departs => self.before(tie, &entry.mark.after?),
+                true => self.before(tie, &entry.tie?),
+                false => Some(tie),
+            }
+        });
+        let barrier = follows.filter(|it| mark.has_body && self.entries[it].mark.is_barrier);
+        let id = |place: Option<Place>| place.map(|it| self.entries[&it].id);
+        (
+            id(ties.iter().copied().max()),
+            id(anchors.chain(barrier).max()),
+        )
+    }
+
+    /// Whether the host keeps an edit behind the one at `earlier` with no chain.
+    fn is_named(&self, mark: &Mark, earlier: Place) -> bool {
+        let earlier = &self.entries[&earlier];
+        mark.names.contains(&Some(earlier.id)) || earlier.mark.moves == Some(Move::Founds)
+    }
+
     /// Works out what holds up the edit at `place`, which is the first that the plan has not seen.
     pub(super) fn settle_place(&mut self, place: Place) {
         let entry = &self.entries[&place];
@@ -206,7 +247,8 @@ impl Order {
             Some(_) => true,
         };
         let is_needless = passes && after.is_some_and(|it| !needs.contains(&it));
-        let may_cut = entry.is_own && self.may_unchain && drag != Some(Jam::Early);
+        let can_sign = entry.is_own || entry.unchaining.is_some();
+        let may_cut = can_sign && self.may_unchain && drag != Some(Jam::Early);
         let is_cut = entry.is_cut || is_needless && may_cut;
         if is_cut {
             needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
@@ -219,10 +261,7 @@ impl Order {
 
         let follows = after.filter(|it| self.entries[it].prospect == Prospect::Sound);
         let is_enforced = |need: Place| {
-            let needed = &self.entries[&need];
-            follows.is_some_and(|it| self.leads_to(need, it))
-                || mark.names.contains(&Some(needed.id))
-                || needed.mark.moves == Some(Move::Founds)
+            follows.is_some_and(|it| self.leads_to(need, it)) || self.is_named(&mark, need)
         };
         let unmet = needs.iter().copied().filter(|it| !is_enforced(*it)).max();
         // A chain is no guard for a text: a link that is abandoned is decided early.
@@ -230,6 +269,16 @@ impl Order {
         let mut barriers = self.plan.barriers.iter().copied().take_while(|_| guards);
         let is_earlier = |it| !entry.is_misplaced || self.entries[&it].id < entry.id;
         let unmet = unmet.or_else(|| barriers.find(|it| Some(*it) != follows && is_earlier(*it)));
+        // If slow mode has begun since the view was fresh, it needs the last post to its channel.
+        let unmet = unmet.or_else(|| {
+            let channel = mark.channel.filter(|_| self.doubts_channels && !is_free)?;
+            let last = self.plan.posts.get(&channel).copied();
+            last.filter(|it| self.entries[it].jam.is_none() && !is_enforced(*it))
+        });
+        let (tie, anchor) = match is_free || needs.is_empty() {
+            true => (None, None),
+            false => self.moorings(place, &mark, &needs, follows),
+        };
         let is_held = |it: &Place| matches!(self.entries[it].gate, Gate::Held(_));
         let gate = match unmet.or(after.filter(|it| !is_free && is_held(it))) {
             Some(need) => Gate::Held(self.entries[&need].id),
@@ -248,6 +297,7 @@ impl Order {
             });
         let entry = self.entries.get_mut(&place).expect("a listed edit");
         (entry.gate, entry.jam, entry.ahead) = (gate, jam, ahead);
+        (entry.tie, entry.anchor) = (tie, anchor);
         (entry.strand, entry.ends_strand) = (strand.unwrap_or(place), true);
         if prospect == Prospect::Sound {
             self.plan.add(place, entry, follows, !entry.is_misplaced);

@@ -1,5 +1,6 @@
 //! A member's edits keep the order in which they were written.
 
+mod devices;
 mod random;
 mod script;
 mod sealed;
@@ -7,7 +8,7 @@ mod sealed;
 use hearth_client::*;
 use hearth_core::*;
 
-use crate::host::{JOIN, device, key, react};
+use crate::host::{Host, JOIN, device, key, react};
 use crate::world::{Health, World, config};
 
 const MISSING: EditId = EditId([1; 28]);
@@ -64,6 +65,14 @@ fn alone(device: &Device, queued: &Queued) -> wire::Submission {
         backlog: true,
         grounds: None,
     }
+}
+
+/// A sync brings a pending edit that another of the member's devices signed.
+fn hold(world: &mut World, other: &Device, queued: &Queued) {
+    let (group, author, id) = (queued.group, other.author, queued.draft.id);
+    let edit = cbor::decode(&queued.draft.bytes).unwrap();
+    (world.client).expect(group, author, other.key.public(), id, &edit);
+    (world.client).permit(group, author, id, Grounds::unchaining(other, id));
 }
 
 /// A carrier brings an edit to the host, if the author's server hands it over.
@@ -315,19 +324,49 @@ fn another_devices_edits_that_arrive_out_of_order_are_all_decided_and_no_post_pa
     assert_saved_in_order(&world, &[1, 2, 3].map(|it| stored[it].draft.id));
 }
 
-/// Only the key that signed an edit can unchain it.
 #[test]
-#[should_panic = "known issue"]
-fn another_devices_ban_is_freed_from_its_edit_that_waits_for_a_missing_one() {
-    let (mut laptop, mut world) = (World::offline(), World::online());
-    let (group, other) = (world.host.group, Device::root(key("owner")));
-    for action in [Action::RevokeInvite { invite: MISSING }, ban("bob", true)] {
-        let queued = store(&mut laptop, &other, Writing::new(action, 1));
-        let (id, edit) = (queued.draft.id, cbor::decode(&queued.draft.bytes).unwrap());
-        (world.client).expect(group, other.author, other.key.public(), id, &edit);
-        world.client.carry(alone(&other, &queued)).unwrap();
+fn a_carrier_gets_no_edit_that_an_abandoned_link_would_let_pass_what_it_undoes() {
+    let (mut world, owner) = (World::offline(), device("owner"));
+    let actions = [ban("bob", true), channel("new"), ban("bob", false)];
+    let [given, link, lifted] = actions.map(|it| store(&mut world, &owner, Writing::new(it, 1)));
+    let edit = link.draft.id;
+    world.host.write("owner", Action::Abandon { edit });
+    for queued in [&link, &lifted, &given, &lifted] {
+        entrust(&mut world, &owner, queued);
     }
-    world.post("owner", "needs the ban");
-    world.run(60_000);
-    assert_eq!(world.client.pending(), 1, "known issue");
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &[given.draft.id, lifted.draft.id]);
+}
+
+#[test]
+fn a_carrier_gets_no_text_until_an_earlier_ban_has_its_verdict() {
+    let (mut world, owner) = (World::offline(), device("owner"));
+    let (group, banned) = (world.host.group, world.write("owner", ban("bob", true)));
+    let post = world.post("owner", "secret");
+    assert!(!world.client.may_entrust(group, owner.author, post));
+    (world.client).settle(group, owner.author, banned, Some(Verdict::Saved(6)));
+    assert!(world.client.may_entrust(group, owner.author, post));
+}
+
+#[test]
+fn a_live_post_does_not_pass_the_backlog_of_a_channel_that_became_slow_meanwhile() {
+    let mut world = World::following(Host::new(), Following::default());
+    let (group, saved) = (world.host.group, world.view().save());
+    world.health = [Health::Dead; 3];
+    let stored = ["1", "2"].map(|text| {
+        let writing = world.writing(text);
+        store(&mut world, &device("ann"), writing)
+    });
+    let general = world.host.channels[0];
+    world.host.write("owner", slow_down(general, 5));
+    let mut world = restart(world, "ann", &stored);
+    let following = Following {
+        start: Start::Saved(Box::new(View::restore(&saved).unwrap())),
+        ..Following::default()
+    };
+    world.client.follow(group, following);
+    let live = world.post("ann", "3");
+    world.drain();
+    assert_saved_in_order(&world, &[stored[0].draft.id, stored[1].draft.id, live]);
 }

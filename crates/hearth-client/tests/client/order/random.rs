@@ -8,7 +8,7 @@ use hearth_core::*;
 use rand::prelude::*;
 
 use super::script::{CAST, Script, stage};
-use super::{MISSING, alone, entrust};
+use super::{MISSING, alone, entrust, hold};
 use crate::host::{Host, device, key};
 use crate::world::{Health, World, config};
 
@@ -25,8 +25,6 @@ struct Desk {
     stored: Vec<(usize, Queued)>,
     /// The other device's edits that this one has yet to send.
     errands: Vec<usize>,
-    /// The edits that a device has held which could not have unchained them.
-    foreign: BTreeSet<usize>,
     view: Vec<u8>,
 }
 
@@ -43,7 +41,6 @@ impl Desk {
             in_use: 0,
             stored: Vec::new(),
             errands: Vec::new(),
-            foreign: BTreeSet::new(),
         }
     }
 
@@ -92,16 +89,13 @@ impl Desk {
                 continue;
             }
             let (signer, mut queued) = self.stored[edit].clone();
-            let (device, client) = (&self.devices[signer], &mut self.world.client);
+            let device = &self.devices[signer];
             queued.backlog = true;
             if signer == in_use {
-                client.push(device, queued).unwrap();
+                self.world.client.push(device, queued).unwrap();
             } else {
-                let decoded = cbor::decode(&queued.draft.bytes).unwrap();
-                let key = device.key.public();
-                client.expect(group, device.author, key, queued.draft.id, &decoded);
+                hold(&mut self.world, device, &queued);
                 self.errands.push(edit);
-                self.foreign.insert(edit);
             }
         }
         self.world.client.connect();
@@ -135,7 +129,7 @@ impl Desk {
         self.world.run(rng.random_range(0..longest_ms));
     }
 
-    /// Lets the devices send all that they can. Each unchains only what it signed, so they take turns.
+    /// Lets the device that is in use send all that it can. The other stays away.
     fn finish(&mut self) {
         self.world.health = [Health::Up; 3];
         let mut idle_turns = 0;
@@ -147,7 +141,7 @@ impl Desk {
                 true => idle_turns + 1,
                 false => 0,
             };
-            self.start(1 - self.in_use);
+            self.start(self.in_use);
         }
     }
 
@@ -168,11 +162,6 @@ impl Desk {
 
     fn names_missing(&self, edit: usize) -> bool {
         self.script.edits[edit].1.names().contains(&Some(MISSING))
-    }
-
-    fn is_chained(&self, later: usize, earlier: usize) -> bool {
-        let edit: Edit = cbor::decode(&self.stored[later].1.draft.bytes).unwrap();
-        edit.after == Some(self.script.edits[earlier].0)
     }
 
     /// Who could read the group when an edit was saved, if it was. `None` stands for strangers.
@@ -234,10 +223,8 @@ fn check(seed: u64) {
     let (mut calm, mut desk) = (calm(seed), troubled(seed));
     let script = &desk.script;
     let lost = desk.closure(|it| desk.names_missing(it), |a, b| script.needs(a, b));
-    // Only the device that signed an edit can free it from a chain.
-    let waits = |a, b| script.needs(a, b) || desk.foreign.contains(&a) && desk.is_chained(a, b);
-    let stuck = desk.closure(|it| desk.names_missing(it), waits);
-    let jammed = desk.closure(|it| stuck.contains(&it) || script.is_slow(it), waits);
+    let is_stuck = |it| lost.contains(&it) || script.is_slow(it);
+    let jammed = desk.closure(is_stuck, |a, b| script.needs(a, b));
     let mut unsure = BTreeSet::new();
     for later in 0..EDITS {
         let what = |edit: usize| format!("{edit} ({:?})", script.edits[edit].1);
@@ -249,7 +236,7 @@ fn check(seed: u64) {
             let is_void = script.is_retracted(earlier) || script.is_retracted(later);
             let is_needed = script.needs(later, earlier)
                 && !(script.is_slow(earlier)
-                    && stuck.contains(&earlier)
+                    && lost.contains(&earlier)
                     && !script.names(later, earlier));
             let passes_jam = jammed.contains(&earlier) && !is_needed;
             assert!(
@@ -264,7 +251,6 @@ fn check(seed: u64) {
             };
             let (id, action) = &script.edits[earlier];
             if passed_retraction.is_some_and(|it| it == *id || action.names().contains(&Some(it)))
-                || passes_jam && desk.foreign.contains(&earlier)
                 || passes_jam && !script.is_slow(earlier) && !lost.contains(&earlier)
             {
                 unsure.extend([earlier, later]);
@@ -275,10 +261,7 @@ fn check(seed: u64) {
         |it| unsure.contains(&it) || lost.contains(&it),
         |a, b| script.names(a, b) || script.set_the_same(a, b),
     );
-    let has_drag = unsure
-        .iter()
-        .any(|it| desk.foreign.contains(it) && jammed.contains(it));
-    for edit in (0..EDITS).filter(|it| !unsure.contains(it) && !has_drag) {
+    for edit in (0..EDITS).filter(|it| !unsure.contains(it)) {
         let action = desk.script.edits[edit].1.clone();
         if action.class() != Class::Withdrawal {
             let verdicts = [&mut desk, &mut calm].map(|it| it.verdict(edit));
@@ -291,9 +274,7 @@ fn check(seed: u64) {
             assert!(now.is_subset(&meant), "seed {seed}: {edit} gained a reader");
         }
     }
-    if !has_drag {
-        assert_eq!(desk.state(), calm.state(), "seed {seed}");
-    }
+    assert_eq!(desk.state(), calm.state(), "seed {seed}");
 }
 
 #[test]

@@ -1,0 +1,101 @@
+//! The order holds for the edits of a member's other devices.
+
+use hearth_client::*;
+use hearth_core::*;
+
+use super::{MISSING, alone, assert_saved_in_order, ban, hold, slow_down, store};
+use crate::host::{device, key};
+use crate::world::World;
+
+/// The owner's other device.
+fn laptop() -> Device {
+    Device::granted(&key("owner"), key("laptop"))
+}
+
+fn bring(world: &mut World, queued: &Queued) {
+    hold(world, &laptop(), queued);
+    world.client.carry(alone(&laptop(), queued)).unwrap();
+}
+
+#[test]
+fn another_devices_ban_is_freed_from_its_edit_that_waits_for_a_missing_one() {
+    let (mut apart, mut world) = (World::offline(), World::online());
+    let actions = [Action::RevokeInvite { invite: MISSING }, ban("bob", true)];
+    let stored = actions.map(|it| store(&mut apart, &laptop(), Writing::new(it, 1)));
+    stored.iter().for_each(|it| bring(&mut world, it));
+    let post = world.post("owner", "needs the ban");
+    world.run(5_000);
+    assert_eq!(world.client.pending(), 1);
+    assert_saved_in_order(&world, &[stored[1].draft.id, post]);
+}
+
+#[test]
+fn another_devices_change_to_private_is_freed_from_its_slow_post() {
+    let (mut apart, mut world) = (World::offline(), World::online());
+    let (owner, general) = (device("owner").author, world.host.channels[0]);
+    let spec = RoleSpec {
+        name: "mod".into(),
+        rank: 5,
+        permissions: Permission::ALL[..8].to_vec(),
+    };
+    let role = world.host.write("owner", Action::CreateRole { spec });
+    let (member, on) = (owner, true);
+    world.host.write("owner", slow_down(general, 3600));
+    let heir = device("ann").author;
+    world.host.write("owner", Action::HandOver { member: heir });
+    world
+        .host
+        .write("ann", Action::AssignRole { role, member, on });
+    world.host.post("owner", 0, "first");
+    let profile = Profile {
+        name: "Makers".into(),
+        ..Profile::default()
+    };
+    let replaces = world.host.ledger.entries[0].id;
+    let private = Action::SetProfile { replaces, profile };
+    let actions = [apart.writing("slow").action, private];
+    let stored = actions.map(|it| store(&mut apart, &laptop(), Writing::new(it, 1)));
+    stored.iter().for_each(|it| bring(&mut world, it));
+    let banned = world.write("owner", ban("bob", true));
+    world.run(5_000);
+    assert_eq!(world.verdict(stored[0].draft.id), None);
+    assert_saved_in_order(&world, &[stored[1].draft.id, banned]);
+}
+
+#[test]
+fn edits_that_were_written_apart_are_decided_in_the_order_of_their_times() {
+    let (mut apart, mut world) = (World::offline(), World::offline());
+    let lost = key("lost").public();
+    let sig = Some(Device::revocation(&key("owner"), lost).into());
+    let mut write = |action, at_us| store(&mut apart, &laptop(), Writing::new(action, at_us));
+    let banned = write(ban("bob", true), 10);
+    let again = write(ban("bob", true), 40);
+    let revoked = write(Action::RevokeKey { key: lost, sig }, 50);
+    let post = Writing {
+        created_us: 20,
+        ..world.writing("secret")
+    };
+    let post = world.send("owner", post);
+    let lifted = world.send("owner", Writing::new(ban("bob", false), 30));
+    // A sync brings withdrawals first.
+    for queued in [&revoked, &banned, &again] {
+        bring(&mut world, queued);
+    }
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &[banned.draft.id, post, lifted, again.draft.id]);
+}
+
+#[test]
+fn a_slow_clock_puts_no_edit_ahead_of_one_that_its_device_held() {
+    let (mut apart, mut world, owner) = (World::offline(), World::offline(), device("owner"));
+    let bans = ["bob", "ann"].map(|it| Writing::new(ban(it, true), 1 << 40));
+    let bans = bans.map(|it| store(&mut world, &owner, it));
+    bans.iter().for_each(|it| hold(&mut apart, &owner, it));
+    let later = store(&mut apart, &laptop(), Writing::new(ban("bob", false), 1));
+    assert!(bans.iter().all(|it| it.draft.id < later.draft.id));
+    bring(&mut world, &later);
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &[bans[1].draft.id, later.draft.id]);
+}
