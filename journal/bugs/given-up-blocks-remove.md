@@ -11,3 +11,5 @@
 A model testing the operator's tools also found that a disk which returned after `give-up` was taken for old (`disk-returns-after-give-up`). A node forgot where its other folders
 were left off once it was ready, and `give-up` made it ready. The same mistake vouched for a copy that was in doubt. Both now wait until every shard has a leader.
 The tests are the simulator's `forgetting::a_disk_that_returns_after_*` and `giving_a_shard_up_vouches_*`.
+
+The first fix let shards be evened out onto the empty folder that stood in for that disk, and the story then lost one with that folder. A node that had the only copy of a lost shard now gets none by evening out.

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hearth_core::backoff::Backoff;
+use hearth_core::log::seen::Seen;
 use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, ProblemCode, Reply, Request};
-use hearth_core::{Device, GroupId, Invalid, PublicKey};
+use hearth_core::{Device, GroupId, Invalid, PublicKey, Seq};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::follow::ViewLine;
@@ -50,6 +51,8 @@ pub(crate) struct Session {
     /// Unanswered calls by token, so oldest first, each with the time that it was made.
     pub(crate) calls: BTreeMap<u64, (u64, Asker)>,
     pub(crate) views: ViewLine,
+    /// The attestation that reaches furthest in each group, with its epoch and last number.
+    pub(crate) attested: BTreeMap<GroupId, ((u32, Seq), Seen)>,
     pub(crate) rng: SmallRng,
     tokens: u64,
 }
@@ -70,6 +73,7 @@ impl Session {
             events: VecDeque::new(),
             calls: BTreeMap::new(),
             views: ViewLine::default(),
+            attested: BTreeMap::new(),
             rng,
             tokens: 0,
         }

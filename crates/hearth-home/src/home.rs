@@ -13,7 +13,9 @@ use crate::link::Link;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
-use crate::store::{Database, edits, groups, parcels, records, retractions, returning, sweeps};
+use crate::store::{
+    Database, attestations, edits, groups, parcels, records, retractions, returning, sweeps,
+};
 use crate::web::Site;
 
 /// A personal server.
@@ -76,6 +78,9 @@ impl Home {
         }
         for (group, uri) in db.read(retractions::all).await? {
             link.erase(group, uri);
+        }
+        for signed in db.read(attestations::newest).await? {
+            link.client().remember(&signed);
         }
         for (group, author) in db.read(returning::due).await? {
             link.resume_return(group, author);

@@ -122,6 +122,7 @@ impl Running {
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
         crate::moved::listen(&node);
+        crate::admin::set_aside::listen(&node);
         crate::signing::start(&node);
         crate::orders::start(&node);
         crate::recovery::serve(&node, config);

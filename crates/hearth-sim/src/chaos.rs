@@ -18,6 +18,8 @@ use strum::VariantArray;
 
 use crate::{Cluster, Damage, Machine, Weather};
 
+const FIRST: NodeId = NodeId(1);
+
 #[derive(Clone, Copy, Debug, VariantArray)]
 enum Fault {
     Kill,
@@ -56,6 +58,8 @@ pub(crate) struct Chaos {
     /// The nodes that have lost data since the last calm.
     harmed: BTreeSet<NodeId>,
     images: BTreeMap<NodeId, MemoryDisk>,
+    /// The first node's disk from before the cluster grew.
+    first_image: Option<MemoryDisk>,
     /// The folder that each node is running without, and whether its return hides what is there.
     volumes: BTreeMap<NodeId, (&'static str, bool)>,
     /// The shard and place of each block that has gone bad since the last calm.
@@ -78,11 +82,20 @@ impl Chaos {
             rng,
             harmed: BTreeSet::new(),
             images: BTreeMap::new(),
+            first_image: None,
             volumes: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             unmounted: BTreeMap::new(),
             leaving: BTreeSet::new(),
         }
+    }
+
+    /// Has the first node go back to `image` now and then. It keeps its trace, since nothing else
+    /// could tell it that it is not alone.
+    pub(crate) fn with_first_image(mut self, image: MemoryDisk) -> Self {
+        self.first_image = Some(image);
+        self.faults.extend([Fault::RollBack; 2]);
+        self
     }
 
     /// Ends the faults. One node is restarted, and its disk imaged in between.
@@ -193,6 +206,7 @@ impl Chaos {
             Fault::Wipe | Fault::Unmount | Fault::RollBack | Fault::Damage => {
                 self.harm(cluster, fault, id)
             }
+            Fault::LoseTrace if id == FIRST && self.first_image.is_some() => {}
             Fault::LoseTrace => cluster.lose_trace(id),
             Fault::LoseVolume => self.lose_volume(cluster, id),
             Fault::SpoilBlock if self.harmed.is_empty() && cluster.settings().replicas > 1 => {
@@ -238,7 +252,8 @@ impl Chaos {
             return;
         }
         self.harmed.insert(id);
-        match (fault, self.images.get(&id)) {
+        let first_image = (self.first_image.as_ref()).filter(|_| id == FIRST && self.rng.random());
+        match (fault, first_image.or(self.images.get(&id))) {
             (Fault::RollBack, Some(image)) if self.rng.random() => {
                 cluster.swap_disk(id, image.image())
             }

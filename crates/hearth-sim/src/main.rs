@@ -29,6 +29,8 @@ struct Args {
 enum Kind {
     /// Opaque commands and confirmed reads, on consensus and the write-ahead log alone.
     Commands,
+    /// The same, on a cluster whose first node may go back to when it was alone.
+    Grown,
     /// Members' edits and views, on the real machine and real clients.
     Edits,
     /// A crowd of real clients, on a model of nodes that run short of CPU.
@@ -45,6 +47,7 @@ fn main() -> ExitCode {
         .init();
     let failed = match args.workload {
         Kind::Commands => try_seeds(&args, run::<Commands>, describe_clusters),
+        Kind::Grown => try_seeds(&args, hearth_sim::run_grown, describe_clusters),
         Kind::Edits => try_seeds(&args, run::<Edits>, describe_clusters),
         Kind::Overload => try_seeds(&args, overload, describe_overloads),
     };

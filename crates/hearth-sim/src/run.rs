@@ -1,10 +1,11 @@
 //! One seeded run: rounds of chaos, each followed by a calm in which everything must recover.
 
+use hearth_replica::NodeId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::chaos::Chaos;
-use crate::{Cluster, Machine, Settings};
+use crate::{Cluster, Commands, Machine, Settings};
 
 /// The nodes and replicas of the clusters that are tried. The usual two come more often.
 const SHAPES: [(u16, usize); 10] = [
@@ -60,6 +61,38 @@ pub struct Summary {
 /// If a promise is broken, or the cluster does not recover once the faults end.
 pub fn run<W: Workload>(seed: u64) -> Summary {
     let mut rng = StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(draw_settings(&mut rng), rng.random());
+    let workload = W::new(&mut cluster, StdRng::from_rng(&mut rng));
+    let chaos = Chaos::new(StdRng::from_rng(&mut rng));
+    endure(cluster, workload, chaos, rng)
+}
+
+/// The same for [`Commands`], on a cluster that has grown from one node. That node may also be put
+/// back on an image from when it was alone.
+///
+/// # Panics
+/// As [`run`] does.
+pub fn run_grown(seed: u64) -> Summary {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let settings = draw_settings(&mut rng);
+    let alone = Settings {
+        nodes: 1,
+        replicas: 1,
+        ..settings.clone()
+    };
+    let mut cluster = Cluster::new(alone, rng.random());
+    let mut workload = Commands::new(&mut cluster, StdRng::from_rng(&mut rng));
+    for _ in 0..rng.random_range(0..2_000) {
+        workload.step(&mut cluster, true);
+        cluster.step();
+    }
+    let image = cluster.disk(NodeId(1)).image();
+    cluster.grow(settings);
+    let chaos = Chaos::new(StdRng::from_rng(&mut rng)).with_first_image(image);
+    endure(cluster, workload, chaos, rng)
+}
+
+fn draw_settings(rng: &mut StdRng) -> Settings {
     let (nodes, replicas) = SHAPES[rng.random_range(0..SHAPES.len())];
     let mut settings = Settings {
         replicas,
@@ -69,10 +102,15 @@ pub fn run<W: Workload>(seed: u64) -> Summary {
     settings.config.lagging_log_bytes >>= rng.random_range(0..3);
     settings.config.batch_bytes >>= rng.random_range(0..4);
     tracing::info!(?settings);
+    settings
+}
 
-    let mut cluster = Cluster::new(settings, rng.random());
-    let mut workload = W::new(&mut cluster, StdRng::from_rng(&mut rng));
-    let mut chaos = Chaos::new(StdRng::from_rng(&mut rng));
+fn endure<W: Workload>(
+    mut cluster: Cluster<W::Machine>,
+    mut workload: W,
+    mut chaos: Chaos,
+    mut rng: StdRng,
+) -> Summary {
     for _ in 0..ROUNDS {
         for _ in 0..rng.random_range(1_000..10_000) {
             chaos.step(&mut cluster);

@@ -15,6 +15,14 @@ fn consensus_keeps_one_log_under_every_fault() {
     try_seeds::<Commands>(100);
 }
 
+#[test]
+fn a_grown_cluster_keeps_one_log_though_its_first_node_goes_back_to_when_it_was_alone() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        hearth_sim::run_grown(seed);
+    }
+}
+
 /// In the first, a survey must prefer the copy that has state. In the second, a moved folder must
 /// remember a snapshot whose volume is away. A new kind of fault changes what they draw.
 #[test]

@@ -214,6 +214,7 @@ impl Client {
     /// Starts on a new connection, or on none.
     pub(super) fn switch(&mut self, hello: Option<Hello>) {
         self.session.switch(hello);
+        self.show_attestations();
         let passes = self.held.values().filter_map(|it| self.session.pass(it));
         for passes in passes.collect::<Vec<_>>().chunks(limits::CALL_ITEMS) {
             let passes = passes.to_vec();

@@ -4,6 +4,7 @@ mod barring;
 mod io;
 mod peer;
 mod seeking;
+mod showing;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -31,6 +31,9 @@ impl Link {
     pub(crate) fn receive(&mut self, author: Did, receipt: &Receipt) {
         let &Receipt { group, id, .. } = receipt;
         self.proven(Some(receipt.epoch), group, author, id, receipt.verdict);
+        if let Some(signed) = &receipt.attestation {
+            self.client().remember(signed);
+        }
         self.notes
             .extend(receipt.attestation.clone().map(Note::Carried));
     }
@@ -44,6 +47,9 @@ impl Link {
         if let Some((readers, it)) = proof.readers.zip(epoch) {
             self.notes
                 .push(Note::Readers((group, it.epoch), readers, false));
+        }
+        for signed in &proof.attestations {
+            self.client().remember(signed);
         }
         self.notes
             .extend(proof.attestations.into_iter().map(Note::Attested));

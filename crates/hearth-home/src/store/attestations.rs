@@ -52,7 +52,15 @@ pub(crate) fn of(db: &Connection, id: EditId) -> Result<Vec<(u64, Signed<Attesta
     })
 }
 
-/// Those of them that are from before `epoch`.
+/// The attestations that came last. A host that has gone back in time has lost those first.
+pub(crate) fn newest(db: &Connection) -> Result<Vec<Signed<Attestation>>, Error> {
+    let sql = "SELECT signed FROM attestations ORDER BY number DESC LIMIT 1024";
+    rows(db, sql, [], |row| {
+        cbor::decode(&row.get::<_, Vec<u8>>(0)?).map_err(damaged)
+    })
+}
+
+/// An edit's attestations that are from before `epoch`.
 pub(crate) fn before(
     db: &Connection,
     id: EditId,

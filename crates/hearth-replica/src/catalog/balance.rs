@@ -158,11 +158,7 @@ impl<'a> Board<'a> {
         let weigh = |shard: &ShardId| {
             let load = outlook.loads.get(shard).filter(|_| has_choice);
             let all = IDLE_WEIGHT * catalog.placements.len() as u64;
-            let weight = IDLE_WEIGHT + all * load.unwrap_or(&0) / total_load;
-            (
-                *shard,
-                weight * u64::from(!outlook.is_lost(catalog, *shard)),
-            )
+            (*shard, IDLE_WEIGHT + all * load.unwrap_or(&0) / total_load)
         };
         let is_up = |node: &NodeId| outlook.nodes.get(node) == Some(&Health::Up);
         let mut board = Self {
@@ -386,6 +382,14 @@ impl<'a> Board<'a> {
     fn even_replicas(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.held);
         let mut takers = self.takers.clone();
+        // The disk of a lost shard may return, in the place of one that has the only copy of another.
+        for shard in self.catalog.given_up() {
+            if self.outlook.is_lost(self.catalog, *shard)
+                && let [node] = self.placed(*shard)
+            {
+                takers.retain(|it| it != node);
+            }
+        }
         takers.sort_by_key(|node| self.share(*node).held);
         let best_for = |to: NodeId| {
             let movable = self.movable().filter(|(.., nodes)| !nodes.contains(&to));

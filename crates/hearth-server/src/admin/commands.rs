@@ -42,6 +42,8 @@ pub(crate) enum Command {
     Moved(AdminArgs),
     /// Lets foundings and backups go on without shards of which no copy is left.
     GiveUp(super::giving_up::GiveUpArgs),
+    /// Lists the damaged or outdated copies that the nodes have set aside, or frees their space.
+    SetAside(super::set_aside::SetAsideArgs),
     /// Lists the groups that are sealed after a restore or a recovery, and what each waits for.
     Seals(SealsArgs),
     /// Reopens a sealed group, or all of them, to writes. That shows no withheld post.
@@ -115,6 +117,7 @@ impl Command {
             Self::Recover(args) => args.run(),
             Self::Moved(node) => crate::moved::run(&node),
             Self::GiveUp(args) => args.run(),
+            Self::SetAside(args) => args.run(),
             Self::Seals(args) => args.run(),
             Self::Unseal(args) => args.run(),
             Self::Blank(node) => {
@@ -166,6 +169,7 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         groups,
         size_bytes,
         given_up,
+        unreadable,
         set_aside,
     } = saved.with_context(|| format!("no backup was written to {}", file.display()))?;
     if let Err(error) = record.end_trials(&client) {
@@ -175,9 +179,12 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         "Wrote {}: {groups} groups in {size_bytes} bytes.",
         file.display()
     );
+    for shard in unreadable {
+        println!("Shard {shard} has blocks that no node can read. The file has the rest of it.");
+    }
     if let Some(aside) = set_aside {
         println!(
-            "The new epoch lacks edits that the older backup had, so that is kept as {}. Delete it \
+            "The older backup has what this one lacks, so it is kept as {}. Delete it \
              once it is not needed.",
             aside.display()
         );

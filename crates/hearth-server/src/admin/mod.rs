@@ -9,6 +9,7 @@ mod giving_up;
 mod metrics;
 pub(crate) mod page;
 pub(crate) mod seals;
+pub(crate) mod set_aside;
 mod short_id;
 mod status;
 mod unsealing;
@@ -72,6 +73,7 @@ impl AdminListener {
             .route("/epoch", get(actions::last_epoch).post(actions::epoch))
             .route("/moved", post(crate::moved::spread))
             .route("/give-up", post(giving_up::give_up))
+            .route("/set-aside", post(set_aside::survey))
             .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
             .route("/backup/look", post(backup::look::look))

@@ -106,7 +106,7 @@ impl Job {
                 begin: (position == 0).then_some(self.shard),
                 position: Some(position),
                 size_bytes: Some(portion.size()),
-                is_abandoned: false,
+                ..Next::default()
             };
             let piece: Option<Piece> = self.client.ask("/backup/chunk", &(self.source, next))?;
             if position > 0 {

@@ -3,6 +3,7 @@
 //! Each record is its length (4 bytes, little-endian), its encoding, and a hash of that and of the
 //! hash before. So a file that is damaged, reordered or cut short is refused.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -44,23 +45,39 @@ pub(super) enum Record {
     Index(Index),
     /// From a node, in place of a shard that is given up. No file holds it.
     GivenUp(ShardId),
+    /// The snapshot before it has blocks that no node could read.
+    Unreadable(ShardId),
 }
 
 /// Encodes records, in their order.
-#[derive(Default)]
 pub(super) struct Writer {
+    format: u32,
     hash: Option<Hash>,
 }
 
+impl Default for Writer {
+    fn default() -> Self {
+        Self::of_format(FORMAT)
+    }
+}
+
 impl Writer {
+    pub(super) fn of_format(format: u32) -> Self {
+        Self { format, hash: None }
+    }
+
     pub(super) fn encode(&mut self, record: &Record) -> Vec<u8> {
-        let record = postcard::to_stdvec(record).expect("plain data");
+        self.frame(&postcard::to_stdvec(record).expect("plain data"))
+    }
+
+    /// The same for a record that is encoded already.
+    pub(super) fn frame(&mut self, record: &[u8]) -> Vec<u8> {
         let title = match self.hash {
-            None => format!("{TITLE}{FORMAT}\n"),
+            None => format!("{TITLE}{}\n", self.format),
             Some(_) => String::new(),
         };
-        let (length, hash) = ((record.len() as u32).to_le_bytes(), self.chain(&record));
-        [title.as_bytes(), &length, &record, &hash.0].concat()
+        let (length, hash) = ((record.len() as u32).to_le_bytes(), self.chain(record));
+        [title.as_bytes(), &length, record, &hash.0].concat()
     }
 
     fn chain(&mut self, record: &[u8]) -> Hash {
@@ -93,6 +110,11 @@ impl<R: BufRead> Reader<R> {
 
     /// The next record, which is never [`Record::Failed`].
     pub(super) fn next(&mut self) -> Result<Record> {
+        Ok(self.next_with_bytes()?.0)
+    }
+
+    /// The same, with its encoding.
+    pub(super) fn next_with_bytes(&mut self) -> Result<(Record, Vec<u8>)> {
         let mut fill = |bytes: &mut [u8]| {
             self.input.read_exact(bytes).map_err(|it| match it.kind() {
                 ErrorKind::UnexpectedEof => anyhow!("the backup is cut short"),
@@ -109,7 +131,7 @@ impl<R: BufRead> Reader<R> {
         ensure!(self.written.chain(&record).0 == hash, DAMAGED);
         match postcard::from_bytes(&record).context(DAMAGED)? {
             Record::Failed(why) => bail!(why),
-            record => Ok(record),
+            decoded => Ok((decoded, record)),
         }
     }
 }
@@ -120,24 +142,27 @@ pub(crate) struct Summary {
     pub(crate) size_bytes: u64,
     /// The shards that the cluster has given up, and whether an older copy of each was kept.
     pub(crate) given_up: Vec<(ShardId, bool)>,
-    /// Where the older backup is kept, if this one lacks edits that it had.
+    /// The shards with blocks that no node could read.
+    pub(crate) unreadable: BTreeSet<ShardId>,
+    /// Where the older backup is kept, if this one lacks something that it had.
     pub(crate) set_aside: Option<PathBuf>,
 }
 
 /// Checks a backup as it arrives, and puts it at `path` only once it is whole and synced.
-/// `older` is what is there now.
+/// `older` is what is there now. The nodes' format and bytes are kept, so their release can restore it.
 pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result<Summary> {
-    let (mut reader, mut writer) = (Reader::new(input)?, Writer::default());
+    let mut reader = Reader::new(input)?;
+    let (format, mut writer) = (reader.format, Writer::of_format(reader.format));
     let (mut draft, mut size_bytes) = (BufWriter::new(files::sole_draft_of(path)?), 0);
-    let mut write = |record: &Record| {
+    let mut write = |record: &Record, bytes: &[u8]| {
         older.compare(record)?;
-        let bytes = writer.encode(record);
+        let bytes = writer.frame(bytes);
         size_bytes += bytes.len() as u64;
         anyhow::Ok(draft.write_all(&bytes)?)
     };
     let mut given_up = Vec::new();
     let (groups, epoch) = loop {
-        let record = reader.next()?;
+        let (record, bytes) = reader.next_with_bytes()?;
         match &record {
             Record::Start { host, .. } => ensure_replaceable(path, *host)?,
             Record::GivenUp(shard) => {
@@ -147,13 +172,13 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
             Record::End(heritage) => {
                 let why = "the older backup may have the last copy of a shard that is given up, \
                            and cannot be read; name another file";
-                carry_over(path, &mut given_up, &mut write).context(why)?;
-                write(&record)?;
+                carry_over(path, format, &mut given_up, &mut write).context(why)?;
+                write(&record, &bytes)?;
                 break (heritage.group_count(), heritage.epoch);
             }
             _ => {}
         }
-        write(&record)?;
+        write(&record, &bytes)?;
     };
     let draft = draft.into_inner().map_err(|it| it.into_error())?;
     draft.as_file().sync_all()?;
@@ -163,6 +188,7 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
         groups,
         size_bytes,
         given_up,
+        unreadable: older.unreadable_now,
         set_aside,
     })
 }
@@ -170,26 +196,31 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
 /// Writes the snapshots that the backup at `path` has of `shards`, and notes which those are.
 fn carry_over(
     path: &Path,
+    format: u32,
     shards: &mut [(ShardId, bool)],
-    mut write: impl FnMut(&Record) -> Result<()>,
+    mut write: impl FnMut(&Record, &[u8]) -> Result<()>,
 ) -> Result<()> {
     if shards.is_empty() || !path.try_exists()? || fs::metadata(path)?.len() == 0 {
         return Ok(());
     }
     let (mut old, mut is_wanted) = (Reader::new(BufReader::new(File::open(path)?))?, false);
+    ensure!(
+        old.format <= format,
+        "it is of a later format than the nodes'"
+    );
     loop {
-        let record = old.next()?;
+        let (record, bytes) = old.next_with_bytes()?;
         match record {
             Record::Shard(shard, _) => {
                 let wanted = shards.iter_mut().find(|(it, _)| *it == shard);
                 is_wanted = wanted.map(|(_, is_kept)| *is_kept = true).is_some();
             }
-            Record::Chunk { .. } => {}
+            Record::Chunk { .. } | Record::Unreadable(_) => {}
             Record::End(_) => return Ok(()),
             _ => is_wanted = false,
         }
         if is_wanted {
-            write(&record)?;
+            write(&record, &bytes)?;
         }
     }
 }
@@ -207,4 +238,16 @@ fn ensure_replaceable(path: &Path, host: PublicKey) -> Result<()> {
         "it exists, and is not a backup of this cluster; name another file"
     );
     Ok(())
+}
+
+#[test]
+fn what_an_earlier_release_sends_is_saved_as_that_release_would_save_it() {
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("../hearth/tests/stored");
+    for release in ["0.1.0", "56c5a26"] {
+        let sent = fs::read(stored.join(release).join("cluster.backup")).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("backup");
+        save(&sent[..], &path, Older::default()).unwrap();
+        assert!(fs::read(&path).unwrap() == sent);
+    }
 }

@@ -213,7 +213,10 @@ impl Follower {
         let is_sound = self.inspect().map_err(Setback::Folder)?;
         let asked_at = SystemTime::now();
         let look = self.question(asked_at, is_sound);
-        let sight: Sight = client.ask("/backup/look", &look).map_err(Setback::Node)?;
+        let sight = client
+            .ask("/backup/look", &look)
+            .and_then(Sight::of_this_format);
+        let sight = sight.map_err(Setback::Node)?;
         // The answer may have been long in coming, and what follows writes.
         self.inspect().map_err(Setback::Folder)?;
         self.records.claim(sight.host).map_err(Setback::Folder)?;

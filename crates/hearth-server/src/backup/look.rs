@@ -45,6 +45,13 @@ pub(super) struct Sight {
     pub(super) orders: Hash,
     /// It takes a majority of the catalog.
     pub(super) cluster: Option<Cluster>,
+    /// The format of the node's data, or 0 from a release that does not say.
+    #[serde(deserialize_with = "or_zero")]
+    pub(super) format: u32,
+}
+
+fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    Ok(u32::deserialize(from).unwrap_or(0))
 }
 
 /// The cluster, as majorities confirmed it after the request had come.
@@ -58,6 +65,17 @@ pub(super) struct Cluster {
     pub(super) heads: Vec<(NodeId, Head)>,
     /// The shards that the backup is not to wait for.
     pub(super) given_up: Vec<ShardId>,
+}
+
+impl Sight {
+    /// Refuses a node whose own release could not restore a folder that this program has written.
+    pub(super) fn of_this_format(self) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            self.format == FORMAT,
+            "the node runs an earlier release; follow it with that release's program until it is upgraded"
+        );
+        Ok(self)
+    }
 }
 
 /// Answers a [`Look`] with a [`Sight`].
@@ -80,6 +98,7 @@ pub(crate) async fn look(
         serial: node.signing_key().warrant().serial,
         orders: book::digest(&node.orders.book()),
         cluster,
+        format: FORMAT,
     }))
 }
 
@@ -151,4 +170,16 @@ async fn ask<R: Request>(node: &Node, to: NodeId, request: &R) -> Option<R::Repl
 
 fn encode(reply: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(reply).expect("plain data")
+}
+
+#[test]
+fn a_follower_refuses_a_node_of_an_earlier_release() {
+    let earlier = (PublicKey([1; 32]), 1_u32, Hash([2; 32]), None::<Cluster>);
+    let is_taken = |bytes: Vec<u8>| {
+        postcard::from_bytes::<Sight>(&bytes)
+            .unwrap()
+            .of_this_format()
+            .is_ok()
+    };
+    assert!(!is_taken(encode(&earlier)) && is_taken(encode(&(earlier, FORMAT))));
 }

@@ -3,7 +3,7 @@
 //! It may be the only copy of edits that the cluster has lost. So it gives way only to a backup
 //! whose logs begin with all of its own, as in a folder that [follows](super::follow) the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -20,6 +20,9 @@ use crate::files;
 pub(crate) struct Older {
     epoch: u64,
     logs: BTreeMap<ShardId, Sequel>,
+    /// The shards in which it has blocks that cannot be read, and those in which the new one has.
+    unreadable: BTreeSet<ShardId>,
+    pub(super) unreadable_now: BTreeSet<ShardId>,
     /// The shard whose chunks the new one is bringing.
     current: Option<ShardId>,
 }
@@ -48,6 +51,7 @@ impl Older {
                 (Record::Chunk { bytes, .. }, Some(shard)) => {
                     (older.logs).insert(shard, Sequel::to(LogMark::of(&bytes)?));
                 }
+                (Record::Unreadable(shard), _) => drop(older.unreadable.insert(shard)),
                 (Record::End(heritage), _) => {
                     older.epoch = heritage.epoch;
                     return Ok(older);
@@ -61,6 +65,7 @@ impl Older {
     pub(super) fn compare(&mut self, record: &Record) -> Result<()> {
         match record {
             Record::Shard(shard, _) => self.current = Some(*shard),
+            Record::Unreadable(shard) => drop(self.unreadable_now.insert(*shard)),
             Record::Chunk { bytes, .. } => {
                 if let Some(log) = self.current.and_then(|it| self.logs.get_mut(&it)) {
                     log.take(bytes)?;
@@ -74,8 +79,18 @@ impl Older {
     /// Makes way for a new backup of `epoch`. If that lacks edits, a later epoch has the file at
     /// `path` kept under another name, which is returned, and any other is refused.
     pub(super) fn make_way(&self, path: &Path, epoch: u64) -> Result<Option<PathBuf>> {
-        if self.logs.values().all(Sequel::goes_on) {
+        let short = self.logs.iter().filter(|(_, log)| !log.goes_on());
+        let short = BTreeSet::from_iter(short.map(|(shard, _)| *shard));
+        let mut newly_unreadable = self.unreadable_now.difference(&self.unreadable);
+        if short.is_empty() && !newly_unreadable.any(|it| self.logs.contains_key(it)) {
             return Ok(None);
+        }
+        // A block that has gone bad is no loss that the operator could undo first.
+        if short.is_subset(&(&self.unreadable | &self.unreadable_now)) {
+            let mut names =
+                (1..).map(|number| path.with_added_extension(format!("older-{number}")));
+            let aside = names.find(|it| fs::symlink_metadata(it).is_err());
+            return keep_as(path, aside.context("no name is free")?);
         }
         ensure!(
             epoch >= self.epoch,
@@ -95,9 +110,13 @@ impl Older {
             "{} is in the way of the older backup, which must be kept; move it away",
             aside.display()
         );
-        // A crash before the new one has its name leaves the older under this one.
-        fs::rename(path, &aside)?;
-        files::sync_name(&aside)?;
-        Ok(Some(aside))
+        keep_as(path, aside)
     }
+}
+
+/// A crash before the new backup has its name leaves the older under this one.
+fn keep_as(path: &Path, aside: PathBuf) -> Result<Option<PathBuf>> {
+    fs::rename(path, &aside)?;
+    files::sync_name(&aside)?;
+    Ok(Some(aside))
 }

@@ -224,6 +224,9 @@ fn import(
                 groups.insert(shard, state.groups().unwrap_or_default());
                 indexes.insert(shard, index);
             }
+            (Record::Unreadable(shard), None) => {
+                tracing::warn!(%shard, "the backup has blocks of this shard that cannot be read");
+            }
             (Record::Orders(book), None) => drop(orders.merge(book.iter())),
             (Record::End(mut heritage), None) => {
                 // The copy of a shard that was given up is older than a catalog that was recovered without it.

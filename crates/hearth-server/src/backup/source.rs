@@ -71,6 +71,9 @@ pub(super) struct Next {
     /// Whether the asker gives the snapshot up, and wants no chunk.
     #[serde(default)]
     pub(super) is_abandoned: bool,
+    /// Whether blocks that no node can read are to come as they are.
+    #[serde(default)]
+    pub(super) takes_holes: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +82,8 @@ pub(super) struct Piece {
     pub(super) index: u64,
     pub(super) bytes: Blob,
     pub(super) last: bool,
+    /// Whether the snapshot has such blocks.
+    pub(super) has_holes: bool,
 }
 
 impl Request for Next {
@@ -161,6 +166,7 @@ fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
     let open = exports.lock().remove(&name);
     let (position, mut export) = match next.begin {
         _ if next.is_abandoned => return None,
+        Some(shard) if next.takes_holes => (0, node.machine().snapshot(shard).with_holes().ok()?),
         Some(shard) => (0, node.machine().snapshot(shard)),
         None => {
             let (export, _) = open?;
@@ -173,9 +179,15 @@ fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
     let chunk = export.chunk(next.position.unwrap_or(position), size_bytes);
     let chunk = chunk.inspect_err(|error| tracing::warn!(%error, "cannot read for a backup"));
     let ((bytes, last), index) = (chunk.ok()?, export.index());
+    let has_holes = export.has_holes();
     if !last {
         exports.lock().insert(name, (export, Instant::now()));
     }
     let bytes = Blob(bytes);
-    Some(Piece { index, bytes, last })
+    Some(Piece {
+        index,
+        bytes,
+        last,
+        has_holes,
+    })
 }

@@ -99,6 +99,7 @@ impl Taking<'_> {
                 position: None,
                 size_bytes: Some(portion.size()),
                 is_abandoned: false,
+                takes_holes: true,
             };
             let piece = self.node.peers().ask(from, &next).await;
             let Some(piece) = piece.ok().flatten().filter(|it| it.index >= least_index) else {
@@ -110,6 +111,9 @@ impl Taking<'_> {
             let (bytes, last) = (piece.bytes, piece.last);
             self.send(Record::Chunk { bytes, last }).await?;
             if last {
+                if piece.has_holes {
+                    self.send(Record::Unreadable(shard)).await?;
+                }
                 return Ok(true);
             }
             portion.took(asked.elapsed());

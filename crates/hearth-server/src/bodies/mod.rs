@@ -123,7 +123,7 @@ impl Bodies {
             orders_done: AtomicU64::new(0),
             debts: Debts::open(node.data().folder("bodies")?)?,
             arrears: Mutex::default(),
-            doubts: Mutex::default(),
+            doubts: revised::Doubts::open(node.data().folder("bodies")?)?,
             holders: Arc::default(),
         });
         // Only shelves that are open have their files read.
@@ -282,7 +282,7 @@ impl Observer for Bodies {
                 let body = content.and_then(|_| transit.take_cacheable(&entry.id));
                 let outdated = match &entry.effect {
                     Effect::Revise(revised) => {
-                        let mut doubts = self.doubts.lock();
+                        let mut doubts = self.doubts.posts.lock();
                         if let Some((post, content)) = content
                             && body.is_none()
                             && !self.caught_up.has(shard)
@@ -319,10 +319,7 @@ impl Observer for Bodies {
     }
 
     fn before_flush(&self, shard: ShardId) -> io::Result<()> {
-        self.settle_doubts(shard)?;
-        self.shelves(shard)?
-            .iter()
-            .try_for_each(|shelf| shelf.secure())
+        self.secure(shard)
     }
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {
@@ -330,7 +327,8 @@ impl Observer for Bodies {
         self.debts.incur(shard)?;
         self.shelves(shard)?
             .iter()
-            .try_for_each(|shelf| shelf.discard())
+            .try_for_each(|shelf| shelf.discard())?;
+        self.doubts.forget(shard)
     }
 
     fn replaced(&self, shard: ShardId) {

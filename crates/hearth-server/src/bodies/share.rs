@@ -28,11 +28,8 @@ impl Bodies {
             return;
         }
         let (me, peers, share) = (self.node.id(), self.node.peers(), Share { origin, bodies });
-        let others = self
-            .node
-            .replicas(origin.shard)
-            .into_iter()
-            .filter(|it| *it != me);
+        let holders = self.node.catalog().holders(origin.shard);
+        let others = holders.into_iter().filter(|it| *it != me);
         // A replica that is away is no reason to wait, and fetches them when it is asked.
         let shared = join_all(others.map(|node| peers.ask(node, &share)));
         tokio::time::timeout(super::fetch::NODE_WAIT, shared)

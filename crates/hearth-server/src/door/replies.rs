@@ -88,7 +88,8 @@ impl Door<'_> {
                 let named = named.into_iter().map(|it| ((), it));
                 let is_offer = access::is_own(call, asker);
                 for ((), shown, body) in search.find(named, REQUEST_BYTES) {
-                    if is_offer && !body.uncached && fetched.contains_key(&shown.reference) {
+                    // One that is cached here may have been fetched for a reader, by this replica alone.
+                    if is_offer && !body.uncached {
                         search.warmed.push((shown, body.bytes.clone()));
                     }
                     found.bodies.push(body);

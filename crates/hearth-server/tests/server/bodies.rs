@@ -543,6 +543,27 @@ async fn many_misses_make_one_fetch_from_an_owner_on_another_node() {
 }
 
 #[tokio::test]
+async fn an_offer_reaches_every_replica_though_a_reader_has_had_one_fetch_the_body() {
+    let (cluster, mut client, owner, group) = setting().await;
+    cluster.until_at_rest(1).await;
+    let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
+    tokio::join!(body(&cluster, 1, group, seq, reference), async {
+        let want = want(&mut client).await;
+        supply(&mut client, want, TEXT, false).await;
+    });
+    until_copies(&cluster, TEXT, 1).await;
+    let offer = GetBodies {
+        group: group.id,
+        refs: vec![reference],
+    };
+    eventually("every replica has it", async || {
+        client.call(offer.clone(), Some(&owner)).await.ok()?;
+        (copies(cluster.folder.path(), TEXT) == 3).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn wrong_bytes_are_refused_and_a_forged_offer_is_never_asked() {
     let (cluster, mut client, owner, group) = setting().await;
     let (reference, seq) = post_and_hold(&mut client, &owner, group).await;

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, until_copies};
 use crate::calls::newest;
 use crate::damage::only_file;
+use crate::loss::copy_folder;
 use crate::support::{Cluster, Member, eventually, verdicts};
 
 impl Cluster {
@@ -146,6 +147,42 @@ async fn a_revision_that_is_replayed_keeps_its_text_and_a_first_fresh_read_finds
         cluster.until_checkpoint(1, group, seq + 2).await;
     }
     assert_eq!(cluster.copies_on(1, FILE), 0);
+}
+
+#[tokio::test]
+async fn a_checkpoint_between_two_replayed_revisions_costs_no_text() {
+    let mut cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (post, seq) = client.post(&owner, group, FILE).await;
+    cluster.until_checkpoint(1, group, seq).await;
+    let [state, earlier] = ["state", "../earlier"].map(|it| cluster.configs[&1].data.join(it));
+    copy_folder(&state, &earlier);
+    let mut replaces = post;
+    for text in [b"a first correction", &b"a second one"[..], TEXT] {
+        let content = Content::of(text);
+        let (id, run) = owner.edit(
+            group.id,
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            },
+        );
+        replaces = id;
+        let seq = client.save(&[attach(run, text, false)]).await[0];
+        cluster.until_checkpoint(1, group, seq).await;
+    }
+    cluster.kill(1);
+    // As if none of those checkpoints had reached the disk.
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(earlier, state).unwrap();
+    cluster.start_node(1);
+    let posts = eventually("a read is fresh", async || {
+        let posts = cluster.connect(1).await.call(newest(group), None).await;
+        posts.ok().filter(|it| !it.stale)
+    });
+    assert_eq!(posts.await.posts[0].status, PostStatus::Available);
 }
 
 const POSTS: usize = 700;

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually, verdicts};
 
-fn copy_folder(from: &Path, to: &Path) {
+pub(crate) fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for item in fs::read_dir(from).unwrap().map(Result::unwrap) {
         match item.file_type().unwrap().is_dir() {

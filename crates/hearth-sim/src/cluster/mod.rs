@@ -14,7 +14,7 @@ use std::hash::{DefaultHasher, Hash};
 
 use bytes::Bytes;
 pub use faults::Damage;
-use hearth_replica::catalog::{NodeInfo, Plan};
+use hearth_replica::catalog::{Amendment, Catalog, Change, NodeInfo, Placement, Plan};
 use hearth_replica::consensus::{Config, Consensus, Event, MAX_PACKET_BYTES, Output, Token};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::MemoryDisk;
@@ -138,6 +138,44 @@ impl<M: Machine> Cluster<M> {
         founder.found(plan).expect("the settings are valid");
         cluster.wait_until("the cluster is founded", Self::is_ready);
         cluster
+    }
+
+    /// Grows a cluster of one node into the shape of `settings`, and waits until it is ready.
+    pub fn grow(&mut self, settings: Settings) {
+        let mut planned = Catalog::default();
+        planned.apply(Change::Found(settings.plan()));
+        let first = NodeId(1);
+        let make = |this: &mut Self, change: Change| {
+            this.wait_until("the catalog changes", |this| {
+                let consensus = this.consensus(first).expect("it is running");
+                consensus.change_catalog(change.clone());
+                this.wait(20);
+                this.view(first)
+                    .is_some_and(|it| !it.catalog().lacks(&change))
+            })
+        };
+        for revision in 0..u64::from(settings.nodes) - 1 {
+            let id = self.add_node();
+            let info = NodeInfo {
+                address: id.to_string(),
+                ..NodeInfo::default()
+            };
+            make(self, Change::Amend(revision, Amendment::Admit(id, info)));
+        }
+        for (shard, placement) in planned.placements().clone() {
+            make(
+                self,
+                Change::Place(
+                    shard,
+                    Placement {
+                        version: 1,
+                        ..placement
+                    },
+                ),
+            );
+        }
+        self.settings = settings;
+        self.wait_until("the cluster has grown", Self::has_converged);
     }
 
     /// Starts one more node, on an empty disk.

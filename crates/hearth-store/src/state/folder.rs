@@ -89,6 +89,11 @@ impl Name {
     }
 }
 
+/// Whether a file of the state's folder belongs to a copy that was set aside.
+pub fn is_set_aside(name: &str) -> bool {
+    Name::parse(name.into()).is_some_and(|it| it.kind() == DAMAGED)
+}
+
 pub(super) fn log(shard: ShardId, space: SpaceNo) -> String {
     format!("{}-{space}.{LOG}", shard.0)
 }
@@ -143,7 +148,7 @@ pub(super) fn set_aside(
     names.retain(|name| (name.space()).is_some_and(|it| name.is_in(shard, it) && is_meant(it)));
     names.sort_by_key(|name| name.kind() != LOG);
     if let Some(Name { text, .. }) = names.first() {
-        tracing::warn!(%shard, first = text, "setting a copy aside as state/*.damaged; remove those files once the cluster is ready and lacks nothing");
+        tracing::warn!(%shard, first = text, "setting a copy aside as state/*.damaged; `hearth cluster set-aside` lists and frees those files");
     }
     for Name { text, .. } in names {
         disk.rename(&text, &format!("{text}.{DAMAGED}"))?;

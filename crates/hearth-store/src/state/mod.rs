@@ -34,6 +34,7 @@ mod verdicts;
 
 pub use self::ahead::Ahead;
 pub use self::flush::{Flush, Flushed};
+pub use self::folder::is_set_aside;
 pub use self::mend::{Gap, Mend, Mending};
 pub use self::merges::Merges;
 pub use self::proven::ProvenPages;

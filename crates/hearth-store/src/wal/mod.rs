@@ -31,6 +31,7 @@ pub use job::{
 };
 use mark::Mark;
 use recovery::Files;
+pub use recovery::is_set_aside;
 use trace::Tracer;
 pub use trace::{TRACE_NAME, Trace};
 

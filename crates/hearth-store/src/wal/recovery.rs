@@ -21,6 +21,14 @@ use crate::file::is_unreadable;
 
 const SET_ASIDE_PREFIX: &str = "damaged-";
 
+/// Whether a file of the log's folder belongs to a log that was set aside.
+pub fn is_set_aside(name: &str) -> bool {
+    let was = name
+        .strip_prefix(SET_ASIDE_PREFIX)
+        .and_then(|it| it.rsplit('-').next());
+    was.is_some_and(|was| was == mark::NAME || Segment::number_of(was).is_some())
+}
+
 /// The files of a log, open and checked.
 pub(super) struct Files {
     pub(super) mark: Mark,

@@ -519,19 +519,69 @@ fn leaders(dev: &Dev, node: &str) -> Vec<(String, Option<&'static str>)> {
         .collect()
 }
 
+fn keep_one_replica(dev: &Dev) {
+    dev.order("node-1", &["policy", "--replicas=1"]);
+    eventually("each shard has one replica", || {
+        let overview: Value =
+            serde_json::from_str(&dev.look("node-1", "/cluster").unwrap()).unwrap();
+        let nodes = overview["nodes"].as_array().unwrap().iter();
+        let held: u64 = nodes.map(|it| it["shards"].as_u64().unwrap()).sum();
+        overview["atRest"] == true && overview["shards"] == held
+    });
+}
+
+#[test]
+fn it_keeps_the_old_epoch_while_a_recovery_has_left_a_shard_without_a_disk() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    keep_one_replica(&dev);
+    let keeper = leaders(&dev, "node-1").last().unwrap().1.unwrap();
+    let victim = *NODES.iter().rfind(|node| **node != keeper).unwrap();
+    let found_on = |is_victims: bool| {
+        let mut groups = std::iter::repeat_with(|| a.found_with(&[]));
+        groups.find(|it| (dev.leader(it) == victim) == is_victims)
+    };
+    let (doomed, kept) = (&found_on(true).unwrap(), &found_on(false).unwrap());
+    a.post(doomed, "before the loss");
+    a.post(kept, "before the loss");
+    let backup = Backup::of_nodes(&dev, "", &[keeper]);
+    until_caught_up(&dev, keeper);
+
+    dev.kill("home-a");
+    dev.kill(victim);
+    fs::remove_dir_all(dev.process(victim).dir.join("data")).unwrap();
+    dev.restart(victim);
+    eventually("a recovery leaves a shard out", || {
+        let ran = dev.operate(keeper, &["recover", "--accept-loss"]);
+        ran.err.contains("no running node has a copy")
+    });
+    let logs = |dev: &Dev| {
+        files(dev)
+            .iter()
+            .filter(|it| it.0.ends_with("log-0") && it.1 > 0)
+            .count()
+    };
+    let before = logs(&dev);
+    b.found_with(&[]);
+    eventually("it has copied a shard in the new epoch", || {
+        logs(&dev) > before
+    });
+    // A copy would enter the index with the next look.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    drop(backup);
+    for name in NODES.into_iter().chain(["home-b"]) {
+        dev.kill(name);
+    }
+    restore_from_the_backup_alone(&mut dev);
+    assert_eq!(posts_in(&mut dev, &[doomed, kept]), [1, 1]);
+}
+
 #[test]
 fn once_dead_shards_are_given_up_foundings_and_backups_go_on_and_keep_their_last_copies() {
     for from_file in [true, false] {
         let mut dev = Dev::start();
         let (a, _) = dev.members();
-        dev.order("node-1", &["policy", "--replicas=1"]);
-        eventually("each shard has one replica", || {
-            let overview: Value =
-                serde_json::from_str(&dev.look("node-1", "/cluster").unwrap()).unwrap();
-            let nodes = overview["nodes"].as_array().unwrap().iter();
-            let held: u64 = nodes.map(|it| it["shards"].as_u64().unwrap()).sum();
-            overview["atRest"] == true && overview["shards"] == held
-        });
+        keep_one_replica(&dev);
         let before = leaders(&dev, "node-1");
         let keeper = before.last().unwrap().1.unwrap();
         let victim = *NODES.iter().rfind(|node| **node != keeper).unwrap();

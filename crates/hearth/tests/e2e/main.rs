@@ -2,6 +2,7 @@
 
 mod attachments;
 mod audit;
+mod backups;
 mod browser;
 mod carriers;
 #[cfg(target_os = "linux")]

@@ -221,6 +221,21 @@ fn shards_are_evened_out_beside_one_that_is_given_up() {
 }
 
 #[test]
+fn a_node_whose_disk_may_return_is_given_no_only_copy() {
+    let (mut world, lost) = (World::new(&[""; 3], 1), ShardId(7));
+    let node = world.join("");
+    let placement = Placement {
+        version: 1,
+        nodes: vec![node],
+    };
+    world.catalog.apply(Change::Place(lost, placement));
+    world.catalog.apply(Change::GiveUp(vec![lost]));
+    world.outlook.shards.remove(&lost);
+    world.start_moves();
+    assert_eq!(world.held(node), 1);
+}
+
+#[test]
 fn evening_out_waits_for_a_failover_or_a_surge_to_end() {
     let mut world = World::new(&[""; 3], 3);
     world.join("");

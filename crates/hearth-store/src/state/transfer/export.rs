@@ -75,6 +75,11 @@ impl Export {
         Ok(self)
     }
 
+    /// Whether it carries blocks that cannot be read.
+    pub fn has_holes(&self) -> bool {
+        !self.holed.is_empty()
+    }
+
     /// The chunk at `position`, of about `limit_bytes`, and whether it is the last.
     pub fn chunk(&mut self, position: u64, limit_bytes: usize) -> Result<(Bytes, bool), Error> {
         let rest = std::mem::take(&mut self.rest);
