@@ -81,9 +81,10 @@ pub(crate) fn start_restored(dev: &mut Dev, node: &str) {
     dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
 }
 
-/// Makes two edits, as many as a seal and its owner's report will take the numbers of.
+/// Makes three edits, as many as a seal, its owner's report and a retraction that a witness brings
+/// back will take the numbers of.
 fn outnumber_the_seal(member: &Cli, group: &str) {
-    for name in ["Bo", "Bob"] {
+    for name in ["Bo", "Bob", "Bobby"] {
         member.ok(&["name", group, name]);
     }
 }
@@ -158,7 +159,11 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     }
     let (gone, away) = ("(retracted)", "(unavailable)");
     eventually("the text that is left comes back", || {
-        cold.texts(group) == ["kept", gone, away, away, "in the new epoch"]
+        // The lost retraction is back already if its witness had fetched it before the nodes went.
+        let shown = cold.texts(group);
+        [away, gone]
+            .iter()
+            .any(|late| shown == ["kept", gone, late, away, "in the new epoch"])
     });
 
     start_restored(&mut dev, "node-1");
