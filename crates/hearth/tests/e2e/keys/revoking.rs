@@ -1,8 +1,5 @@
 //! A revoked device is out of every group on the host.
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use rustix::process::Signal;
 
 use super::{add_device, has_revoked};
@@ -216,8 +213,11 @@ fn a_node_that_was_frozen_at_a_revocation_takes_no_edit_of_that_device() {
     let key = &add_device(&a, &stolen);
     let group = &found_private(&stolen);
     dev.signal("node-3", Signal::STOP);
-    // A shorter pause is not told from a busy machine's.
-    sleep(Duration::from_millis(1500));
+    for log in ["logs/node-1.log", "logs/node-2.log"] {
+        eventually("its links are given up", || {
+            !(dev.files_holding(log, "lost the link to a node peer=3")).is_empty()
+        });
+    }
     a.ok(&["device", "revoke", key]);
     let post = stolen.queue(&["post", group, "general", "I am the owner"]);
     dev.signal("node-3", Signal::CONT);
