@@ -2,7 +2,7 @@
 
 use hearth_core::log::compact::CompactFrame;
 use hearth_core::wire::{
-    ClientMessage, Hello, Hold, Problem, ProblemCode, Reply, ServerMessage, Servers,
+    Call, ClientMessage, Hello, Hold, Problem, ProblemCode, Reply, ServerMessage, Servers,
 };
 use hearth_core::{Invalid, limits};
 
@@ -83,6 +83,11 @@ impl Client {
     /// tell the server, which can then serve others first.
     pub fn is_patient(&self, socket: Socket) -> bool {
         self.session.link.is_patient(socket)
+    }
+
+    /// Whether the server in use is known to be too old for this call.
+    pub fn is_too_old_for(&self, call: &Call) -> bool {
+        (self.session.hello.as_ref()).is_some_and(|hello| !hello.knows(call))
     }
 
     /// Whether this socket is being dialled to get away from the server in use. If its address is a

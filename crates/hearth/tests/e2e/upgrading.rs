@@ -1,4 +1,4 @@
-//! A node whose program is upgraded before the other nodes'.
+//! A node whose program is upgraded before the other nodes', and a member's before the host's.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, Tap, eventually};
 
 /// Makes the node at `address` seem to be of the release before, to those that dial `front`.
 async fn pass_for_older(front: TcpListener, address: SocketAddr) {
@@ -23,6 +23,29 @@ async fn pass_for_older(front: TcpListener, address: SocketAddr) {
             copy_bidirectional(&mut caller, &mut node).await.ok()
         });
     }
+}
+
+/// Makes a greeting say, as 0.1.0's does, that the server has neither pieces nor attestations.
+fn greet_as_the_first_release(frame: &mut [u8]) {
+    const SAYS: &[u8] = b"pieces\xf5";
+    if let Some(at) = frame.windows(SAYS.len()).position(|it| it == SAYS) {
+        frame[at + SAYS.len() - 1] = 0xf4;
+    }
+}
+
+#[test]
+fn a_member_goes_on_in_a_new_epoch_of_a_host_that_has_no_attestations() {
+    let mut dev = Dev::start();
+    let host = Config::load(&dev.config("node-1")).unwrap().listen;
+    let tap = Tap::changing(host, greet_as_the_first_release);
+    dev.reroute("home-a", tap.address);
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    member.post(group, "before");
+    dev.order("node-1", &["recover", "--accept-loss"]);
+    dev.until_noticed("home-a");
+    dev.waive_seal(group);
+    member.post(group, "after");
 }
 
 #[test]

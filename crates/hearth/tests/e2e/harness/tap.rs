@@ -23,6 +23,11 @@ pub(crate) struct Tap {
 
 impl Tap {
     pub(crate) fn to(target: SocketAddr) -> Self {
+        Self::changing(target, |_| {})
+    }
+
+    /// The same, and `change` is done to each frame from the host.
+    pub(crate) fn changing(target: SocketAddr, change: fn(&mut [u8])) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, traffic) = (
             listener.local_addr().unwrap(),
@@ -42,7 +47,7 @@ impl Tap {
                     let ([from, to], traffic) =
                         (ends.map(|it| it.try_clone().unwrap()), shared.clone());
                     thread::spawn(move || {
-                        let _ = pass_on(from, &to, way, &traffic);
+                        let _ = pass_on(from, &to, way, &traffic, change);
                         to.shutdown(Shutdown::Both)
                     });
                 }
@@ -81,6 +86,7 @@ fn pass_on(
     mut to: &TcpStream,
     way: usize,
     traffic: &Mutex<Traffic>,
+    change: fn(&mut [u8]),
 ) -> io::Result<()> {
     to.set_nodelay(true)?;
     let (mut from, mut bytes) = (BufReader::new(from), Vec::new());
@@ -89,6 +95,9 @@ fn pass_on(
         to.write_all(&bytes)?;
         traffic.lock().unwrap().bytes[way] += bytes.len();
         bytes = frame(&mut from)?;
+        if way == 1 {
+            change(&mut bytes);
+        }
         let is_last_part = bytes[0] & 0x80 != 0;
         traffic.lock().unwrap().messages[way] += usize::from(is_last_part);
     }
