@@ -217,16 +217,21 @@ class Lasting:
 
     async def _join_late(self, home: Home, late: str) -> None:
         """The group `late` was founded during the fault."""
-        await save(home, "join", late)
+        # A post names its channel, so it needs a view of the group first.
+        await reach(home, late, await save(home, "join", late))
         for group in (late, *self.groups):
             await reach(home, group, await save(home, "post", group, "general", "still here"))
 
     async def _has_texts(self) -> bool:
+        """A node that cannot confirm the group may withhold texts, and says that it is stale."""
+        world, fresh = self.cluster.world.apart(), []
         with suppress(*LOST):
-            async with self.cluster.world.apart().connect(self.cluster.nodes[1].name) as line:
-                call = await line.call(Caller(), "getPosts", unbase32(self.quiet), channel=0)
-                posts = call.output["posts"] if call.output else []
-                return {post["uri"] for post in posts if "body" in post} == set(self.uncached)
+            for node in self.cluster.nodes[1:]:
+                async with world.connect(node.name) as line:
+                    call = await line.call(Caller(), "getPosts", unbase32(self.quiet), channel=0)
+                if call.output and not call.output["stale"]:
+                    fresh.append({post["uri"] for post in call.output["posts"] if "body" in post})
+            return bool(fresh) and all(given == set(self.uncached) for given in fresh)
         return False
 
 
