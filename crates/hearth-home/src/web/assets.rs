@@ -21,7 +21,7 @@ pub(super) fn router() -> Router {
             "app/main.js" "app/mentions.js" "app/morph.js" "app/notices.js" "app/place.js"
             "app/strays.js" "app/saving.js" "app/scrolling.js" "app/sending.js"
             "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js"
-            "app/turns.js" "app/verdicts.js" "app/courier.js";
+            "app/order.js" "app/silence.js" "app/turns.js" "app/verdicts.js" "app/courier.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
         let path = path.trim_end_matches("index.html");

@@ -44,7 +44,7 @@ struct Greeting {
 #[serde(untagged)]
 enum Word {
     Begin(Heading),
-    /// `true` answers a piece, and `false` only keeps the socket open.
+    /// `true` answers a piece, and `false`, which is sent back, shows that the socket works.
     Took(bool),
 }
 
@@ -117,7 +117,7 @@ async fn converse(home: Arc<Home>, api: Router, mut socket: Socket) -> Option<()
             Message::Text(text) => match serde_json::from_str(&text).ok()? {
                 Word::Begin(heading) => drop(begun.insert(heading.id, (heading, Vec::new()))),
                 Word::Took(true) => outgoing.unanswered = outgoing.unanswered.checked_sub(1)?,
-                Word::Took(false) => {}
+                Word::Took(false) => socket.send(&false).await?,
             },
             Message::Binary(bytes) => {
                 let (id, piece) = bytes.split_first_chunk()?;

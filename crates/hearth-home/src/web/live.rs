@@ -53,6 +53,9 @@ struct Question {
     /// Whether the tab has dropped the answers that were on their way, and so needs a whole page.
     #[serde(default)]
     afresh: bool,
+    /// Whether a long answer may come in pieces.
+    #[serde(default)]
+    pieces: bool,
 }
 
 impl Question {
@@ -110,7 +113,10 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
             newer = socket.next() => { question = newer?; continue }
             answer = screen.answer(&home, &member, &question) => answer,
         };
-        socket.send(&answer).await?;
+        match question.pieces {
+            true => socket.send_in_pieces(&answer).await?,
+            false => socket.send(&answer).await?,
+        }
         question = socket.next().await?;
     }
 }

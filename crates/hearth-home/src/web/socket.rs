@@ -51,6 +51,17 @@ impl Socket {
         self.put(Message::text(text)).await
     }
 
+    /// The same, but all except its end goes ahead in binary pieces. So a tab on a thin line sees
+    /// that it is coming, and says so.
+    pub(super) async fn send_in_pieces(&mut self, message: &impl Serialize) -> Option<()> {
+        let text = serde_json::to_string(message).expect("plain data");
+        let end = text.floor_char_boundary(text.len() / MESSAGE_BYTES * MESSAGE_BYTES);
+        for piece in text.as_bytes()[..end].chunks(MESSAGE_BYTES) {
+            self.send_bytes(piece.into()).await?;
+        }
+        self.put(Message::text(&text[end..])).await
+    }
+
     pub(super) async fn send_bytes(&mut self, bytes: Vec<u8>) -> Option<()> {
         self.put(Message::binary(bytes)).await
     }

@@ -7,6 +7,7 @@ import { all, on } from "./dom.js";
 import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
 import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
+import { callInOrder } from "./order.js";
 import { adjust, go } from "./place.js";
 import { saveAs } from "./saving.js";
 import { confirmLeavingIf } from "./tray.js";
@@ -133,7 +134,7 @@ async function carryOut(requests, dialog) {
     for (const { part, input, does } of requests) {
       const [name, release] = [does.changes, handOver(fieldsOf(part))];
       try {
-        const output = /** @type {Output} */ (await call(does.call ?? "", input));
+        const output = /** @type {Output} */ (await callInOrder(does.call ?? "", input));
         made.push({ name, release, output, edits: output.edits ?? [] });
       } catch (error) {
         made.push({ name, release, edits: [], refusal: messageOf(error) });

@@ -2,6 +2,7 @@
 // server that has proved itself, and never by `fetch`. The server's `calls` module says why,
 // and how the calls share the line.
 
+import { Watch } from "./silence.js";
 import { inTurns } from "./turns.js";
 
 /** The server may or may not have done what was asked. */
@@ -24,7 +25,9 @@ const [PIECE_BYTES, WINDOW, inTurn] = [(16 << 10) - ID_BYTES, 4, inTurns(16)];
 
 /** @type {WebSocket | undefined} */
 let line;
-let [calls, unanswered, isHeard] = [0, 0, false];
+let [calls, unanswered] = [0, 0];
+/** It hears of what the line owes, and of what comes. */
+export const lineWatch = new Watch();
 /** @type {Map<number, Call>} */
 const waiting = new Map();
 /** The calls that have more to send, in the order of their turns. @type {Call[]} */
@@ -38,32 +41,29 @@ export function callOver(socket) {
   for (const { end } of waiting.values()) end();
   if (line) line.onmessage = null;
   [line, sending, unanswered] = [socket, [], 0];
+  lineWatch.heard(false);
   if (!socket) return;
   socket.binaryType = "arraybuffer";
   socket.onmessage = ({ data }) => {
-    isHeard = true;
+    lineWatch.heard(sending.length > 0 || data.byteLength > PIECE_BYTES);
     if (data instanceof ArrayBuffer) {
       const call = waiting.get(new DataView(data).getUint32(0));
       if (call) call.output += call.decoder.decode(data.slice(ID_BYTES), { stream: true });
       return socket.send("true");
     }
     const word = JSON.parse(data);
+    if (word === false) return;
     if (word !== true) return waiting.get(word.id)?.end(word.ok);
     unanswered--;
     sendPieces(socket);
   };
 }
 
-/** The server closes a socket that stays silent. */
+/** Each end gives up a socket that stays silent. */
 export function keepLineOpen() {
-  if (line?.readyState === WebSocket.OPEN) line.send("false");
-}
-
-/** Whether the server has sent anything over the line since this was last asked. */
-export function hasLineMoved() {
-  const has = isHeard;
-  isHeard = false;
-  return has;
+  if (line?.readyState !== WebSocket.OPEN) return;
+  line.send("false");
+  lineWatch.asked();
 }
 
 /**

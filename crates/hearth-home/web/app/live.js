@@ -1,10 +1,11 @@
 // The socket that keeps the page current. The page asks, and the server answers once the place
 // looks different, or after two seconds. Nothing is sent unasked, so nothing can queue up.
 
-import { hasLineMoved, keepLineOpen } from "./api.js";
+import { keepLineOpen, lineWatch } from "./api.js";
 import { fixture } from "./dom.js";
 import { expectPage, place } from "./place.js";
 import { token } from "./session.js";
+import { Watch } from "./silence.js";
 import { connect, connection, hangUp, SIGNED_OUT } from "./socket.js";
 import { keptRevisions } from "./strays.js";
 
@@ -19,15 +20,12 @@ import { keptRevisions } from "./strays.js";
 /** The page is stale this long after it sent the last question that was answered. */
 const TRUST_MS = 6000;
 const RETRY_MS = 1000;
-/** A connection that has answered nothing for this many looks at the clock is made anew. */
-const SILENT_LOOKS = 60;
 const LOOK_MS = 250;
 /** From this width on, the styles put a thread beside its channel, and not over it. */
 const wide = matchMedia("(min-width: 1081px)");
 
 let asks = 0;
-/** Counted, and not timed, so that a machine which wakes gives its connection time to answer. */
-let silentLooks = 0;
+const pageWatch = new Watch();
 /** The questions whose answers are still wanted. @type {Map<number, (address: string) => void>} */
 const open = new Map();
 /** When the last question was sent, and the last that was answered. `Date` counts time asleep. */
@@ -55,7 +53,9 @@ function question(afresh) {
   const where = `${place()}&wide=${wide.matches}&kept=${keptRevisions()}`;
   const watching = document.visibilityState === "visible";
   open.set(asks, expectPage());
-  socket.send(JSON.stringify({ ask: asks, token: token(), place: where, watching, afresh }));
+  const asked = { ask: asks, token: token(), place: where, watching, afresh, pieces: true };
+  socket.send(JSON.stringify(asked));
+  pageWatch.asked();
   keepLineOpen();
 }
 
@@ -68,14 +68,26 @@ function question(afresh) {
 export function stayLive(ticket, show, lost, signedOut) {
   /** @param {WebSocket} socket */
   const opened = (socket) => {
-    silentLooks = 0;
-    socket.onmessage = (message) => {
-      silentLooks = 0;
+    const decoder = new TextDecoder();
+    let begun = "";
+    pageWatch.heard(false);
+    socket.binaryType = "arraybuffer";
+    socket.onmessage = ({ data }) => {
+      const isPiece = data instanceof ArrayBuffer;
+      pageWatch.heard(isPiece);
+      if (open.size > 0) pageWatch.asked();
+      if (isPiece) {
+        begun += decoder.decode(data, { stream: true });
+        socket.send(new Uint8Array());
+        return keepLineOpen();
+      }
       /** @type {Answer} */
-      const answer = JSON.parse(message.data);
+      const answer = JSON.parse(begun + data);
+      begun = "";
       const drawn = open.get(answer.ask);
       if (!drawn) return;
       for (const asked of open.keys()) if (asked <= answer.ask) open.delete(asked);
+      if (open.size === 0) pageWatch.heard(false);
       drawn(answer.address);
       const [isLatest, began] = [answer.ask === asks, performance.now()];
       if (isLatest) trustedMs = askedMs;
@@ -105,8 +117,7 @@ export function stayLive(ticket, show, lost, signedOut) {
     if (!fixture("lost").hidden) lost();
   };
   const watch = setInterval(() => {
-    silentLooks = !hasLineMoved() && open.size > 0 ? silentLooks + 1 : 0;
-    if (silentLooks > SILENT_LOOKS) hangUp();
+    if (Watch.findsSilence([pageWatch, lineWatch])) hangUp();
     judge();
   }, LOOK_MS);
   document.addEventListener("visibilitychange", ask);

@@ -8,6 +8,7 @@ import { changeDraft, draftOf } from "./drafts.js";
 import { encode } from "./files.js";
 import { ask } from "./live.js";
 import { toast } from "./notices.js";
+import { takePlace } from "./order.js";
 import { connection } from "./socket.js";
 import { confirmLeavingIf, fillTray } from "./tray.js";
 
@@ -16,6 +17,7 @@ import { confirmLeavingIf, fillTray } from "./tray.js";
  * @property {import("./drafts.js").Draft} draft
  * @property {HTMLElement} form
  * @property {string} once
+ * @property {ReturnType<typeof takePlace>} place
  * @property {boolean} isLate Whether it has waited long enough to be shown.
  * @property {boolean} isOffered Whether the server may have it.
  * @property {string} refusal Why the server does not take it, if it has said so.
@@ -38,7 +40,8 @@ export function handleSending() {
  */
 export function enqueue(form, draft) {
   const once = crypto.randomUUID();
-  const post = { draft, form, once, isLate: false, isOffered: false, refusal: "" };
+  const place = takePlace();
+  const post = { draft, form, once, place, isLate: false, isOffered: false, refusal: "" };
   queue.push(post);
   setTimeout(() => change(post, { isLate: true }), LATE_MS);
   sendAll();
@@ -67,6 +70,8 @@ async function sendAll() {
 
 /** @param {Unsent} post */
 async function offer(post) {
+  await post.place.after;
+  if (!queue.includes(post)) return;
   if (!connection()) throw new Unanswered();
   const { draft, form, once } = post;
   change(post, { isOffered: true });
@@ -84,6 +89,7 @@ async function offer(post) {
  */
 function refused(post, error) {
   report(error);
+  post.place.leave();
   const box = one(`[id="${post.form.closest(".draft")?.id}"]`);
   if (box && !draftOf(box).text && draftOf(box).files.length === 0) {
     changeDraft(box, post.draft);
@@ -102,6 +108,7 @@ function change(post, news) {
 
 /** @param {Unsent} post */
 function drop(post) {
+  post.place.leave();
   queue = queue.filter((other) => other !== post);
   show();
 }

@@ -102,7 +102,7 @@ test("a retraction that is rejected is not called pending, and is in the outbox"
   const tab = await signIn(pager);
   await tab.go("page=outbox");
   await tab.sees("1 rejected, 0 pending");
-  await tab.sees("Others still see the post.");
+  await tab.sees("It took nothing down.");
   await tab.go(`group=${group}`);
   await tab.sees(/too hasty|Retraction rejected/);
   await tab.loses("Retraction pending");

@@ -27,6 +27,9 @@ class Tunnel {
   heard = "";
   /** Whether each connection passes only a little each second, as on a poor mobile link. */
   isThin = false;
+  bytesPerMs = THIN_BYTES_PER_MS;
+  /** The newest connection for each path. @type {Map<string, import("node:net").Socket>} */
+  paths = new Map();
   /** How many bytes have gone either way. */
   carried = 0;
 
@@ -38,7 +41,7 @@ class Tunnel {
     this.carried += bytes.length;
     if (!this.isThin) return;
     source.pause();
-    setTimeout(() => source.resume(), bytes.length / THIN_BYTES_PER_MS);
+    setTimeout(() => source.resume(), bytes.length / this.bytesPerMs);
   }
 
   /**
@@ -54,6 +57,7 @@ class Tunnel {
       });
       return;
     }
+    near.once("data", (bytes) => this.paths.set(`${bytes}`.split(" ")[1], near));
     const far = connect(port, "127.0.0.1").on("error", () => {});
     near.on("data", (bytes) => this.silent.has(near) || far.write(bytes));
     for (const end of [near, far]) end.on("data", (bytes) => this.pace(end, bytes));
@@ -168,4 +172,55 @@ test("on a thin line a retraction passes a file, whichever way that goes", async
   const save = () => tab.page.locator(".file", { hasText: file.name }).click();
   await retractDuring("second slip", save, "retracted,retracted,available");
   assert.ok(readFileSync(await (await saving).path()).equals(file.buffer));
+});
+
+test("a press keeps its place behind a post that is on its way, and ahead of the next", async (t) => {
+  const { home, group, tunnel, tab } = await behindTunnel(t, "cellar");
+  const statuses = async () => {
+    const { posts } = await home.run("read", group, "general");
+    return posts.map((/** @type {{ status: string }} */ post) => post.status).join();
+  };
+  await tab.say("old");
+  await tab.until("old", "saved");
+  const file = { name: "big.bin", mimeType: "application/zip", buffer: randomBytes(5_000_000) };
+  await tab.page.locator("#main [type=file]").setInputFiles([file]);
+  tunnel.isThin = true;
+  await tab.say("on its way");
+  await tab.press("My data");
+  await tab.press("Retract all my posts");
+  await tab.page.locator("#confirm-yes").click();
+  await eventually("what is up comes down", async () => (await statuses()) === "retracted");
+  await tab.enter(group);
+  await tab.say("afterwards");
+  tunnel.isThin = false;
+  await tab.until("afterwards", "saved");
+  assert.equal(await statuses(), "retracted,retracted,available");
+});
+
+for (const path of ["/live", "/calls"]) {
+  test(`a page gives up ${path} if it alone falls silent`, async (t) => {
+    const { tunnel, tab } = await behindTunnel(t, path.slice(1));
+    const silent = tunnel.paths.get(path) ?? assert.fail();
+    tunnel.silent.add(silent);
+    await eventually("it dials again", async () => {
+      // These keep the other socket busy.
+      await tab.page.evaluate(
+        'import("/app/api.js").then((it) => void it.call("whoami", {}).catch(() => {}))',
+      );
+      return tunnel.paths.get(path) !== silent;
+    });
+  });
+}
+
+test("a page that is long in coming is not given up", async (t) => {
+  const { home, group, tunnel, tab } = await behindTunnel(t, "attic");
+  const texts = Array.from({ length: 40 }, (_, at) => `post ${at}. ${"tide ".repeat(760)}`);
+  await tab.go("page=data");
+  await tab.sees("Retract everything");
+  await home.postAll(group, texts);
+  const first = tunnel.paths.get("/live");
+  Object.assign(tunnel, { isThin: true, bytesPerMs: 10 });
+  await tab.go(`group=${group}`);
+  await tab.post("post 39.").waitFor();
+  assert.equal(tunnel.paths.get("/live"), first);
 });

@@ -7,6 +7,8 @@ import { dev, together } from "./harness/scene.js";
 test("the rest of a revision is no shortcut when its post is hidden", async () => {
   const { group, birch } = await together();
   const { uri } = await dev.b.run("post", group, "general", "Call me.");
+  // Until the view has the post, the page shows the outbox's copy, which has no shortcuts.
+  await birch.post("Call me.").getByLabel("Revise").waitFor({ state: "attached" });
   await birch.post("Call me.").locator(".text").click();
   await birch.page.keyboard.press("e");
   await birch.dialog.locator("textarea").waitFor();

@@ -176,7 +176,7 @@ fn fate(edit: &OwnEdit) -> Markup {
                 }
             },
             Status::Rejected if matches!(edit.action, Action::Retract { .. }) => div.fate.rejected {
-                span { (state.message.as_deref().unwrap_or_default()) " Others still see the post." }
+                span { (state.message.as_deref().unwrap_or_default()) " It took nothing down." }
                 a href=(Place::page(None, Page::Data).href()) { "Sign it again or dismiss it" }
             },
             Status::Rejected | Status::Lost if state.resent.is_some() => div.fate {
