@@ -85,13 +85,15 @@ impl<L: Line> Session<L> {
             self.send(&access.shared).await?;
         }
         self.tally.groups = access.shared.len() as u64;
-        for taking in [self.dialled, !self.dialled] {
-            match taking {
-                true => self.take(&mut access).await?,
-                false => self.give(&mut access).await?,
-            }
+        if !self.dialled {
+            self.give(&mut access).await?;
+            return self.take(&mut access).await;
         }
-        Ok(())
+        let taken = self.take(&mut access).await;
+        match self.may_give_after(&taken).await {
+            true => taken.and(self.give(&mut access).await),
+            false => taken,
+        }
     }
 }
 

@@ -33,13 +33,19 @@ impl<L: Line> Session<L> {
     /// Leaves both sides with all that either has. The caller has made sure that the peer is a
     /// device of the same member's, and is not revoked.
     pub async fn sync_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {
-        for taking in [self.dialled, !self.dialled] {
-            match taking {
-                true => self.take_own(archive).await?,
-                false => self.give_own(archive).await?,
-            }
+        if !self.dialled {
+            self.give_own(archive).await?;
+            self.take_own(archive).await?;
+            return match self.tally.left {
+                0 => Ok(()),
+                _ => Err(Failure::Refused("it has no room on its disk".into())),
+            };
         }
-        Ok(())
+        let taken = self.take_own(archive).await;
+        match self.may_give_after(&taken).await {
+            true => taken.and(self.give_own(archive).await),
+            false => taken,
+        }
     }
 
     async fn take_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {

@@ -120,6 +120,8 @@ pub struct Tally {
 pub struct Session<L> {
     line: L,
     pub(super) dialled: bool,
+    /// Whether the line has failed, and not only this side's disk.
+    is_broken: bool,
     /// What it has done so far.
     pub tally: Tally,
 }
@@ -130,6 +132,7 @@ impl<L: Line> Session<L> {
         Self {
             line,
             dialled,
+            is_broken: false,
             tally: Tally::default(),
         }
     }
@@ -220,7 +223,8 @@ impl<L: Line> Session<L> {
 
     async fn send_bytes(&mut self, bytes: Vec<u8>) -> Result<(), Failure> {
         self.tally.bytes += bytes.len() as u64;
-        Ok(self.line.send(bytes).await?)
+        let sent = self.line.send(bytes).await;
+        Ok(sent.inspect_err(|_| self.is_broken = true)?)
     }
 
     /// Receives one short message.
@@ -234,7 +238,8 @@ impl<L: Line> Session<L> {
     }
 
     async fn receive_up_to<T: DeserializeOwned>(&mut self, max_bytes: usize) -> Result<T, Failure> {
-        let bytes = self.line.receive(max_bytes).await?;
+        let bytes = self.line.receive(max_bytes).await;
+        let bytes = bytes.inspect_err(|_| self.is_broken = true)?;
         self.tally.bytes += bytes.len() as u64;
         match cbor::decode(&bytes)? {
             Message::Ok(value) => Ok(value),
@@ -264,6 +269,17 @@ impl<L: Line> Session<L> {
     ) -> Result<T, Failure> {
         self.send(&question).await?;
         self.receive_up_to(ANSWER_BYTES).await
+    }
+
+    /// Ends a turn to take that this side's disk has cut short, and says whether the peer may take its
+    /// own. It may be owed a retraction. The session is still to fail afterwards.
+    pub(super) async fn may_give_after(&mut self, taken: &Result<(), Failure>) -> bool {
+        let no_room = Question::Done { taken: 0, left: 1 };
+        match taken {
+            Ok(()) => true,
+            Err(Failure::Io(_)) if !self.is_broken => self.send(&no_room).await.is_ok(),
+            Err(_) => false,
+        }
     }
 
     /// The peer's next question, unless its turn is over.

@@ -126,16 +126,22 @@ impl Home {
                 _ = period.tick() => true,
                 () = self.unsaved.notified() => false,
             };
-            if let Err(error) = self.save(views).await {
+            if let Err(error) = self.save_all(views).await {
                 tracing::error!("{error}");
                 tokio::time::sleep(SAVE_PERIOD).await;
             }
         }
     }
 
-    /// Writes the notes, and every changed view if `views`.
+    /// Writes the notes, and every changed view if `views`. What is carried for peers may have to
+    /// wait for room.
     pub(crate) async fn save(&self, views: bool) -> Result<(), Error> {
-        self.save_with(|_| views).await
+        self.save_with(|_| views, false).await
+    }
+
+    /// The same, but it also fails unless what is carried for peers is on disk.
+    pub(crate) async fn save_all(&self, views: bool) -> Result<(), Error> {
+        self.save_with(|_| views, true).await
     }
 
     /// Writes the notes, and one group's view. On a failing disk the view is still shown.
@@ -145,12 +151,12 @@ impl Home {
 
     /// The same for several groups.
     pub(crate) async fn save_views(&self, groups: HashSet<GroupId>) {
-        if let Err(error) = self.save_with(|id| groups.contains(&id)).await {
+        if let Err(error) = self.save_with(|id| groups.contains(&id), false).await {
             tracing::error!("{error}");
         }
     }
 
-    async fn save_with(&self, wanted: impl Fn(GroupId) -> bool) -> Result<(), Error> {
+    async fn save_with(&self, wanted: impl Fn(GroupId) -> bool, cargo: bool) -> Result<(), Error> {
         let _saving = self.saving.lock().await;
         let batch = Arc::new(self.link.lock().take_unsaved(&wanted));
         if batch.notes.is_empty() && batch.views.is_empty() && batch.retractions.is_empty() {
@@ -165,7 +171,8 @@ impl Home {
                 let mut link = self.link.lock();
                 let written = written.inspect_err(|_| link.put_back(&batch))?;
                 // Nobody is promised that a view is written unless they asked for it.
-                let is_missed = !rest.notes.is_empty() || rest.views.iter().any(|it| wanted(it.0));
+                let is_missed =
+                    (cargo && !rest.notes.is_empty()) || rest.views.iter().any(|it| wanted(it.0));
                 link.put_back(&rest);
                 (written, if is_missed { Err(error) } else { Ok(()) })
             }

@@ -165,7 +165,7 @@ impl Resident {
             })
             .collect();
         if !devices.is_empty() {
-            let noted = home.db.write(move |db| {
+            let noted = home.db.write_urgently(move |db| {
                 devices
                     .iter()
                     .try_for_each(|it| members::note_device(db, &did, it))

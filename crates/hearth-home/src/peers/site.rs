@@ -160,7 +160,7 @@ impl Site for Resident {
     async fn save(&self) -> io::Result<()> {
         // With the host in reach, a view that a crash sets back is soon made up.
         let views = self.home.link.lock().trouble().is_some();
-        Ok(self.home.save(views).await?)
+        Ok(self.home.save_all(views).await?)
     }
 }
 

@@ -10,6 +10,7 @@ use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, Role
 use super::invite::InviteCode;
 use super::once::secret_for;
 use super::outlook::{channel_in, role_in};
+use super::revising::Fetched;
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
 use crate::Error;
@@ -24,11 +25,25 @@ use crate::store::resends;
 const FIRST_CHANNEL: &str = "general";
 
 impl Home {
+    /// A request that is wrong fetches nothing, and is refused in its turn.
+    async fn fetch_for(&self, member: &Member, request: &WriteOnce) -> Fetched {
+        let Change::Revise { post, .. } = &request.change else {
+            return None;
+        };
+        let group = match &request.group {
+            Some(text) => self.group_to_change(member, text).await,
+            None => self.group_meant(member, &request.change).await,
+        };
+        self.fetch_for_revision(member, group.ok()?, post.post)
+            .await
+    }
+
     pub(crate) async fn write(
         &self,
         member: &Member,
         request: WriteOnce,
     ) -> Result<Written, Error> {
+        let fetched = self.fetch_for(member, &request).await;
         let _turn = member.turn.lock().await;
         let WriteOnce {
             group,
@@ -79,7 +94,9 @@ impl Home {
                     parent,
                 })?
             }
-            Change::Revise { post, text } => self.revision(member, group, post, text).await?,
+            Change::Revise { post, text } => {
+                self.revision(member, group, post, text, fetched).await?
+            }
             Change::Publish {} => {
                 let card = self.peers.card(member)?.to_string();
                 let core = self

@@ -10,6 +10,7 @@ use hearth_core::{
     Action, Content, EditId, Effect, GroupId, PostUri, Profile, Reason, RoleSpec, Verdict,
 };
 
+use super::revising::Fetched;
 use super::texts::{Composed, Matter};
 use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
@@ -36,8 +37,15 @@ impl Again {
 
 impl Home {
     pub(crate) async fn resend(&self, member: &Member, request: Resend) -> Result<Written, Error> {
+        let stored = self.own_edit(member, request.edit).await?;
+        let fetched = match stored.edit.action {
+            Action::Revise { post, .. } if !stored.stands() => {
+                self.fetch_for_revision(member, stored.group, post).await
+            }
+            _ => None,
+        };
         let _turn = member.turn.lock().await;
-        let again = self.again(member, request).await?;
+        let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
             return (self.found(member, profile.clone(), again.composed.0.nonce)).await;
         }
@@ -47,6 +55,15 @@ impl Home {
 
     /// What [`Home::resend`] would send.
     pub(crate) async fn again(&self, member: &Member, request: Resend) -> Result<Again, Error> {
+        self.again_with(member, request, None).await
+    }
+
+    async fn again_with(
+        &self,
+        member: &Member,
+        request: Resend,
+        fetched: Fetched,
+    ) -> Result<Again, Error> {
         let stored = self.own_edit(member, request.edit).await?;
         if stored.stands() {
             return Err(Error::Invalid(
@@ -82,7 +99,7 @@ impl Home {
                 let (owner, old) = (member.did, stored.clone());
                 let matter = self.db.read(move |db| Matter::of(db, &old)).await?;
                 let text = matter.ok_or_else(retracted)?.text;
-                (self.revision(member, group, PostUri { owner, post }, text)).await?
+                (self.revision(member, group, PostUri { owner, post }, text, fetched)).await?
             }
             Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
                 return Err(Error::Invalid(

@@ -17,7 +17,25 @@ use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::views::CONFIRM_PATIENCE;
 
+/// What [`Home::fetch_for_revision`] found, if it had to look.
+pub(super) type Fetched = Option<Result<Matter, Error>>;
+
 impl Home {
+    /// Fetches what a revision must keep, unless that is here. It can take minutes, so it is done
+    /// before the member's turn to write, which a retraction needs too.
+    pub(super) async fn fetch_for_revision(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+    ) -> Fetched {
+        let (_, held) = self.held_of(member, group, post).await.ok()?;
+        match held {
+            Some(_) => None,
+            None => Some(self.shown_matter(member, group, post).await),
+        }
+    }
+
     /// A revision replaces the member's pending one, or else the newest version that is known.
     pub(super) async fn revision(
         &self,
@@ -25,9 +43,31 @@ impl Home {
         group: GroupId,
         uri: PostUri,
         text: String,
+        fetched: Fetched,
     ) -> Result<Composed, Error> {
-        let (owner, post) = (member.did, uri.post);
-        let this = member.device.key.public();
+        let post = uri.post;
+        let (versions, held) = self.held_of(member, group, post).await?;
+        let kept = match (held, fetched) {
+            (Some(held), _) => held,
+            (None, Some(fetched)) => fetched?,
+            (None, None) => self.shown_matter(member, group, post).await?,
+        };
+        let replaces = self.newest_version(member, group, post, &versions).await;
+        Matter { text, ..kept }.pinned(|content| Action::Revise {
+            post,
+            replaces,
+            content,
+        })
+    }
+
+    /// The versions of a post that are here, and what a revision keeps of it if that is here too.
+    async fn held_of(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+    ) -> Result<(Vec<Stored>, Option<Matter>), Error> {
+        let (owner, this) = (member.did, member.device.key.public());
         let known = self.db.read(move |db| {
             let mut versions = edits::of_post(db, &PostUri { owner, post })?;
             versions.retain(|stored| stored.group == group);
@@ -48,17 +88,7 @@ impl Home {
             }
             Ok((versions, held.or(is_retracted.then(Matter::default))))
         });
-        let (versions, held) = known.await?;
-        let kept = match held {
-            Some(held) => held,
-            None => self.shown_matter(member, group, post).await?,
-        };
-        let replaces = self.newest_version(member, group, post, &versions).await;
-        Matter { text, ..kept }.pinned(|content| Action::Revise {
-            post,
-            replaces,
-            content,
-        })
+        known.await
     }
 
     async fn newest_version(

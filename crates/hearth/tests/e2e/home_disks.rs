@@ -158,3 +158,52 @@ fn on_a_full_disk_it_retracts_more_files_than_its_journal_has_room_for() {
     assert_eq!(a.texts(group), ["(retracted)"; 5]);
     assert_eq!(volume.copies_of("regret-").unwrap(), 0);
 }
+
+#[test]
+fn on_a_full_disk_a_post_that_it_cannot_carry_stops_no_retraction() {
+    let Some((_volume, mut dev, a)) = start() else {
+        return;
+    };
+    let (cut_off, b) = dev.members();
+    let group = &b.found_with(&[&a, &cut_off]);
+    a.post(group, "regret");
+    cut_off.texts(group);
+    dev.go_offline("home-a");
+    fill(&a);
+    for _ in 0..3 {
+        let large = post(group, &"x".repeat(60_000));
+        cut_off.api().call(&large).unwrap();
+    }
+    cut_off.run(&["peer", "add", &a.peer_address()]);
+    eventually("it has passed them on", || b.texts(group).len() == 4);
+    a.ok(&["retract-all", group]);
+    assert_eq!(b.texts(group)[0], "(retracted)");
+}
+
+#[test]
+fn on_a_full_disk_it_gives_its_retraction_to_a_server_whose_news_it_cannot_take() {
+    for is_paired in [true, false] {
+        let Some((_volume, mut dev, phone)) = start() else {
+            return;
+        };
+        let (desk, b) = dev.members();
+        let group = &b.found_with(&[&desk]);
+        match is_paired {
+            true => phone.ok(&["pair", &desk.ok(&["pair"]).text("code")]),
+            false => phone.ok(&["join", group]),
+        };
+        let uri = phone.post(group, "regret");
+        phone.texts(group);
+        phone.add_peer(&desk);
+        // Only the phone dials, and so it takes first.
+        desk.run(&["peer", "remove", &phone.peer_address()]);
+        dev.kill(HOME);
+        for _ in 0..3 {
+            desk.post(group, &"x".repeat(60_000));
+        }
+        fill(&phone);
+        dev.restart_offline(HOME);
+        phone.queue(&["retract", &uri]);
+        eventually("it is retracted", || b.texts(group)[0] == "(retracted)");
+    }
+}

@@ -168,3 +168,28 @@ fn an_empty_node_catches_up_by_a_snapshot_whose_chunks_outlast_many_heartbeats()
     }
     assert!(refill(dev, 5_000).contains("fetching a snapshot"));
 }
+
+#[test]
+fn a_retraction_passes_a_revision_that_is_fetching_its_files() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let (uri, file) = attach(&dev, &a, group, 300_000, &[]);
+    let regret = a.post(group, "a regret");
+    let phone = crate::keeping::recovered(&mut dev, &a, "phone");
+    let (address, [_, down]) = dev.thin_link();
+    dev.reroute("phone", address);
+    phone.texts(group);
+    down.bytes_s.store(32_000, Relaxed);
+    let before = down.bytes.load(Relaxed);
+    std::thread::scope(|scope| {
+        let revising = scope.spawn(|| phone.ok(&["revise", &uri, "plans"]));
+        eventually("it fetches", || down.bytes.load(Relaxed) > before + 50_000);
+        phone.ok(&["retract", &regret]);
+        let fetched = down.bytes.load(Relaxed) - before;
+        down.bytes_s.store(0, Relaxed);
+        revising.join().unwrap();
+        assert!(fetched < file.len(), "it waited for the file");
+    });
+    assert_eq!(b.texts(group), ["plans", "(retracted)"]);
+}
