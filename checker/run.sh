@@ -27,7 +27,8 @@ if (($# == 0)); then
 fi
 if [[ $1 == lasting ]]; then
   # It mounts a file system, which ends with this namespace however the run does.
-  ((EUID == 0)) || as_root=--map-root-user
-  exec unshare --mount ${as_root:-} "$venv/bin/python" -m hearthcheck "$@"
+  options=(--mount)
+  ((EUID == 0)) || options+=(--map-root-user)
+  exec unshare "${options[@]}" "$venv/bin/python" -m hearthcheck "$@"
 fi
 exec "$venv/bin/python" -m hearthcheck "$@"
