@@ -3,7 +3,6 @@
 //! A node cannot tell the two apart, so a copy counts as lost until a leader has caught it up. Where
 //! that leaves a shard no majority, only this word or a recovery lets it go on.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -45,9 +44,7 @@ pub(crate) fn listen(node: &Arc<Node>) {
 
 /// Gives the word to every node.
 pub(crate) async fn spread(State(Admin { node, .. }): State<Admin>) -> Json<Heard> {
-    let (peers, catalog) = (node.peers(), node.catalog());
-    let known = catalog.nodes().keys().copied().chain(peers.linked());
-    let all = BTreeSet::from_iter(known.chain([node.id()]));
+    let (peers, all) = (node.peers(), node.all_known());
     let replies = join_all(all.iter().map(|peer| peers.ask(*peer, &Moved))).await;
     let mut heard = Heard::default();
     for (peer, reply) in all.into_iter().zip(replies) {

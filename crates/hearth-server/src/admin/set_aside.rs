@@ -1,6 +1,5 @@
 //! Showing the operator the copies that nodes have set aside, and freeing their space.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -118,7 +117,5 @@ pub(super) async fn survey(
             files.unwrap_or_else(|_| Err("was not reached".into())),
         )
     };
-    let mut nodes = BTreeSet::from_iter(node.catalog().nodes().keys().copied());
-    nodes.insert(node.id());
-    Ok(Json(join_all(nodes.into_iter().map(ask)).await))
+    Ok(Json(join_all(node.all_known().into_iter().map(ask)).await))
 }

@@ -116,6 +116,13 @@ impl Node {
         self.directory.borrow().addresses.clone()
     }
 
+    /// This node and all others that it knows of. Its catalog may not have been read yet.
+    pub(crate) fn all_known(&self) -> BTreeSet<NodeId> {
+        let listed = self.addresses().into_keys().chain(self.peers.linked());
+        let others = listed.filter(|it| !self.is_removed(*it));
+        others.chain([self.id()]).collect()
+    }
+
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
         self.directory.borrow().removed.contains(&node)
     }

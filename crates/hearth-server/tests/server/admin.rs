@@ -38,6 +38,14 @@ async fn on_loopback_looking_is_free_and_acting_takes_the_token() {
     assert_eq!(cluster.admin(1, "/status").await["epoch"], 1);
 }
 
+#[tokio::test]
+async fn a_node_that_has_no_catalog_yet_names_the_nodes_that_it_did_not_reach() {
+    let mut cluster = Cluster::write(3, |_| {});
+    cluster.start_node(1);
+    let heard = cluster.admin_client(1).post::<Value>("/moved", &());
+    assert_eq!(heard.unwrap()["unreached"], serde_json::json!([2, 3]));
+}
+
 #[test]
 fn off_loopback_even_looking_takes_tls_and_the_token() {
     let folder = tempfile::tempdir().unwrap();
