@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 const BURST: f64 = 256.0;
 /// What it earns each second.
 const PER_SECOND: f64 = 4.0;
+/// Even a lone command takes only one of this many parts, since any number may follow before it is applied.
+const PARTS: usize = 4;
 /// No edit is shorter than this.
 const LEAST_EDIT_BYTES: usize = 16;
 
@@ -65,7 +67,7 @@ impl Strangers {
         let account = accounts.entry(shard).or_default();
         let free = (account.left_now() as u16).saturating_sub(account.granted);
         account.grants += 1;
-        let share = usize::from(free).div_ceil(account.grants);
+        let share = usize::from(free).div_ceil(PARTS * account.grants);
         let rejections = share.min(size_bytes / LEAST_EDIT_BYTES) as u16;
         account.granted += rejections;
         Grant {
@@ -106,10 +108,10 @@ mod tests {
         let mut in_flight = std::collections::VecDeque::new();
         for count in 0..200 {
             in_flight.push_back(strangers.grant(SHARD, 1 << 20));
-            in_flight.pop_front_if(|_| count >= 16);
+            in_flight.pop_front_if(|_| count >= 100);
             assert!(in_flight.iter().map(|it| it.rejections).sum::<u16>() <= 256);
+            assert!(in_flight.iter().all(|it| it.rejections > 0), "at {count}");
         }
-        assert!(in_flight.iter().all(|it| it.rejections > 0));
     }
 
     #[test]
