@@ -2,7 +2,8 @@
 //!
 //! Each class has a budget of memory, and each sender an allowance in each class. The second half
 //! of a budget is kept for senders who have little unanswered, so that a few who flood cannot shut
-//! the others out. Credit keeps well-behaved senders from ever being refused.
+//! the others out. In the urgent classes, the last quarter is for those who have only a plain edit
+//! or two. Credit keeps well-behaved senders from ever being refused.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -26,6 +27,9 @@ const LITTLE: Size = Size {
     edits: 64,
     bytes: 64 << 10,
 };
+
+/// The most that a plain retraction or ban takes. Anyone can pad one out with junk.
+pub(super) const PLAIN_BYTES: usize = 4 << 10;
 
 /// The backlog edits that credit aims to have waiting, among all senders.
 const CREDIT_POOL: usize = 32_768;
@@ -61,10 +65,11 @@ impl Budget {
     pub(super) fn take(&self, class: Class, size: Size, own: &mut Size) -> bool {
         let (limit_bytes, used) = (CLASS_BYTES[class as usize], &self.bytes[class as usize]);
         let has_little = own.edits < LITTLE.edits && own.bytes < LITTLE.bytes;
-        let open_bytes = if has_little {
-            limit_bytes
-        } else {
-            limit_bytes / 2
+        let is_bulky = class.is_urgent() && own.bytes + size.bytes > PLAIN_BYTES;
+        let open_bytes = match (has_little, is_bulky) {
+            (false, _) => limit_bytes / 2,
+            (true, true) => limit_bytes / 4 * 3,
+            (true, false) => limit_bytes,
         };
         let fits = own.edits + size.edits <= SENDER_EDITS[class as usize]
             && own.bytes < SENDER_BYTES
@@ -141,6 +146,18 @@ mod tests {
         let budget = Budget::default();
         (0..100).for_each(|_| assert!(flood(&budget, Class::Live).edits <= 4096));
         assert!(budget.take(Class::Live, RUN, &mut Size::default()));
+    }
+
+    #[test]
+    fn a_flood_of_bulky_retractions_leaves_room_for_a_plain_one() {
+        let budget = Budget::default();
+        for class in [Class::Urgent, Class::UrgentBacklog] {
+            let take = |bytes| budget.take(class, Size { edits: 1, bytes }, &mut Size::default());
+            for bytes in [1 << 20, 1 << 16, PLAIN_BYTES + 1] {
+                while take(bytes) {}
+            }
+            assert!((0..1000).all(|_| take(PLAIN_BYTES)));
+        }
     }
 
     #[test]

@@ -11,6 +11,7 @@ use std::hash::Hash;
 use foldhash::HashMap;
 use hearth_core::GroupId;
 
+use super::budget::PLAIN_BYTES;
 use super::ticket::{Size, Tempo, Ticket};
 
 /// What urgent runs get for each share of the others', while both kinds wait.
@@ -21,7 +22,7 @@ const TURN_COST: i64 = 32;
 /// While a group has this many live edits waiting, it takes more only from senders who have none.
 /// So a group that floods fills neither the node's budget nor its senders' allowances.
 const GROUP_EDITS: usize = 4096;
-/// At this size, it takes no more at all.
+/// At this size, it takes no more but a plain urgent run from such a sender.
 const GROUP_BYTES: usize = 8 << 20;
 
 /// What a run costs the cluster: its signature, its edits and its bytes.
@@ -166,10 +167,13 @@ impl Queue {
         let (group, sender, size) = (ticket.group, ticket.sender.id, ticket.size);
         if ticket.class.tempo() == Tempo::Live
             && let Some((_, senders)) = groups.lines.get(&group)
-            && (senders.size.bytes >= GROUP_BYTES
-                || senders.size.edits >= GROUP_EDITS && senders.lines.contains_key(&sender))
+            && (senders.size.bytes >= GROUP_BYTES || senders.size.edits >= GROUP_EDITS)
         {
-            return Some(ticket);
+            let is_plain = ticket.class.is_urgent() && size.bytes <= PLAIN_BYTES;
+            let fits = is_plain || senders.size.bytes < GROUP_BYTES;
+            if !fits || senders.lines.contains_key(&sender) {
+                return Some(ticket);
+            }
         }
         groups
             .line(group, size)
@@ -291,6 +295,19 @@ mod tests {
             [1, 2, 3].map(|sender| edits_of(&served, sender)),
             [GROUP_EDITS, 1, 10]
         );
+    }
+
+    #[test]
+    fn a_group_that_is_full_of_junk_still_takes_one_plain_retraction_from_each_sender() {
+        let mut queue = Queue::default();
+        let mut takes = |sender, bytes| {
+            let sender = Sender::new(sender, Arc::default());
+            let mut ticket = Ticket::sample(&sender, Class::Urgent, 1, 1);
+            ticket.size.bytes = bytes;
+            queue.push(ticket).is_none()
+        };
+        assert!(takes(1, GROUP_BYTES) && !takes(2, PLAIN_BYTES + 1));
+        assert!(takes(2, PLAIN_BYTES) && !takes(2, PLAIN_BYTES));
     }
 
     #[test]
