@@ -8,7 +8,7 @@ from .connection import LOST
 
 
 class Balancer:
-    """Sends a new connection to the first node that is ready, and leaves open ones alone."""
+    """Sends a new connection to the first node that is `/serving`, and leaves open ones alone."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.url = cluster, ""
@@ -27,17 +27,17 @@ class Balancer:
 
     async def keep_checking(self) -> None:
         while True:
-            ready = [node for node in self.cluster.nodes if await self._is_ready(node)]
-            self._chosen = ready[0] if ready else self._chosen
+            serving = [node for node in self.cluster.nodes if await self._serves(node)]
+            self._chosen = serving[0] if serving else self._chosen
             await asyncio.sleep(0.2)
 
     def leads_to(self, node: Node) -> bool:
         return self._chosen is node
 
-    async def _is_ready(self, node: Node) -> bool:
+    async def _serves(self, node: Node) -> bool:
         with suppress(*LOST):
-            async with self.cluster.world.session.get(f"{node.admin}/ready") as ready:
-                return ready.ok
+            async with self.cluster.world.session.get(f"{node.admin}/serving") as answer:
+                return answer.ok
         return False
 
     async def _join(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

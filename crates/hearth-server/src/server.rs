@@ -12,7 +12,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
-use crate::admin::{Admin, AdminListener, page, seals};
+use crate::admin::{Admin, AdminListener, page, seals, serving};
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
@@ -149,6 +149,7 @@ impl Running {
         };
         page::answer_peers(&admin);
         seals::answer_peers(&admin.node);
+        serving::answer_peers(&admin.node);
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![
             bodies.clone(),

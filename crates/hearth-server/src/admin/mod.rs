@@ -9,6 +9,7 @@ mod giving_up;
 mod metrics;
 pub(crate) mod page;
 pub(crate) mod seals;
+pub(crate) mod serving;
 pub(crate) mod set_aside;
 mod short_id;
 mod status;
@@ -102,6 +103,7 @@ impl AdminListener {
             .route("/page", content)
             .route("/health", get(health))
             .route("/ready", get(ready))
+            .route("/serving", get(serving::serving))
             .fallback(unknown);
         self.listener.serve_routes(router.with_state(admin)).await;
     }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, Member, eventually};
+use crate::support::{Cluster, Member, eventually, http};
 
 /// Three nodes with one replica, of which one has just been killed.
 struct Scene {
@@ -43,6 +43,22 @@ impl Scene {
     fn order(&self, path: &str, input: Value) {
         let admin = self.cluster.admin_client(self.keeper);
         admin.post::<Value>(path, &input).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_load_balancer_keeps_the_nodes_that_serve_the_other_shards() {
+    let Scene { cluster, .. } = Scene::new().await;
+    for node in cluster.running() {
+        let status = async |path| {
+            http(cluster.configs[&node].admin_listen, "GET", path, "")
+                .await
+                .0
+        };
+        eventually("it serves, and is not ready", async || {
+            (status("/ready").await == 503 && status("/serving").await == 200).then_some(())
+        })
+        .await;
     }
 }
 

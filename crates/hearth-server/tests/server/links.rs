@@ -248,6 +248,26 @@ async fn a_relay_whose_nodes_cannot_serve_a_group_says_so() {
 }
 
 #[tokio::test]
+async fn a_load_balancer_is_turned_away_from_a_node_that_serves_less_than_another() {
+    let mesh = Mesh::start().await;
+    let status = async |node| {
+        let admin = mesh.cluster.configs[&node].admin_listen;
+        http(admin, "GET", "/serving", "").await.0
+    };
+    mesh.break_link().await;
+    eventually("an end of the broken link is out", async || {
+        let is_end_out = status(1).await == 503 || status(2).await == 503;
+        (is_end_out && status(3).await == 200).then_some(())
+    })
+    .await;
+    mesh.cut_off_first().await;
+    eventually("only the node that is cut off is out", async || {
+        ([status(1).await, status(2).await, status(3).await] == [503, 200, 200]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_node_says_so_if_it_cannot_list_the_groups() {
     let mesh = Mesh::start().await;
     mesh.cut_off_first().await;
