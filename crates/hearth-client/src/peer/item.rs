@@ -77,6 +77,8 @@ pub struct Genuine {
     pub author: Did,
     /// What it asks for.
     pub action: Action,
+    /// The edit that it follows.
+    pub after: Option<EditId>,
     /// The item.
     pub item: Item,
 }
@@ -122,6 +124,7 @@ impl Genuine {
             group: open.group,
             author: open.run.author,
             action: edit.action,
+            after: edit.after,
             item,
         })
     }

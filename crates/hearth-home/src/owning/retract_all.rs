@@ -36,7 +36,7 @@ impl Home {
         member: &Member,
         request: RetractAll,
     ) -> Result<Retracting, Error> {
-        let did = member.did;
+        let (did, this) = (member.did, member.device.key.public());
         let memberships = self.link.lock().memberships(&did);
         let groups = match &request.group {
             Some(name) => vec![self.group_to_change(member, name).await?],
@@ -55,8 +55,8 @@ impl Home {
         self.save(false).await?;
         let marks = self.db.read(move |db| {
             let (epoch, mut marks) = (settings::host(db)?.epoch, groups::searched(db, &did)?);
-            if edits::has_disowned_retraction(db, &did)? {
-                marks.clear();
+            for group in edits::with_doubtful_retractions(db, &did, this)? {
+                marks.remove(&group);
             }
             Ok((epoch, marks))
         });
@@ -119,7 +119,7 @@ impl Home {
         member: &Member,
         found: Vec<(GroupId, Traces)>,
     ) -> Result<Vec<EditState>, Error> {
-        let did = member.did;
+        let (did, this) = (member.did, member.device.key.public());
         let turn = member.turn.lock().await;
         let own = self.db.read(move |db| {
             Ok((
@@ -136,12 +136,14 @@ impl Home {
                     // An earlier search has seen to it.
                     Action::Post { .. } if stored.seq().is_some_and(|seq| seq <= traces.began) => {}
                     // The host has never had it, or has its retraction, so only its record is left.
-                    Action::Post { .. } if is_beyond_retracting(stored) => {
+                    Action::Post { .. }
+                        if is_beyond_retracting(stored) && !traces.posts.contains(&stored.id()) =>
+                    {
                         traces.retracted.insert(stored.id());
                     }
                     // Even if it is rejected. The host then tells whoever imports its record.
                     Action::Post { .. } => _ = traces.posts.insert(stored.id()),
-                    Action::Retract { post } if !stored.is_disowned() => {
+                    Action::Retract { post } if stored.is_reliable(this) => {
                         traces.retracted.insert(post);
                         under_way.extend((stored.fate == Fate::Pending).then(|| stored.clone()));
                     }

@@ -36,6 +36,9 @@ const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
     SELECT min(again.id) FROM edits AS again INDEXED BY edits_by_nonce
     WHERE again.nonce = substr(edits.id, -8) AND again.author = edits.author) END AS resent";
 
+const UNSAVED_RETRACTIONS: &str =
+    "WHERE author = ? AND withdraws AND post IS NOT NULL AND seq IS NULL ORDER BY place";
+
 /// What became of an edit. Only a verdict is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -156,6 +159,19 @@ impl Stored {
             }
             _ => self.seq().is_some(),
         }
+    }
+
+    /// Whether this is a retraction that spares the device with this key one of its own. Another
+    /// device's does only once the host has obeyed it, since that device may have been revoked.
+    pub(crate) fn is_reliable(&self, this: PublicKey) -> bool {
+        let holds = match self.fate {
+            Fate::Pending => self.key == this,
+            Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::DependencyRejected => {
+                true
+            }
+            _ => self.took_effect(),
+        };
+        holds && matches!(self.edit.action, Action::Retract { .. })
     }
 
     /// Whether it was given up on without a verdict.
@@ -386,8 +402,7 @@ pub(crate) fn revocations(db: &Connection, author: &Did) -> Result<Vec<Stored>, 
 
 /// A member's retractions that are pending, or that failed for who signed them.
 pub(crate) fn unsaved_retractions(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
-    let sql = "WHERE author = ? AND withdraws AND post IS NOT NULL AND seq IS NULL ORDER BY place";
-    let mut all = select(db, sql, [author.as_str()])?;
+    let mut all = select(db, UNSAVED_RETRACTIONS, [author.as_str()])?;
     all.retain(|stored| stored.stands() || stored.is_disowned());
     Ok(all)
 }
@@ -415,12 +430,30 @@ pub(crate) fn disowned_retractions(db: &Connection, author: &Did) -> Result<Vec<
     Ok(open)
 }
 
-/// Whether a retraction of a member's has failed for who signed it, so that its post may stand.
-pub(crate) fn has_disowned_retraction(db: &Connection, author: &Did) -> Result<bool, Error> {
-    let sql = "SELECT 1 FROM edits WHERE author = ? AND withdraws AND reason = ?";
-    Ok(db
-        .prepare_cached(sql)?
-        .exists((author.as_str(), Reason::KeyRevoked as u8))?)
+/// Whether a post has a retraction that the device with this key can [rely on](Stored::is_reliable).
+pub(crate) fn is_reliably_retracted(
+    db: &Connection,
+    (group, uri): (GroupId, &PostUri),
+    this: PublicKey,
+) -> Result<bool, Error> {
+    let is_enough = |it: &Stored| it.group == group && it.is_reliable(this);
+    Ok(of_post(db, uri)?.iter().any(is_enough))
+}
+
+/// The groups in which a post has only retractions that this device cannot rely on.
+pub(crate) fn with_doubtful_retractions(
+    db: &Connection,
+    author: &Did,
+    this: PublicKey,
+) -> Result<HashSet<GroupId>, Error> {
+    let mut groups = HashSet::new();
+    for stored in select(db, UNSAVED_RETRACTIONS, [author.as_str()])? {
+        let uri = stored.uri().expect("a retraction names a post");
+        if !(stored.is_reliable(this) || is_reliably_retracted(db, (stored.group, &uri), this)?) {
+            groups.insert(stored.group);
+        }
+    }
+    Ok(groups)
 }
 
 /// Stops offering a member's [`disowned_retractions`].

@@ -32,6 +32,14 @@ pub(crate) fn with_nonce(
     edits::select(db, sql, (nonce.0, author.as_str()))
 }
 
+/// The member's edits that were made for a caller's key, in this format or an earlier one.
+pub(crate) fn made_for(db: &Connection, author: &Did, nonce: Nonce) -> Result<Vec<Stored>, Error> {
+    let older = "WHERE +author = ? AND withdraws AND nonce IS NULL
+                 AND substr(run, instr(run, x'656e6f6e636548') + 7, 8) = ?";
+    let older = edits::select(db, older, (author.as_str(), nonce.0))?;
+    Ok([older, with_nonce(db, author, nonce)?].concat())
+}
+
 /// The last edit that was sent in place of this one, or else this one.
 pub(crate) fn latest(db: &Connection, mut stored: Stored) -> Result<Stored, Error> {
     while let Some(id) = stored.resent

@@ -26,7 +26,7 @@ impl Home {
     ) -> Result<Option<Written>, Error> {
         let (did, nonce) = (member.did, resends::nonce_for(once));
         let made = self.db.read(move |db| {
-            let made = resends::with_nonce(db, &did, nonce)?;
+            let made = resends::made_for(db, &did, nonce)?;
             match &made[..] {
                 [it] if it.id().founded_group() == it.group => edits::founding(db, &did, it.group),
                 _ => Ok(made),

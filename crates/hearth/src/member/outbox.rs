@@ -181,7 +181,9 @@ impl Session {
         ];
         let [saved, pending, lost, rejected] = all.map(|status| count(&edits, status));
         let is_done = |edit: &&EditState| {
-            edit.status == Status::Rejected && edit.why.as_deref() == Some("done")
+            // Another of the member's devices may have retracted a post first.
+            let is_gone = edit.reason.as_deref() == Some("already_retracted");
+            edit.status == Status::Rejected && (is_gone || edit.why.as_deref() == Some("done"))
         };
         let failed = rejected - edits.iter().filter(is_done).count();
         let refusals = edits

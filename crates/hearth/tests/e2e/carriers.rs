@@ -45,6 +45,53 @@ fn a_post_is_saved_once_and_read_when_its_author_is_gone_for_good_after_one_sync
 }
 
 #[test]
+fn a_carrier_lets_no_edit_pass_a_ban_by_way_of_an_abandoned_one() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let banned = dev.add_home("banned");
+    let group = &a.found_private_with(&[&b, &banned]);
+    dev.go_offline("home-a");
+    dev.go_offline("home-b");
+    // The ban waits behind a slip, from which only its author can free it.
+    let missing = hearth_core::EditId([1; 28]).to_string();
+    a.queue(&["invite", "revoke", group, &missing]);
+    let ban = a.queue(&["ban", group, &banned.did()]);
+    let link = a.queue(&["channel", "create", group, "regretted"]);
+    let later = a.queue(&["channel", "create", group, "about-the-banned"]);
+    assert_eq!(a.meet_once(&b)["given"], 4);
+    a.queue(&["abandon", &link.text("id")]);
+    a.meet_once(&b);
+    dev.kill("home-a");
+
+    dev.go_online("home-b");
+    let shown = || b.fresh(&["group", "show", group]).to_string();
+    // The carrier's own edit is answered after all that it has sent meanwhile.
+    eventually("the abandonment is carried", || b.carrying() != 5);
+    b.post(group, "later");
+    assert!(!shown().contains("about-the-banned"));
+    dev.restart("home-a");
+    let [ban, later] = [ban, later].map(|it| a.verdict(&it)["seq"].as_u64().unwrap());
+    assert!(ban < later);
+}
+
+#[test]
+fn a_carrier_brings_a_whole_chain_of_moderation_and_posts() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_private_with(&[&b]);
+    dev.go_offline("home-a");
+    dev.go_offline("home-b");
+    for name in ["one", "two", "three", "four", "five"] {
+        a.queue(&["channel", "create", group, name]);
+    }
+    let texts = a.queue_posts(group, 20);
+    assert_eq!(a.meet_once(&b)["given"], 25);
+    dev.kill("home-a");
+    dev.go_online("home-b");
+    eventually("all are saved", || b.texts(group) == texts);
+}
+
+#[test]
 fn three_carriers_submit_one_edit_across_a_failover_and_get_one_answer() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

@@ -1,7 +1,7 @@
 //! What was done for a stolen device's retraction is undone once that device is known to be revoked.
 
 use crate::attachments::{file, until_cached};
-use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, Tap, eventually};
 
 /// A phone that has missed a revocation obeys the revoked device, and then hears the host's verdict.
 /// The member's first server is left stopped.
@@ -41,6 +41,45 @@ fn a_device_that_obeyed_a_revoked_one_gets_its_record_back() {
     a.ok(&["retract", uri]);
     phone.ok(&["peer", "sync"]);
     assert!(phone.records(group).is_empty());
+}
+
+#[test]
+fn retract_all_relies_on_no_pending_retraction_of_another_device() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let uris = ["one", "two"].map(|text| a.post(group, text));
+    let homes = ["desk", "stolen", "laptop"];
+    let [desk, stolen, laptop] = homes.map(|name| dev.add_paired(&a, name));
+    let key = &stolen.ok(&["whoami"]).text("device");
+    homes.iter().for_each(|name| dev.kill(name));
+    a.ok(&["device", "revoke", key]);
+    dev.kill("home-a");
+    let node = dev.process(NODES[0]).address.rsplit('/').next().unwrap();
+    let line = Tap::to(node.parse().unwrap());
+    line.cut();
+    dev.restart_offline("desk");
+    dev.reroute("desk", line.address);
+    for (name, other, uri) in [("laptop", &laptop, &uris[0]), ("stolen", &stolen, &uris[1])] {
+        dev.restart_offline(name);
+        other.queue(&["retract", uri]);
+        other.meet_once(&desk);
+        dev.kill(name);
+    }
+    let queued = || desk.ok(&["outbox"]).column("edits", "action");
+    let ran = std::thread::scope(|scope| {
+        let running = scope.spawn(|| desk.run(&["retract-all", group, "--wait", "90"]));
+        eventually("the desk has signed its own", || {
+            queued().iter().filter(|it| *it == "retract").count() == 4
+        });
+        line.mend();
+        running.join().unwrap()
+    });
+    // The laptop's may come first. That is no failure, though the log may not have been searched.
+    assert!(ran.code <= 1, "{ran:?}");
+    assert_eq!(b.texts(group), ["(retracted)"; 2]);
+    let again = desk.ok(&["retract-all", group]);
+    assert!(again.column("edits", "id").is_empty());
 }
 
 #[test]

@@ -11,6 +11,7 @@ use hearth_core::wire::call::{BodyRef, GetVerdicts};
 use hearth_core::wire::{AttachedBody, Call, Reply, Submission};
 use hearth_core::{Answer, EditId, GroupId, Wait};
 
+use super::chains::Walks;
 use super::{Cargo, Held, Hold};
 use crate::{Client, Event};
 
@@ -35,6 +36,8 @@ pub(super) struct Trips {
     /// Those of them that wait for another edit. They hold up no others, since a peer can make
     /// any number that wait for ever.
     waiting: BTreeSet<EditId>,
+    /// Those that are kept [behind](super::chains) each open one, until its trip ends.
+    behind: BTreeMap<EditId, BTreeSet<EditId>>,
     /// Whether the server in use has been told of the saved bodies here, but for `unannounced`.
     pub(super) announced: bool,
     pub(super) unannounced: Vec<BodyRef>,
@@ -49,6 +52,8 @@ impl Trips {
     pub(super) fn end(&mut self, id: EditId) {
         self.sent.remove(&id);
         self.waiting.remove(&id);
+        let freed = self.behind.remove(&id).into_iter().flatten();
+        self.due.extend(freed.map(|it| (0, true, it)));
     }
 }
 
@@ -174,7 +179,13 @@ impl Hold {
                 }
             }
         }
+        let mut walks = Walks::default();
         for id in ids {
+            let open = self.parcels.get(&id).filter(|held| held.is_open());
+            if let Some(awaited) = open.and_then(|held| self.awaited_by(held.link, &mut walks)) {
+                self.keep_behind(awaited, id);
+                continue;
+            }
             match self.parcels.get(&id) {
                 Some(held) if held.is_open() => {
                     let attach = |bytes| AttachedBody {
@@ -217,6 +228,19 @@ impl Hold {
             client.cancel(group, &self.parcels[&id].author, id);
             self.trips.end(id);
             self.rest(client, id);
+        }
+    }
+
+    /// What is behind a parcel that waits in vain does so too, and gives way with it.
+    fn keep_behind(&mut self, awaited: EditId, id: EditId) {
+        self.trips.behind.entry(awaited).or_default().insert(id);
+        let (rests, mut next) = (self.parcels[&awaited].rests, vec![id]);
+        while let Some(id) = next.pop() {
+            let held = self.parcels.get_mut(&id);
+            if let Some(held) = held.filter(|it| it.is_open() && it.rests < rests) {
+                held.rests = rests;
+                next.extend(self.trips.behind.get(&id).into_iter().flatten());
+            }
         }
     }
 

@@ -10,6 +10,7 @@
 //! as it was taken. One that its owner forbids to cache is never kept.
 
 mod carrying;
+mod chains;
 mod quota;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use hearth_core::{
 use serde::{Deserialize, Serialize};
 
 use self::carrying::Trips;
+use self::chains::Link;
 pub use self::quota::Quota;
 use super::{Genuine, Item, Stamp};
 use crate::{Client, View};
@@ -49,6 +51,7 @@ struct Held {
     parcel: Parcel,
     author: Did,
     withdraws: bool,
+    link: Link,
     /// The post that it retracts, or gives the body with this hash.
     post: Option<(PostUri, Option<Cid>)>,
     /// How often it has been put off.
@@ -63,6 +66,7 @@ impl Held {
             parcel,
             author: edit.author,
             withdraws: edit.action.class() == Class::Withdrawal,
+            link: Link::of(edit),
             post: edit
                 .uri()
                 .map(|uri| (uri, edit.action.content().map(|it| it.cid))),

@@ -56,6 +56,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("9-unchaining.sql"),
             // Others' retractions, to be carried back after a loss.
             include_str!("9-witnessed.sql"),
+            // Finding an older withdrawal by its caller's key.
+            include_str!("9-nonces.sql"),
         ],
     ),
 ];
@@ -92,7 +94,7 @@ pub(super) fn upgrade(db: &mut Connection, from: u32) -> Result<(), Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::rows;
+    use crate::store::{edits, resends, rows};
 
     /// A copy of the database that release 0.1.0 wrote.
     fn released() -> (tempfile::TempDir, Connection) {
@@ -142,6 +144,18 @@ mod tests {
         let groups = |table| texts(&old, &format!("SELECT hex(grp) FROM {table} ORDER BY grp"));
         assert_eq!(groups("memberships").len(), 2);
         assert_eq!(groups("unreported"), groups("memberships"));
+    }
+
+    #[test]
+    fn a_withdrawal_from_before_the_upgrade_is_found_by_its_nonce() {
+        let (_folder, mut old) = copy_of("56c5a26/home");
+        upgrade(&mut old, 7).unwrap();
+        let withdrawals = edits::select(&old, "WHERE withdraws", []).unwrap();
+        assert!(!withdrawals.is_empty());
+        for it in withdrawals {
+            let found = resends::made_for(&old, &it.author, it.edit.nonce).unwrap();
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.id())), [it.id()]);
+        }
     }
 
     #[test]
