@@ -370,14 +370,15 @@ pub(crate) fn shaping(
     select(db, sql, (author.as_str(), group.0, seq))
 }
 
-/// A member's edits to a group, other than to posts, that a view at `seq` does not show but may come to.
+/// A member's edits to a group, other than to posts, that a view at `seq` does not show: unsaved ones,
+/// and later ones.
 pub(crate) fn unseen_deeds(
     db: &Connection,
     author: &Did,
     group: GroupId,
     seq: Seq,
 ) -> Result<Vec<Stored>, Error> {
-    let sql = "WHERE author = ? AND grp = ? AND post IS NULL AND (pending OR seq > ?)";
+    let sql = "WHERE author = ? AND grp = ? AND post IS NULL AND (seq IS NULL OR seq > ?)";
     select(db, sql, (author.as_str(), group.0, seq))
 }
 
