@@ -101,7 +101,7 @@ fn apply(machine: &Machine, index: u64) {
         machine,
         Task::Checkpoint {
             index: index + 1,
-            epoch: 1,
+            term: 1,
         },
     );
 }

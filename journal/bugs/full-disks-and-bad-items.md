@@ -1,9 +1,12 @@
-# Three needless losses on a full or damaged disk
+# Four needless losses on a full or damaged disk
 
-All three were **found by** models reading the code, and then reproduced by the tests below. None was shown on real processes.
+All four were **found by** models reading the code, and then reproduced by the tests below. None was shown on real processes.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A node erased a shard to make room, and still had none. | Nothing asked what that would free. | The machine weighs the old state against the snapshot first. | `custody::an_old_state_is_kept_if_*` |
 | A full copy-on-write file system stopped the node. | Two of three writes of `wal/synced` took "no space" for a failure. | They leave the mark as it was, and are tried again. | `wal::tests::a_disk_with_no_room_for_the_mark_*` |
+| A node did not start on such a disk. | The start wrote `wal/synced` again before it removed the log's spare files. | With no room, it leaves them for a later start. | `wal::tests::a_log_with_spare_files_*` |
 | A bad item of the write-ahead log that was yet to be applied stopped the node. | Only the leader's side could do without an item. | The replica fetches a snapshot from past that item, and goes on voting. | `custody::a_replica_that_cannot_read_an_item_*` |
+
+**Left.** On such a disk a node still refuses to start if its last frame was never marked. That frame must be written again before it can be trusted, so free some space first.

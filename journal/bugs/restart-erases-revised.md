@@ -10,5 +10,5 @@
 - **What failed:** Comparing at once fails twice: the files are not yet read, and the cache may hold a later version than the one being replayed.
 
 A model reading that fix saw that a checkpoint between two replayed revisions settled the doubt by the earlier one, and so erased the later text.
-`inheriting::a_checkpoint_between_two_replayed_revisions_*` reproduces it. A checkpoint now stores the doubts until the replica has caught up. A lender, which is never
-confirmed, still settles them at each checkpoint.
+`inheriting::a_checkpoint_between_two_replayed_revisions_*` reproduces it. A checkpoint now stores the doubts until the replica has caught up. Lenders and hidings had
+[the same mistake](replay-erases-cached-text.md).

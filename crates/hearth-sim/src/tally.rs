@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hearth_core::Hash;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
 use hearth_store::disk::Disk;
@@ -18,18 +19,21 @@ use crate::{Cluster, Machine, Workload};
 /// The chunks in a snapshot.
 const CHUNKS: u64 = 4;
 
-/// A machine that keeps each shard's flushed index in a file.
+/// A checkpoint's index and term.
+type Place = (u64, u64);
+
+/// A machine that keeps the place of each shard's last checkpoint in a file.
 pub struct Tally {
     /// Set it to stop all background work, as a full or hung disk of the state's own would.
     pub is_hung: bool,
     /// What it says that erasing a state would gain, since its own files are too small to matter.
     pub gain_bytes: u64,
     disk: Arc<dyn Disk>,
-    flushed: BTreeMap<ShardId, u64>,
-    /// The index to store for a shard, and what to report then.
-    stores: VecDeque<(ShardId, u64, Report)>,
-    /// The index and next chunk of each snapshot being read.
-    exports: BTreeMap<u64, (u64, u64)>,
+    flushed: BTreeMap<ShardId, Place>,
+    /// The place to store for a shard, and what to report then.
+    stores: VecDeque<(ShardId, Place, Report)>,
+    /// The place and next chunk of each snapshot being read.
+    exports: BTreeMap<u64, (Place, u64)>,
     /// The chunks that wait for the disk.
     reads: Vec<(ShardId, Report)>,
     /// The index and next chunk of each snapshot being written.
@@ -38,25 +42,28 @@ pub struct Tally {
 }
 
 impl Tally {
-    fn store(&self, shard: ShardId, index: u64) -> io::Result<()> {
+    fn store(&self, shard: ShardId, place: Place) -> io::Result<()> {
         let file = self.disk.create("draft")?;
-        file.write_at(
-            0,
-            &[index.to_le_bytes(), check_of(index).to_le_bytes()].concat(),
-        )?;
+        file.write_at(0, words_of(place).map(u64::to_le_bytes).as_flattened())?;
         file.sync()?;
         self.disk.rename("draft", &shard.0.to_string())?;
         self.disk.sync()
     }
 }
 
-/// It mixes the bits, so that a flip at the same place in both words is caught.
-fn check_of(index: u64) -> u64 {
-    (!index).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+/// The index has a checksum in its upper half.
+fn words_of((index, term): Place) -> [u64; 2] {
+    let check = Hash::of(&[&index.to_le_bytes(), &term.to_le_bytes()]).0;
+    let check = u32::from_le_bytes(std::array::from_fn(|at| check[at]));
+    [u64::from(check) << 32 | index, term]
 }
 
-fn chunk_of(index: u64, number: u64) -> Bytes {
-    format!("chunk {number} of the state at {index}").into()
+fn chunk_of((index, term): Place, number: u64) -> Bytes {
+    format!("chunk {number} of the state at {index} in term {term}").into()
+}
+
+fn term_of(chunk: &[u8]) -> Option<u64> {
+    str::from_utf8(chunk).ok()?.rsplit(' ').next()?.parse().ok()
 }
 
 impl Machine for Tally {
@@ -71,47 +78,53 @@ impl Machine for Tally {
                 .open(&name)?
                 .read_at(0, words.as_flattened_mut())
                 .is_ok();
-            let [index, check] = words.map(u64::from_le_bytes);
+            let words = words.map(u64::from_le_bytes);
+            let place = (u64::from(words[0] as u32), words[1]);
             if let Ok(shard) = name.parse()
                 && is_whole
-                && check == check_of(index)
+                && words == words_of(place)
             {
-                flushed.insert(ShardId(shard), index);
+                flushed.insert(ShardId(shard), place);
             }
         }
+        let indexes = flushed.iter().map(|(shard, at)| (*shard, at.0)).collect();
         let tally = Self {
             is_hung: false,
             gain_bytes: 1 << 20,
             disk,
-            flushed: flushed.clone(),
+            flushed,
             stores: VecDeque::new(),
             exports: BTreeMap::new(),
             reads: Vec::new(),
             imports: BTreeMap::new(),
             reports: Vec::new(),
         };
-        Ok((tally, flushed))
+        Ok((tally, indexes))
+    }
+
+    fn terms(&self) -> BTreeMap<ShardId, u64> {
+        (self.flushed.iter().map(|(shard, at)| (*shard, at.1))).collect()
     }
 
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
         match task {
             Task::Apply { index, .. } => self.reports.push((shard, Report::Applied(index))),
-            Task::Checkpoint { index, .. } => {
+            Task::Checkpoint { index, term } => {
                 self.stores
-                    .push_back((shard, index, Report::Flushed(index)))
+                    .push_back((shard, (index, term), Report::Flushed(index)))
             }
             Task::Discard | Task::SetAside { .. } => {
-                self.stores.push_back((shard, 0, Report::Discarded))
+                self.stores.push_back((shard, (0, 0), Report::Discarded))
             }
             Task::Weigh => self.reports.push((shard, Report::Weighed(self.gain_bytes))),
             Task::Read(_) | Task::Reopen => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
             Task::Export { export, .. } => {
-                let flushed = self.flushed.get(&shard).copied().unwrap_or(0);
-                let (index, number) = self.exports.entry(export).or_insert((flushed, 0));
-                let chunk = chunk_of(*index, *number);
+                let flushed = self.flushed.get(&shard).copied().unwrap_or_default();
+                let (place, number) = self.exports.entry(export).or_insert((flushed, 0));
+                let chunk = chunk_of(*place, *number);
                 *number += 1;
-                let (index, last) = (*index, *number == CHUNKS);
+                let (index, last) = (place.0, *number == CHUNKS);
                 self.reads.push((
                     shard,
                     Report::Exported {
@@ -132,9 +145,10 @@ impl Machine for Tally {
                     self.imports.insert(shard, (index, 0));
                 }
                 let (begun, number) = self.imports.get_mut(&shard).expect("a snapshot was begun");
+                let place = (index, term_of(&chunk).expect("it is a chunk"));
                 assert_eq!(
                     (index, chunk),
-                    (*begun, chunk_of(index, *number)),
+                    (*begun, chunk_of(place, *number)),
                     "a chunk is misplaced"
                 );
                 *number += 1;
@@ -143,7 +157,7 @@ impl Machine for Tally {
                     next: Some(*number),
                 };
                 match last {
-                    true => self.stores.push_back((shard, index, report)),
+                    true => self.stores.push_back((shard, place, report)),
                     false => self.reports.push((shard, report)),
                 }
             }
@@ -156,14 +170,14 @@ impl Machine for Tally {
             return Ok(());
         }
         self.reports.append(&mut self.reads);
-        let Some(&(shard, index, _)) = self.stores.front() else {
+        let Some(&(shard, place, _)) = self.stores.front() else {
             return Ok(());
         };
-        match self.store(shard, index) {
+        match self.store(shard, place) {
             Err(error) if error.kind() == ErrorKind::StorageFull => return Ok(()),
             stored => stored?,
         }
-        self.flushed.insert(shard, index);
+        self.flushed.insert(shard, place);
         self.reports.extend(
             self.stores
                 .pop_front()

@@ -209,7 +209,7 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<(usi
                 continue;
             }
             for shard in 0..SHARDS.min(args.groups) {
-                machine.run(ShardId(shard as u16), Task::Checkpoint { index, epoch: 0 })?;
+                machine.run(ShardId(shard as u16), Task::Checkpoint { index, term: 0 })?;
             }
             wake.send(())?;
             if !has_posts {

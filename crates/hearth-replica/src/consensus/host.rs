@@ -27,8 +27,8 @@ pub(super) struct Host {
     pub(super) fitness: Fitness,
     /// Whether peers have had their chance to show that this node's disk is old.
     pub(super) vouched: bool,
-    /// The epoch of each shard's state, as it was at the start.
-    pub(super) flushed_epochs: BTreeMap<ShardId, u64>,
+    /// The term of each shard's state, as it was at the start.
+    pub(super) flushed_terms: BTreeMap<ShardId, u64>,
     /// As in the node's record.
     pub(super) is_copy: bool,
     /// The size of this node's proposals that the machine has yet to be given.
@@ -64,7 +64,7 @@ impl Host {
             output: Output::default(),
             fitness: Fitness::Fit,
             vouched: false,
-            flushed_epochs: BTreeMap::new(),
+            flushed_terms: BTreeMap::new(),
             is_copy: false,
             proposed_bytes: 0,
             machine_bytes: 0,

@@ -45,8 +45,8 @@ pub enum Task {
     Checkpoint {
         /// Its place in the shard's log.
         index: u64,
-        /// The epoch of the log there, which is to be stored too.
-        epoch: u64,
+        /// Its term, which is to be stored too.
+        term: u64,
     },
     /// A read is confirmed: the state now holds all that was committed before it was asked for.
     Read(Token),

@@ -26,7 +26,7 @@ mod peers;
 mod recovery;
 mod replica;
 mod start;
-mod term;
+pub(crate) mod term;
 mod trace;
 mod upkeep;
 mod witness;
@@ -309,6 +309,12 @@ impl Consensus {
         replicas
             .map(|(shard, replica)| (*shard, replica.status()))
             .collect()
+    }
+
+    /// The index of the last command or checkpoint in each replica's log, committed or not.
+    pub fn last_tasks(&self) -> BTreeMap<ShardId, u64> {
+        let replicas = self.replicas.iter();
+        (replicas.map(|(shard, replica)| (*shard, replica.last_task_index()))).collect()
     }
 
     /// Whether it is ready, and not only because shards were given up. Those may still rest on a

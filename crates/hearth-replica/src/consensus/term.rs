@@ -11,11 +11,11 @@
 const COUNT_BITS: u32 = 30;
 
 /// The epoch in which the log that `term` belongs to was last recovered.
-pub(super) fn epoch_of(term: u64) -> u64 {
+pub(crate) fn epoch_of(term: u64) -> u64 {
     term >> COUNT_BITS
 }
 
-/// The first term of `epoch`.
-pub(super) fn first_of(epoch: u64) -> u64 {
+/// The first term of `epoch`. No command or checkpoint is of it.
+pub(crate) fn first_of(epoch: u64) -> u64 {
     epoch << COUNT_BITS
 }

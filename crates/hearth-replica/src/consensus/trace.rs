@@ -56,18 +56,25 @@ pub(super) struct Past {
 impl Consensus {
     /// Holds the data folder against the trace in `credentials`, which are from `authority`, and
     /// has `wal` keep that up to date. It must be called before the first poll.
+    ///
+    /// It fails if the only copy of a shard is damaged. That is judged last, since a folder from
+    /// before the cluster grew takes itself for the only copy.
     pub fn consult_trace(
         &mut self,
         wal: &mut Wal,
         credentials: Arc<dyn Disk>,
         authority: Hash,
     ) -> Result<(), Failure> {
+        self.weigh_trace(wal.keep_trace(credentials), authority)?;
+        (self.replicas.values()).try_for_each(|replica| replica.check_start(&self.host))
+    }
+
+    fn weigh_trace(&mut self, trace: Option<Trace>, authority: Hash) -> Result<(), Failure> {
         self.past.authority = Some(authority);
         let read = |trace: Trace| Some((decode::<Stored>(&trace.bytes)?, trace.progress));
         let is_ours =
             |it: &Stored| (it.node, it.past.authority) == (self.host.node, Some(authority));
-        let found = wal.keep_trace(credentials).and_then(read);
-        let Some((stored, job)) = found.filter(|(it, _)| is_ours(it)) else {
+        let Some((stored, job)) = trace.and_then(read).filter(|(it, _)| is_ours(it)) else {
             return Ok(());
         };
         if self.record.cluster.is_some_and(|it| it != stored.cluster) {
@@ -141,8 +148,11 @@ impl Consensus {
             last: Point { job: 0, ..last },
             past: self.past.clone(),
         };
+        // Only a change of these bytes is synced. So they change when a shard ceases to rest on this
+        // node alone, and no image from before that can pass, even after a power cut.
+        let lone = (self.replicas.values()).filter(|it| it.is_alone(&self.host));
         Some(Trace {
-            bytes: encode(&stored),
+            bytes: encode(&(stored, lone.count())),
             progress: last.job,
         })
     }

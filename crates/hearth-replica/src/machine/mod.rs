@@ -22,7 +22,7 @@ pub use hearth_store::Error;
 use hearth_store::disk::Disk;
 pub use hearth_store::log::Entries;
 pub use hearth_store::state::{
-    Ahead, Flushed as Checkpointed, Gap, GroupReader, Mend, Mending, Post, ProvenPages, Stamp,
+    Ahead, Flushed as Checkpointed, Gap, GroupReader, Head, Mend, Mending, Post, ProvenPages, Stamp,
 };
 use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
@@ -34,6 +34,7 @@ use self::replica::Replica;
 use self::work::{Fate, Job, Worker};
 use crate::ShardId;
 use crate::consensus::Task;
+use crate::consensus::term::{epoch_of, first_of};
 
 /// The state of all of a node's data shards.
 pub struct Machine {
@@ -84,10 +85,11 @@ impl Machine {
             .collect()
     }
 
-    /// The epoch of each shard's last flush.
-    pub fn epochs(&self) -> BTreeMap<ShardId, u64> {
+    /// The term of each shard's last flush, or where only its epoch was stored, the first of that.
+    pub fn terms(&self) -> BTreeMap<ShardId, u64> {
+        let term = |head: Head| head.term.max(first_of(head.epoch));
         let shards = self.all_replicas().into_keys();
-        shards.map(|id| (id, self.shard(id).head().epoch)).collect()
+        shards.map(|id| (id, term(self.shard(id).head()))).collect()
     }
 
     /// Does a shard's next task. An error means that the node must stop.
@@ -145,8 +147,8 @@ impl Machine {
                     .damage()
                     .map_or(Ok(Outcome::Read(token)), |why| Err(Error::Damaged(why)));
             }
-            Task::Checkpoint { index, epoch } => {
-                let flush = shard.freeze(index, epoch)?;
+            Task::Checkpoint { index, term } => {
+                let flush = shard.freeze(index, epoch_of(term), term)?;
                 self.frozen_bytes.fetch_add(flush.size_bytes(), SeqCst);
                 Job::Flush(flush)
             }

@@ -111,7 +111,7 @@ impl Node {
     pub(crate) fn freeze(&self) {
         let index = 2 * self.applied as u64;
         self.machine
-            .run(SHARD, Task::Checkpoint { index, epoch: 0 })
+            .run(SHARD, Task::Checkpoint { index, term: 0 })
             .unwrap();
     }
 

@@ -72,7 +72,7 @@ fn what_was_read_ahead_is_never_used_once_a_later_flush_has_changed_it() {
         assert!(matches!(outcome, Outcome::Applied(it) if it.answers == answers));
         let index = index + 1;
         node.machine
-            .run(SHARD, Task::Checkpoint { index, epoch: 0 })
+            .run(SHARD, Task::Checkpoint { index, term: 0 })
             .unwrap();
         if step < 59 {
             model.grow(1);
@@ -117,7 +117,7 @@ fn readers_see_one_gap_free_log_while_commands_are_applied_and_flushed() {
             node.apply(2 * index + 1, command.clone());
             let index = 2 * index + 2;
             node.machine
-                .run(SHARD, Task::Checkpoint { index, epoch: 0 })
+                .run(SHARD, Task::Checkpoint { index, term: 0 })
                 .unwrap();
         }
         done.store(true, SeqCst);

@@ -68,7 +68,7 @@ fn a_snapshot_taken_under_writes_lets_a_lagging_node_go_on_like_its_peer() {
         ahead.apply(2 * applied + 1, model.commands[applied as usize].0.clone());
         applied += 1;
         let index = 2 * applied;
-        ahead.ask(Task::Checkpoint { index, epoch: 0 }).unwrap();
+        ahead.ask(Task::Checkpoint { index, term: 0 }).unwrap();
         lagging.ask(task).ok()
     });
     assert!(chunks > Some(8));

@@ -36,7 +36,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use hearth_core::wire::Problem;
-use hearth_core::{Blob, EditId, Effect, GroupId};
+use hearth_core::{Blob, EditId, GroupId};
 use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
 use hearth_store::bodies::{BodyCache, Shelf, Ticket};
@@ -280,24 +280,7 @@ impl Observer for Bodies {
             {
                 let content = entry.content().filter(|_| !has_left);
                 let body = content.and_then(|_| transit.take_cacheable(&entry.id));
-                let outdated = match &entry.effect {
-                    Effect::Revise(revised) => {
-                        let mut doubts = self.doubts.posts.lock();
-                        if let Some((post, content)) = content
-                            && body.is_none()
-                            && !self.caught_up.has(shard)
-                        {
-                            doubts.entry(shard).or_default().insert(post, content);
-                            continue;
-                        }
-                        if let Some(doubts) = doubts.get_mut(&shard) {
-                            doubts.remove(&revised.post);
-                        }
-                        Some(revised.post)
-                    }
-                    _ => entry.withdraws(),
-                };
-                if let Some(post) = &outdated {
+                if let Some(post) = &self.outdated_by(shard, entry, body.is_some()) {
                     shelf.erase(post);
                     parts::erase(parts, post);
                 }

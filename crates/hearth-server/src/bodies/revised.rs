@@ -1,11 +1,12 @@
-//! Erasing what a revision replaced, when that revision may be a replay.
+//! Erasing what a revision or a hiding has outdated, when that entry may be a replay.
 //!
 //! A replica that restarts applies its last entries again, without their bodies. Its cache may by
-//! then hold the very version that such an entry made, or a later one. So until the replica has caught
-//! up, a revision only puts its post in doubt, and the cache is then compared with the last version.
-//! Nothing wrong can be served meanwhile, since a body is checked against its CID on the way out.
+//! then hold the very version that such an entry made, a later one, or a text that was offered again
+//! after an unhiding. So until the replay is over, these entries only put their post in doubt, and
+//! the cache is then compared with the last of them. Nothing wrong can be served meanwhile, since
+//! the door checks the post's state and the body's CID.
 //!
-//! A checkpoint may come between two such revisions. Those before it will not be replayed again, so
+//! A checkpoint may come between two such entries. Those before it will not be replayed again, so
 //! their doubts are stored with it, in a file of the cache's folder.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,20 +14,29 @@ use std::io;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hearth_core::{Content, EditId, Record, cbor, limits};
+use hearth_core::{Content, EditId, Effect, Entry, Record, cbor, limits};
 use hearth_replica::ShardId;
 use hearth_store::disk::Disk;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Bodies, parts};
 
 const STORED: &str = "doubts-";
 const DRAFT: &str = "draft-of-doubts";
 
+/// What the entries so far say of a post.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Doubt {
+    /// Its newest version, if it was revised.
+    content: Option<Content>,
+    is_hidden: bool,
+}
+
 pub(super) struct Doubts {
     disk: Arc<dyn Disk>,
-    /// Each post in doubt, with its newest version. The lock is held while a shelf is put right.
-    pub(super) posts: Mutex<BTreeMap<ShardId, HashMap<EditId, Content>>>,
+    /// The lock is held while a shelf is put right.
+    posts: Mutex<BTreeMap<ShardId, HashMap<EditId, Doubt>>>,
     /// The shards that have a file.
     stored: Mutex<BTreeSet<ShardId>>,
 }
@@ -40,7 +50,7 @@ impl Doubts {
                 let file = disk.open(&name)?;
                 let mut bytes = vec![0; file.size_bytes()? as usize];
                 file.read_at(0, &mut bytes)?;
-                let doubts: Vec<(EditId, Content)> = cbor::decode(&bytes).unwrap_or_default();
+                let doubts: Vec<(EditId, Doubt)> = cbor::decode(&bytes).unwrap_or_default();
                 posts.insert(ShardId(shard), doubts.into_iter().collect());
             }
         }
@@ -52,7 +62,7 @@ impl Doubts {
     }
 
     /// Has the shard's file hold just these, durably.
-    fn store(&self, shard: ShardId, doubts: HashMap<EditId, Content>) -> io::Result<()> {
+    fn store(&self, shard: ShardId, doubts: HashMap<EditId, Doubt>) -> io::Result<()> {
         let (mut stored, name) = (self.stored.lock(), format!("{STORED}{shard}"));
         let doubts = Vec::from_iter(doubts);
         if !doubts.is_empty() {
@@ -78,38 +88,66 @@ impl Doubts {
 }
 
 impl Bodies {
+    /// The post whose cached body `entry` has outdated for certain. If it may have, this notes a doubt.
+    pub(super) fn outdated_by(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        has_body: bool,
+    ) -> Option<EditId> {
+        let post = match &entry.effect {
+            Effect::Revise(revised) => revised.post,
+            Effect::Hide { post, .. } => *post,
+            _ => return entry.withdraws(),
+        };
+        let content = entry.content().map(|(_, content)| content);
+        let is_outdated = content.is_some() || entry.withdraws().is_some();
+        let mut doubts = self.doubts.posts.lock();
+        if is_outdated && (has_body || self.caught_up.has(shard)) {
+            doubts.get_mut(&shard).map(|it| it.remove(&post));
+            return Some(post);
+        }
+        let doubt = doubts.entry(shard).or_default().entry(post).or_default();
+        match content {
+            Some(_) => doubt.content = content,
+            None => doubt.is_hidden = is_outdated,
+        }
+        None
+    }
+
     /// Settles the doubts of each shard that has replayed its log and read its cache.
     pub(super) fn settle_due_doubts(&self) -> io::Result<()> {
         let shards = Vec::from_iter(self.doubts.posts.lock().keys().copied());
-        let is_due = |shard: &ShardId| self.caught_up.has(*shard) && self.is_indexed(*shard);
+        // A lender is never confirmed, and must not keep what was outdated for as long as it lends.
+        let has_replayed = |shard| self.caught_up.has(shard) || self.node.has_replayed(shard);
+        let is_due = |shard: &ShardId| has_replayed(*shard) && self.is_indexed(*shard);
         (shards.into_iter().filter(is_due)).try_for_each(|shard| self.settle_doubts(shard))
     }
 
     /// Makes a shard's erasures durable, or else its doubts, before a checkpoint.
     pub(super) fn secure(&self, shard: ShardId) -> io::Result<()> {
-        // A lender is never confirmed, and must not keep what was replaced for as long as it lends.
-        let is_lender = self.node.catalog().lenders(shard).contains(&self.node.id());
-        if self.caught_up.has(shard) || is_lender {
-            self.settle_doubts(shard)?;
-        }
         // A doubt that is settled after this is in the file still, since its erasure may not be durable.
         let doubts = self.doubts.posts.lock().get(&shard).cloned();
         (self.shelves(shard)?.iter()).try_for_each(|shelf| shelf.secure())?;
         self.doubts.store(shard, doubts.unwrap_or_default())
     }
 
-    /// Erases all of each doubted post that is not known to belong to its newest version.
+    /// Erases all of each doubted post that is not known to belong to its newest version, or is hidden.
     fn settle_doubts(&self, shard: ShardId) -> io::Result<()> {
         let [records, files] = self.shelves(shard)?;
         loop {
             let mut doubts = self.doubts.posts.lock();
             let next = doubts.get_mut(&shard);
-            let Some((post, content)) = next.and_then(|it| it.extract_if(|_, _| true).next())
-            else {
+            let Some((post, doubt)) = next.and_then(|it| it.extract_if(|_, _| true).next()) else {
                 doubts.remove(&shard);
                 return Ok(());
             };
-            let Some(record) = records.get(&post).filter(|it| content.matches(it)) else {
+            let record = match (doubt.is_hidden, doubt.content) {
+                (true, _) => None,
+                (false, Some(content)) => records.get(&post).filter(|it| content.matches(it)),
+                (false, None) => continue,
+            };
+            let Some(record) = record else {
                 records.erase(&post);
                 parts::erase(&files, &post);
                 continue;

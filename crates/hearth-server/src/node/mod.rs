@@ -113,6 +113,8 @@ pub struct Node {
     pub(crate) revocations: Arc<revocations::Revocations>,
     routes: watch::Sender<Routes>,
     directory: watch::Sender<directory::Directory>,
+    /// Where each shard's log ended at the start. No earlier run has applied anything after that.
+    replay_ends: BTreeMap<ShardId, u64>,
     /// The first error that the node cannot go on after.
     failure: watch::Sender<Option<String>>,
     /// Last, so that it is unlocked only after the machine's files are closed.
@@ -123,6 +125,11 @@ impl Node {
     /// This node's number.
     pub fn id(&self) -> NodeId {
         self.credentials.id
+    }
+
+    /// Whether a checkpoint now holds all of a shard's commands that an earlier run may have applied.
+    pub(crate) fn has_replayed(&self, shard: ShardId) -> bool {
+        self.machine.flushed().get(&shard) >= self.replay_ends.get(&shard)
     }
 
     /// The host's key, which founding edits name.

@@ -63,13 +63,13 @@ impl Opened {
             let (id, flushed) = (credentials.id, machine.flushed());
             let (mut consensus, mut wal) =
                 Consensus::open(id, budgets, disk, &flushed, rand::random())?;
+            consensus.date_state(machine.terms());
             let beside = Arc::new(RealDisk::new(&config.credentials)?);
             consensus.consult_trace(&mut wal, beside, credentials.cluster())?;
             anyhow::Ok((consensus, wal, machine))
         };
         let (mut consensus, wal, machine) =
             recover().with_context(|| format!("cannot recover {}", folder.path.display()))?;
-        consensus.date_state(machine.epochs());
         let plan = folder.plan()?;
         let has_plan = plan.is_some();
         match plan {
@@ -103,6 +103,7 @@ impl Opened {
             revocations: Arc::new(revocations),
             routes: Default::default(),
             directory: Default::default(),
+            replay_ends: consensus.last_tasks(),
             failure: Default::default(),
             folder,
         });

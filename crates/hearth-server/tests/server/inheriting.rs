@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use hearth_core::wire::PostStatus;
-use hearth_core::{Action, Content};
+use hearth_core::wire::{PostStatus, Submission};
+use hearth_core::{Action, Content, EditId, Seq};
 use hearth_replica::catalog::Order;
 use serde_json::{Value, json};
 
@@ -13,7 +13,7 @@ use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, u
 use crate::calls::newest;
 use crate::damage::only_file;
 use crate::loss::copy_folder;
-use crate::support::{Cluster, Member, eventually, verdicts};
+use crate::support::{Cluster, Group, Member, eventually, verdicts};
 
 impl Cluster {
     pub(crate) async fn until_at_rest(&self, node: usize) {
@@ -149,40 +149,95 @@ async fn a_revision_that_is_replayed_keeps_its_text_and_a_first_fresh_read_finds
     assert_eq!(cluster.copies_on(1, FILE), 0);
 }
 
+/// Saves these edits, each with its body and a checkpoint of its own. Gives the state that node 1
+/// had before them.
+async fn save_with_checkpoints(
+    cluster: &Cluster,
+    (group, seq): (Group, Seq),
+    runs: impl IntoIterator<Item = Submission>,
+) -> PathBuf {
+    cluster.until_checkpoint(1, group, seq).await;
+    let [state, earlier] = ["state", "../earlier"].map(|it| cluster.configs[&1].data.join(it));
+    copy_folder(&state, &earlier);
+    for run in runs {
+        let seq = cluster.connect(1).await.save(&[run]).await[0];
+        cluster.until_checkpoint(1, group, seq).await;
+    }
+    earlier
+}
+
+/// Three revisions, of which the last says [`TEXT`].
+fn revisions(owner: &Member, group: Group, post: EditId) -> [Submission; 3] {
+    let mut replaces = post;
+    [b"a first correction", &b"a second one"[..], TEXT].map(|text| {
+        let content = Content::of(text);
+        let revise = Action::Revise {
+            post,
+            replaces,
+            content,
+        };
+        let (id, run) = owner.edit(group.id, revise);
+        replaces = id;
+        attach(run, text, false)
+    })
+}
+
+/// Leaves node 1, which is down, as if no checkpoint since `earlier` had reached the disk.
+fn lose_checkpoints(cluster: &Cluster, earlier: PathBuf) {
+    let state = cluster.configs[&1].data.join("state");
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(earlier, state).unwrap();
+}
+
+async fn newest_status(cluster: &Cluster, group: Group) -> PostStatus {
+    let posts = eventually("a read is fresh", async || {
+        let posts = cluster.connect(1).await.call(newest(group), None).await;
+        posts.ok().filter(|it| !it.stale)
+    });
+    posts.await.posts.last().unwrap().status
+}
+
 #[tokio::test]
 async fn a_checkpoint_between_two_replayed_revisions_costs_no_text() {
     let mut cluster = Cluster::start(1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let group = client.found(&owner).await;
     let (post, seq) = client.post(&owner, group, FILE).await;
-    cluster.until_checkpoint(1, group, seq).await;
-    let [state, earlier] = ["state", "../earlier"].map(|it| cluster.configs[&1].data.join(it));
-    copy_folder(&state, &earlier);
-    let mut replaces = post;
-    for text in [b"a first correction", &b"a second one"[..], TEXT] {
-        let content = Content::of(text);
-        let (id, run) = owner.edit(
-            group.id,
-            Action::Revise {
-                post,
-                replaces,
-                content,
-            },
-        );
-        replaces = id;
-        let seq = client.save(&[attach(run, text, false)]).await[0];
-        cluster.until_checkpoint(1, group, seq).await;
-    }
+    let runs = revisions(&owner, group, post);
+    let earlier = save_with_checkpoints(&cluster, (group, seq), runs).await;
     cluster.kill(1);
-    // As if none of those checkpoints had reached the disk.
-    fs::remove_dir_all(&state).unwrap();
-    fs::rename(earlier, state).unwrap();
+    lose_checkpoints(&cluster, earlier);
     cluster.start_node(1);
-    let posts = eventually("a read is fresh", async || {
-        let posts = cluster.connect(1).await.call(newest(group), None).await;
-        posts.ok().filter(|it| !it.stale)
-    });
-    assert_eq!(posts.await.posts[0].status, PostStatus::Available);
+    assert_eq!(newest_status(&cluster, group).await, PostStatus::Available);
+}
+
+#[tokio::test]
+async fn a_replayed_hiding_erases_a_text_only_if_it_still_stands() {
+    let mut cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (hidden, _) = client.post(&owner, group, FILE).await;
+    let (shown, run) = post(&owner, group);
+    let seq = client.save(&[attach(run, TEXT, false)]).await[0];
+    until_copies(&cluster, TEXT, 1).await;
+    let [bodies, cached] = ["bodies", "../cached"].map(|it| cluster.configs[&1].data.join(it));
+    copy_folder(&bodies, &cached);
+    let runs = [
+        (shown.uri.post, true),
+        (shown.uri.post, false),
+        (hidden, true),
+    ]
+    .map(|(post, on)| owner.edit(group.id, Action::Hide { post, on }).1);
+    let earlier = save_with_checkpoints(&cluster, (group, seq), runs).await;
+    // As if the one text had been offered again, and the other's erasure had not reached the disk.
+    cluster.kill(1);
+    fs::remove_dir_all(&bodies).unwrap();
+    fs::rename(cached, bodies).unwrap();
+    assert_eq!(cluster.copies_on(1, FILE), 1);
+    lose_checkpoints(&cluster, earlier);
+    cluster.start_node(1);
+    until_copies(&cluster, FILE, 0).await;
+    assert_eq!(newest_status(&cluster, group).await, PostStatus::Available);
 }
 
 const POSTS: usize = 700;
@@ -238,9 +293,9 @@ async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_th
     assert_eq!(cluster.copies_on(2, TEXT), POSTS);
 }
 
-#[tokio::test]
-async fn a_text_that_is_posted_during_a_move_reaches_the_replica_that_is_leaving() {
-    let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
+/// A lone replica with a log so long that it takes a while to move.
+async fn long_log() -> (Cluster, Member, Group) {
+    let cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
     let alone = json!({"replicas": 1});
     (cluster
         .admin_client(1)
@@ -251,6 +306,11 @@ async fn a_text_that_is_posted_during_a_move_reaches_the_replica_that_is_leaving
     for _ in 0..100 {
         client.save(&owner.backlog(group, 1, 250)).await;
     }
+    (cluster, owner, group)
+}
+
+/// Begins to move it to node 2, and kills that. Node 3 looks on.
+async fn interrupt_move(cluster: &mut Cluster) {
     for node in [2, 3] {
         assert_eq!(cluster.join(&cluster.token()).await, Ok(node));
     }
@@ -264,8 +324,35 @@ async fn a_text_that_is_posted_during_a_move_reaches_the_replica_that_is_leaving
         (shards[0]["replicas"] == json!([2])).then_some(())
     })
     .await;
-    // The new node keeps nothing of what it is sent now.
     cluster.kill(2);
+}
+
+#[tokio::test]
+async fn a_lender_that_replays_revisions_and_checkpoints_keeps_the_last_text() {
+    let (mut cluster, owner, group) = long_log().await;
+    let (post, seq) = cluster.connect(1).await.post(&owner, group, FILE).await;
+    let runs = revisions(&owner, group, post);
+    let earlier = save_with_checkpoints(&cluster, (group, seq), runs).await;
+    interrupt_move(&mut cluster).await;
+    let flushed = async |cluster: &Cluster| {
+        cluster.admin(1, "/status").await["shards"][0]["replica"]["flushedIndex"].as_u64()
+    };
+    let before = flushed(&cluster).await.unwrap();
+    cluster.kill(1);
+    lose_checkpoints(&cluster, earlier);
+    cluster.start_node(1);
+    let has_replayed = async || flushed(&cluster).await.filter(|index| *index >= before);
+    eventually("it has replayed them", has_replayed).await;
+    cluster.start_node(2);
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(2, TEXT), 1);
+}
+
+#[tokio::test]
+async fn a_text_that_is_posted_during_a_move_reaches_the_replica_that_is_leaving() {
+    let (mut cluster, owner, group) = long_log().await;
+    // The new node keeps nothing of what it is sent now.
+    interrupt_move(&mut cluster).await;
     let mut client = cluster.connect(3).await;
     let run = [attach(post(&owner, group).1, TEXT, false)];
     let is_saved = verdicts(&client.submit(&run).await).is_some();

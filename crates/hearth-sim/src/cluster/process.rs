@@ -17,6 +17,8 @@ pub trait Machine: Sized {
     const MIXES_VOLUMES: bool = false;
     /// Recovers from `disk`, and gives each intact shard's flushed index.
     fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)>;
+    /// The term of each shard's last flush.
+    fn terms(&self) -> BTreeMap<ShardId, u64>;
     /// Does a task, or queues it for [`Machine::work`].
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()>;
     /// Does one step of background work, if there is any.
@@ -56,6 +58,7 @@ impl<M: Machine> Process<M> {
         let (machine, flushed) = M::open(disk.folder("state")?)?;
         let (mut consensus, mut wal) =
             Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
+        consensus.date_state(machine.terms());
         consensus.consult_trace(&mut wal, Arc::new(credentials), hearth_core::Hash::of(&[]))?;
         oracle.start(node, &flushed, disk);
         Ok(Self {

@@ -52,6 +52,10 @@ impl crate::Machine for Server {
         ))
     }
 
+    fn terms(&self) -> BTreeMap<ShardId, u64> {
+        self.machine.terms()
+    }
+
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
         if let Outcome::Applied(applied) = self
             .machine

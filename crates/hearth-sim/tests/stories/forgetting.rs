@@ -221,6 +221,59 @@ fn an_image_from_before_the_cluster_grew_neither_leads_nor_founds() {
 }
 
 #[test]
+fn an_image_from_before_the_cluster_grew_is_rebuilt_though_it_lacks_its_state() {
+    for nodes in [3, 5] {
+        let cluster = &mut cluster(1);
+        super::custody::write_past_compaction(cluster, A);
+        let image = cluster.disk(A).image();
+        let index = grow(cluster, nodes);
+        cluster.swap_disk(A, image);
+        cluster.unmount(A, "state");
+        cluster.start(A);
+        assert!(write(cluster, A) > index);
+        converge(cluster);
+    }
+}
+
+#[test]
+fn the_trace_shows_an_image_from_before_the_growth_even_after_a_power_cut() {
+    for seed in 0..20 {
+        let cluster = &mut Cluster::new(Settings::small(1), seed);
+        write(cluster, A);
+        let image = cluster.disk(A).image();
+        let index = grow(cluster, 3);
+        cluster.cut_power(A);
+        a_returns_from_before_the_growth(cluster, image, true);
+        assert!(write(cluster, A) > index);
+    }
+}
+
+#[test]
+fn a_log_that_returns_beside_a_later_state_halts_nothing() {
+    with_3_and_5(|cluster| {
+        // A is left with items that are never committed, past the others' next checkpoint.
+        write(cluster, A);
+        cluster.isolate(A);
+        for _ in 0..30 {
+            cluster.propose(A, SHARD, vec![1; 10].into());
+            cluster.wait(3);
+        }
+        let last_index = status(cluster, A).last_index;
+        cluster.unmount(A, "wal");
+        let index = write(cluster, B);
+        cluster.heal();
+        cluster.wait_until("its state has gone on", |cluster| {
+            let replicas = cluster.view(A).unwrap().status();
+            (replicas.get(&SHARD)).is_some_and(|it| it.flushed_index >= index)
+        });
+        assert!(status(cluster, A).flushed_index <= last_index);
+        cluster.mount(A, "wal", true);
+        cluster.wait(1_000);
+        assert!(write(cluster, A) > index);
+    });
+}
+
+#[test]
 fn a_cluster_that_was_founded_a_second_time_stops_once_the_first_is_heard() {
     let cluster = &mut cluster(1);
     let index = grow(cluster, 3);

@@ -27,6 +27,7 @@ pub struct Flush {
     pub(super) shard: Arc<Shard>,
     pub(super) index: u64,
     pub(super) epoch: u64,
+    pub(super) term: u64,
     pub(super) progress: Progress,
     pub(super) groups: Vec<FrozenGroup>,
     pub(super) size_bytes: usize,
@@ -96,6 +97,7 @@ impl Flush {
             progress: self.progress,
             log: writer.blocks.sync()?,
             epoch: self.epoch,
+            term: self.term,
         };
         space.add(writer.layer.finish(codec::encode(&head))?)?;
         Ok(head)

@@ -23,6 +23,8 @@ pub struct Head {
     pub(super) log: Extent,
     /// The epoch of the replicated log at that place. Formats 1 and 2 end before it.
     pub epoch: u64,
+    /// The term of the log's item there. Formats up to 3 end before it, and have 0.
+    pub term: u64,
 }
 
 /// What commands change in a shard beside its groups.
@@ -37,9 +39,9 @@ pub(super) struct Progress {
 }
 
 impl Head {
-    /// Reads a head of any format. One that has no epoch takes the zero after it.
+    /// Reads a head of any format. One that lacks the last fields takes the zeros after it.
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        codec::decode(&[bytes, &[0]].concat())
+        codec::decode(&[bytes, &[0; 2]].concat())
     }
 }
 
@@ -51,6 +53,7 @@ impl Default for Head {
             progress: Progress::default(),
             log: Extent::default(),
             epoch: 0,
+            term: 0,
         }
     }
 }

@@ -112,9 +112,9 @@ impl Shard {
         answers
     }
 
-    /// Takes all that has changed, as the checkpoint at `index` of a log of `epoch`. Flushes must
-    /// be run in order.
-    pub fn freeze(self: &Arc<Self>, index: u64, epoch: u64) -> Result<Flush, Error> {
+    /// Takes all that has changed, as the checkpoint at `index` and `term` of a log of `epoch`.
+    /// Flushes must be run in order.
+    pub fn freeze(self: &Arc<Self>, index: u64, epoch: u64, term: u64) -> Result<Flush, Error> {
         let live = &mut *self.live.lock();
         self.space.check()?;
         live.freezes += 1;
@@ -128,6 +128,7 @@ impl Shard {
             shard: self.clone(),
             index,
             epoch,
+            term,
             progress: live.progress,
             groups: live.changed.drain(..).map(freeze).collect(),
             size_bytes: std::mem::take(&mut live.changed_bytes),

@@ -116,9 +116,11 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
     files.mark.frame = last_frame;
     fitted(files.mark.write(&*mark_file))?;
     for number in reclaimed {
-        // The mark that gave this segment up may not have been synced.
-        files.mark.write_durably(&*mark_file)?;
-        disk.remove(&Segment::name(*number))?;
+        // The mark that gave this segment up may not have been synced. With no room for that, the
+        // file is left for a later start.
+        if fitted(files.mark.write_durably(&*mark_file))?.is_some() {
+            disk.remove(&Segment::name(*number))?;
+        }
     }
     disk.sync()?;
     files.mark_file = Some(mark_file);

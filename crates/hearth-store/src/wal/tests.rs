@@ -358,6 +358,25 @@ fn a_disk_with_no_room_for_the_mark_stops_neither_a_reclaim_nor_a_copys_first_jo
 }
 
 #[test]
+fn a_log_with_spare_files_opens_on_a_disk_with_no_room_for_the_mark() {
+    let disk = written_disk();
+    let job = Job {
+        changes: vec![append(BUSY, 31), Change::Compact(BUSY, 29)],
+        reclaim: true,
+        ..Job::default()
+    };
+    let (mut wal, _) = open(&disk);
+    wal.run(job).unwrap();
+    assert!(!wal.spares.is_empty());
+    for writes in [Some(0), None] {
+        disk.fill_after(writes);
+        let (wal, recovered) = open(&disk);
+        assert_eq!(recovered.condition, Condition::Intact);
+        assert_eq!(items_of(&wal, BUSY, 30), [item(30), item(31)]);
+    }
+}
+
+#[test]
 fn a_crash_at_any_step_keeps_every_finished_job_and_is_never_called_damage() {
     for seed in 0..300 {
         let (disk, mut rng) = (MemoryDisk::default(), StdRng::seed_from_u64(seed));

@@ -78,11 +78,12 @@ impl Inventory {
 }
 
 impl Consensus {
-    /// Takes the epoch of each shard's flushed state, which counts where its log is lost. Call it
-    /// before the first poll.
-    pub fn date_state(&mut self, epochs: BTreeMap<ShardId, u64>) {
-        self.host.flushed_epochs = epochs;
+    /// Takes the term of each shard's flushed state. It shows whether the state came from the log
+    /// beside it, and dates one whose log is lost. Call it right after [`Consensus::open`].
+    pub fn date_state(&mut self, terms: BTreeMap<ShardId, u64>) {
+        self.host.flushed_terms = terms;
         for replica in self.replicas.values_mut() {
+            replica.check_origin(&mut self.host);
             replica.date_checkpoint(&mut self.host);
         }
     }

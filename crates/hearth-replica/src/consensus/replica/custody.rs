@@ -23,7 +23,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::Log;
 use crate::consensus::members::ReplicaId;
 use crate::consensus::packet::{Ailment, Notice, Standing};
-use crate::consensus::term::epoch_of;
+use crate::consensus::term::{epoch_of, first_of};
 use crate::consensus::writer::encode;
 use crate::consensus::{Event, Failure, Task};
 
@@ -34,7 +34,7 @@ pub(super) enum Custody {
     Whole,
     /// The log is intact, and the state is missing, damaged or behind it.
     Stateless,
-    /// The state was flushed at this index, which the log does not reach.
+    /// The state was flushed at this index, which the log does not reach, or has another item at.
     Checkpoint(u64),
     /// A leader's log differs from what is committed here.
     Contradicted,
@@ -72,6 +72,39 @@ impl Replica {
     /// then not tell their items apart. Call it before [`Replica::renew`], which saves this.
     pub(in crate::consensus) fn suspect_fork(&mut self, host: &Host) {
         self.may_be_forked |= self.members.rests_on(host.node);
+    }
+
+    /// Checks that the log has the very checkpoint that the state was flushed at. A log that was away
+    /// while the state went on may have another item there, which was never committed.
+    pub(in crate::consensus) fn check_origin(&mut self, host: &mut Host) {
+        let (index, log) = (self.feed.flushed_index, self.log());
+        let term = host.flushed_terms.get(&self.shard).copied().unwrap_or(0);
+        let is_known = term != first_of(epoch_of(term)) && index > log.base().index;
+        if self.custody == Custody::Whole && is_known && log.term_at(index) != Some(term) {
+            tracing::error!(shard = %self.shard, "the state is from another log; keeping both until a leader has as much");
+            self.custody = Custody::Checkpoint(index);
+            self.renew(host, true);
+        }
+    }
+
+    /// Whether the log's newest membership rests on this node.
+    pub(in crate::consensus) fn is_alone(&self, host: &Host) -> bool {
+        let newest = self.log().memberships().next_back();
+        newest.is_some_and(|(_, members)| members.rests_on(host.node))
+    }
+
+    /// Whether there is nobody to rebuild from. An old disk cannot tell.
+    fn is_only_copy(&self, host: &Host) -> bool {
+        self.members.rests_on(host.node) && !self.may_be_forked
+    }
+
+    /// Fails if the log and the state that were found do not fit, and there is nobody to rebuild from.
+    pub(in crate::consensus) fn check_start(&self, host: &Host) -> Result<(), Failure> {
+        let is_broken = matches!(self.custody, Custody::Stateless | Custody::Checkpoint(_));
+        match is_broken && self.is_alone(host) && !self.may_be_forked {
+            true => Err(Failure::OnlyCopy(self.shard)),
+            false => Ok(()),
+        }
     }
 
     /// Whether the log is intact, and the state is missing or damaged.
@@ -210,7 +243,7 @@ impl Replica {
 
     /// Acts on the machine's word that it cannot go on with its state.
     pub(super) fn on_damaged(&mut self, host: &mut Host) {
-        if self.members.rests_on(host.node) {
+        if self.is_only_copy(host) {
             let failure = Failure::OnlyCopy(self.shard);
             host.output.events.push(Event::Failed(failure));
         } else if self.custody == Custody::Whole {
@@ -229,7 +262,7 @@ impl Replica {
         let is_needed =
             item.index > self.feed.given_index && item.index < self.log().first_cached();
         match self.custody {
-            Custody::Whole if is_needed && self.members.rests_on(host.node) => {
+            Custody::Whole if is_needed && self.is_only_copy(host) => {
                 let failure = Failure::Log(wal::Error::Damaged(item.what));
                 host.output.events.push(Event::Failed(failure));
             }

@@ -54,7 +54,7 @@ impl Replica {
 
     /// Has state with no log count as of the epoch that it was flushed in.
     pub(in crate::consensus) fn date_checkpoint(&mut self, host: &mut Host) {
-        let epoch = host.flushed_epochs.get(&self.shard).copied().unwrap_or(0);
+        let epoch = epoch_of(host.flushed_terms.get(&self.shard).copied().unwrap_or(0));
         if matches!(self.custody, Custody::Checkpoint(_)) && epoch > self.epoch() {
             self.raft.become_follower(first_of(epoch), 0);
             self.settle(host);

@@ -6,7 +6,6 @@ use super::{Custody, Replica};
 use crate::consensus::Task;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Position, kind};
-use crate::consensus::term::epoch_of;
 
 /// What a command counts for in the machine's backlog, beside its bytes.
 const OVERHEAD_BYTES: usize = 128;
@@ -107,8 +106,8 @@ impl Replica {
                     return;
                 }
                 (self.feed.checkpoint_index, self.feed.checkpoint_ms) = (index, host.now_ms);
-                let epoch = epoch_of(stub.term);
-                (host.output.tasks).push((self.shard, Task::Checkpoint { index, epoch }));
+                let term = stub.term;
+                (host.output.tasks).push((self.shard, Task::Checkpoint { index, term }));
             } else if stub.kind == kind::COMMAND {
                 if room_bytes == 0 {
                     return;
@@ -135,6 +134,10 @@ impl Replica {
             }
             self.feed.given_index = index;
         }
+    }
+
+    pub(in crate::consensus) fn last_task_index(&self) -> u64 {
+        (self.log().position(self.log().last())).map_or(0, |at| at.task_index)
     }
 
     /// How long the machine has applied nothing of what it was given.

@@ -165,10 +165,6 @@ impl Replica {
         replica.custody = custody;
         replica.feed.incoming = incoming.map(|at| (replica.epoch(), at));
         if custody != Custody::Whole {
-            if (replica.log().memberships().next_back()).is_some_and(|(_, m)| m.rests_on(host.node))
-            {
-                return Err(Failure::OnlyCopy(shard));
-            }
             tracing::error!(%shard, "the log and the state do not fit; keeping both until a leader has as much");
             replica.caught_up = false;
         }
