@@ -176,7 +176,7 @@ impl<S: Site> Access<'_, S> {
         }
     }
 
-    fn is_public(&self, group: GroupId) -> bool {
+    pub(super) fn is_public(&self, group: GroupId) -> bool {
         self.site.with(|client, _| {
             let core = client.view(group).and_then(View::core);
             core.is_some_and(|core| core.profile.public)

@@ -49,9 +49,13 @@ impl<L: Line> Session<L> {
                     let index = access.offered(&mut offered, group, clearance).await?;
                     self.send(&Blob::from(index.answer(&ranges)?)).await?;
                 }
-                Question::Items { ids, .. } => {
+                Question::Items { ids, public, .. } => {
                     let index = access.offered(&mut offered, group, clearance).await?;
-                    self.send(&access.items(group, index, &ids).await?).await?;
+                    let mut batch = access.items(group, index, &ids).await?;
+                    if public && access.is_meant_private(group).await? {
+                        batch.items.iter_mut().for_each(|item| item.body = None);
+                    }
+                    self.send(&batch).await?;
                 }
                 Question::Verdicts { ids, .. } => {
                     self.send(&access.receipts(group, clearance, ids).await)
@@ -116,6 +120,10 @@ impl<S: Site> Access<'_, S> {
             *last = Some((group, clearance, self.offer(group, clearance, &own)));
         }
         Ok(&last.as_ref().expect("just made").2)
+    }
+
+    async fn is_meant_private(&self, group: GroupId) -> Result<bool, Failure> {
+        Ok(!self.is_public(group) || self.site.goes_private(group).await?)
     }
 
     /// Those of the first of `ids` that are on offer.

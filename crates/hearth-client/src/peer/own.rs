@@ -75,7 +75,13 @@ impl<L: Line> Session<L> {
             let ids: Vec<_> = alike.iter().map(|(stamp, _)| stamp.id).collect();
             let (mut ids, bare) = (&ids[..], alike[0].1);
             while !ids.is_empty() {
-                let (edits, epoch) = self.fetch(None, &mut ids, bare).await?;
+                let question = |ids| Question::Items {
+                    group: None,
+                    ids,
+                    bare,
+                    public: false,
+                };
+                let (edits, epoch) = self.fetch(&mut ids, question).await?;
                 if edits.iter().any(|it| it.author != archive.device().author) {
                     return Err(Invalid::Mismatch("an edit's author").into());
                 }
@@ -104,6 +110,7 @@ impl<L: Line> Session<L> {
                     group: None,
                     ids,
                     bare,
+                    ..
                 } => self.send(&archive.items(ids, bare).await?).await?,
                 _ => return Err(Invalid::Shape("it asked about a group too early").into()),
             }

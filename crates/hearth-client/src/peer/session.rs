@@ -62,6 +62,9 @@ pub(super) enum Question {
         group: Option<GroupId>,
         ids: Vec<EditId>,
         bare: bool,
+        /// Whether the asker takes the group for public, and so would pass texts on unconfirmed.
+        #[serde(default)]
+        public: bool,
     },
     /// For the host's receipts.
     Verdicts { group: GroupId, ids: Vec<EditId> },
@@ -323,21 +326,15 @@ impl<L: Line> Session<L> {
     /// Asks for some of the first of `ids`, and takes those off. Returns the peer's epoch too.
     pub(super) async fn fetch(
         &mut self,
-        group: Option<GroupId>,
         ids: &mut &[EditId],
-        bare: bool,
+        question: impl FnOnce(Vec<EditId>) -> Question,
     ) -> Result<(Vec<Genuine>, Option<u32>), Failure> {
         let asked = &ids[..ids.len().min(limits::CALL_ITEMS)];
-        let question = Question::Items {
-            group,
-            ids: asked.into(),
-            bare,
-        };
         let Batch {
             answered,
             items,
             epoch,
-        } = self.ask(question).await?;
+        } = self.ask(question(asked.into())).await?;
         if !(items.len().max(1)..=asked.len()).contains(&answered) {
             return Err(Invalid::Shape("its edits are not those that were asked for").into());
         }

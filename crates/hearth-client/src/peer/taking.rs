@@ -149,7 +149,13 @@ impl<L: Line> Session<L> {
             if !site.with(|_, cargo| cargo.has_room(&from, urgent)) {
                 break;
             }
-            let (mut edits, epoch) = self.fetch(Some(group), &mut ids, false).await?;
+            let question = |ids| Question::Items {
+                group: Some(group),
+                ids,
+                bare: false,
+                public: access.is_public(group),
+            };
+            let (mut edits, epoch) = self.fetch(&mut ids, question).await?;
             edits.retain(|edit| edit.group == group);
             let retracts = |it: &&Genuine| matches!(it.action, Action::Retract { .. });
             site.heed(&Vec::from_iter(edits.iter().filter(retracts)))

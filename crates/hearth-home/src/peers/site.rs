@@ -9,7 +9,7 @@ use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, It
 use hearth_client::{Client, View};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Action, Class, Device, Did, EditId, Grounds, GroupId, Receipt};
+use hearth_core::{Action, Class, Device, Did, EditId, Grounds, GroupId, Receipt, Seq};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
@@ -28,6 +28,12 @@ const INTAKE_PATIENCE: Duration = Duration::from_millis(500);
 pub(super) struct Resident {
     pub(super) home: Arc<Home>,
     pub(super) member: Arc<Member>,
+}
+
+impl Resident {
+    fn seen(&self, group: GroupId) -> Seq {
+        (self.home.link.lock().client().view(group)).map_or(0, View::seq)
+    }
 }
 
 impl Site for Resident {
@@ -61,9 +67,15 @@ impl Site for Resident {
             .await?)
     }
 
+    async fn goes_private(&self, group: GroupId) -> io::Result<bool> {
+        let (did, seq) = (self.member.did, self.seen(group));
+        let unseen = (self.home.db).read(move |db| edits::shaping(db, &did, group, seq));
+        let closes = |it: &Stored| matches!(&it.edit.action, Action::SetProfile { profile, .. } if !profile.public);
+        Ok(unseen.await?.iter().any(closes))
+    }
+
     async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {
-        let did = self.member.did;
-        let seq = (self.home.link.lock().client().view(group)).map_or(0, View::seq);
+        let (did, seq) = (self.member.did, self.seen(group));
         let unseen = (self.home.db).read(move |db| edits::unseen_deeds(db, &did, group, seq));
         Ok(unseen.await?.iter().any(|it| match it.edit.action {
             Action::Ban { member, on } => on && member == peer,

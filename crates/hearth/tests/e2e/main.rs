@@ -3,6 +3,7 @@
 mod attachments;
 mod audit;
 mod backups;
+mod behind_peers;
 mod browser;
 mod carriers;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,58 @@
+//! Texts that go from peer to peer while somebody's view is behind a ban.
+
+use crate::harness::{Dev, eventually};
+
+#[test]
+fn a_carrier_who_takes_a_private_group_for_public_is_given_its_edits_without_their_texts() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    b.fresh(&["members", group]);
+    dev.go_offline("home-b");
+    a.ok(&["group", "set", group, "--public", "false"]);
+    a.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    a.queue(&["post", group, "general", "a secret"]);
+    assert_eq!(a.add_peer(&b)["given"], 1);
+    assert!(dev.files_holding("home-b", "a secret").is_empty());
+}
+
+#[test]
+fn a_peer_is_given_no_text_by_a_member_whose_ban_of_them_came_second() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (owner, carrier) = (dev.add_home("owner"), dev.add_home("carrier"));
+    let group = &owner.found_private_with(&[&a, &b, &carrier]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    owner.ok(&["role", "give", group, "mod", &a.did()]);
+    let banned = &b.did();
+    a.add_peer(&b);
+    for member in [&a, &b, &carrier] {
+        member.fresh(&["members", group]);
+    }
+    dev.kill("home-b");
+    dev.go_offline("home-a");
+    dev.go_offline("carrier");
+    owner.ok(&["ban", group, banned]);
+    a.queue(&["ban", group, banned]);
+    a.add_peer(&carrier);
+    dev.kill("home-a");
+    dev.go_online("carrier");
+    eventually("it is delivered", || carrier.carrying() == 0);
+    // Without the host, the carrier gives the verdict and no frames.
+    dev.go_offline("carrier");
+    dev.restart_offline("home-a");
+    eventually("the verdict is back", || {
+        a.run(&["peer", "sync"]);
+        a.ok(&["status"])["pending"] == 0
+    });
+    dev.kill("carrier");
+    a.queue(&["post", group, "general", "a secret"]);
+    a.queue(&["name", group, "Ann"]);
+    dev.restart_offline("home-b");
+    eventually("he carries the name", || {
+        a.run(&["peer", "sync"]);
+        b.carrying() != 0
+    });
+    assert!(dev.files_holding("home-b", "a secret").is_empty());
+}
