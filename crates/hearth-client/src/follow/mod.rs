@@ -21,7 +21,7 @@ use hearth_core::wire::{
     Call, ClientMessage, Follow, Pass, PostStatus, Probe, Problem, ProblemCode, Reply, Unfollow,
 };
 use hearth_core::{
-    ChannelNo, Content, Device, GroupId, Invalid, PageKey, PostAt, PostUri, PublicKey, Seq, limits,
+    ChannelNo, Content, Device, GroupId, Invalid, PageKey, PostUri, PublicKey, Seq, limits,
 };
 
 pub(crate) use self::frames::founds;
@@ -196,18 +196,11 @@ impl Follower {
         if !self.load(&keys) {
             return None;
         }
-        let (limit, more) = self.view.countable(channel, before, limit);
+        let limit = (self.view).room_for(channel, before, limit, self.options.max_body_bytes);
+        let (_, more) = self.view.countable(channel, before, limit);
         let mut settled =
             more.is_empty() || self.options.light || self.load(&[keys, more].concat());
-        let mut posts = self.view.posts(channel, before, limit);
-        // A window whose bodies could not all be held at once would never settle.
-        let mut room = self.options.max_body_bytes / 2;
-        let too_old = posts.iter().rposition(|post| {
-            let index = post.index;
-            let cost = Bodies::cost(self.view.body_bytes(PostAt { channel, index }));
-            room.checked_sub(cost).map(|left| room = left).is_none()
-        });
-        posts.drain(..too_old.map_or(0, |place| place + 1));
+        let posts = self.view.posts(channel, before, limit);
         for post in &posts {
             if post.status == PostStatus::Unavailable && !self.view.barred.contains(&post.uri) {
                 let (uri, cid) = (post.uri, post.cid);

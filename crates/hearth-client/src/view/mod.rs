@@ -188,8 +188,27 @@ impl View {
         (taken as u32, keys)
     }
 
+    /// How many of those posts one window has room for, by the pages that are held, in a view that
+    /// keeps this many bytes of bodies. A larger one would never settle.
+    pub fn room_for(
+        &self,
+        channel: ChannelNo,
+        before: Option<u32>,
+        limit: u32,
+        max_body_bytes: usize,
+    ) -> u32 {
+        let (limit, _) = self.countable(channel, before, limit);
+        let mut room = max_body_bytes / 2;
+        let indexes = self.indexes(channel, before, limit).unwrap_or_default();
+        let too_old = indexes.rev().position(|index| {
+            let cost = Bodies::cost(self.body_bytes(PostAt { channel, index }));
+            room.checked_sub(cost).map(|left| room = left).is_none()
+        });
+        too_old.map_or(limit, |place| place as u32)
+    }
+
     /// The size of the body that a post may show, whether or not that is held.
-    pub(crate) fn body_bytes(&self, at: PostAt) -> usize {
+    fn body_bytes(&self, at: PostAt) -> usize {
         let content = || {
             let (wrapper, mark) = self.marked(at)?;
             wrapper.showable(mark, self.core()?)

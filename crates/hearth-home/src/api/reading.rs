@@ -369,6 +369,9 @@ pub struct Follow {
     /// can tell when it has caught up.
     #[serde(default)]
     pub beats: bool,
+    /// Whether to tell of a text that comes after its entry, as [`Update::Text`].
+    #[serde(default)]
+    pub late_texts: bool,
 }
 
 /// News of a followed group.

@@ -56,6 +56,8 @@ struct Listener {
     epoch: Option<u32>,
     /// Whether it is told again after each quiet [`BEAT`].
     beats: bool,
+    /// Whether it has asked for [`Update::Text`].
+    late_texts: bool,
     /// A place that the view on disk is known to have reached.
     saved: Place,
     rest_ends: Instant,
@@ -110,6 +112,7 @@ impl Home {
             told,
             epoch,
             beats: request.beats,
+            late_texts: request.late_texts,
         };
         let first = listener.lines(vec![told.into()]);
         let updates = stream::unfold(Some(listener), async |listener| {
@@ -339,7 +342,7 @@ impl Listener {
             updates.extend(self.turn_stale());
         }
         let text = |(entry, body): &(Entry, Blob)| Update::Text(shown(view, entry, Some(body)));
-        updates.extend(came.iter().map(text));
+        updates.extend(came.iter().filter(|_| self.late_texts).map(text));
         if from > self.told.seq {
             updates.push(Update::Skipped { seq: from });
         }

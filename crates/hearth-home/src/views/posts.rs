@@ -107,14 +107,19 @@ impl Home {
             };
             let lists = lists.into_iter().map(|list| {
                 let places = Vec::from_iter(list.pinned().map(|pin| pin.at));
-                places.iter().for_each(|&at| _ = needs.post(at));
+                places.iter().for_each(|&at| _ = needs.uncounted_post(at));
                 (list.name.clone(), places)
             });
-            Vec::from_iter(lists)
+            // Every post comes before any count, since a list cannot be read in pages.
+            let lists = Vec::from_iter(lists);
+            let is_counted = (lists.iter().flat_map(|it| &it.1)).all(|&at| needs.counts(at));
+            (lists, is_counted)
         };
         let taken = self.take_whole(visit, PINS_BYTES, places).await?;
         let (mut lists, mut as_of) = (Vec::new(), taken.as_of);
-        for (name, places) in taken.answer {
+        let (named, is_counted) = taken.answer;
+        as_of.stale |= !is_counted;
+        for (name, places) in named {
             let posts = Vec::from_iter(places.iter().filter_map(|at| taken.posts.get(at).cloned()));
             let missing = places.len() - posts.len();
             as_of.stale |= missing > 0;

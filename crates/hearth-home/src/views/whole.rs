@@ -77,16 +77,38 @@ impl<'v> Needs<'v> {
     /// Adds a post, with its text, its counts and its author's name. Returns `false` if the read has
     /// no room for it, which never holds for the first.
     pub(super) fn post(&mut self, at: PostAt) -> bool {
+        self.post_with(at, self.counting(at))
+    }
+
+    /// The same, without the counts of its popular reactions.
+    pub(super) fn uncounted_post(&mut self, at: PostAt) -> bool {
+        self.post_with(at, Vec::new())
+    }
+
+    /// Adds those counts, if the read has room for them.
+    pub(super) fn counts(&mut self, at: PostAt) -> bool {
+        let mut keys = self.counting(at);
+        keys.retain(|key| !self.pages.contains(key));
+        let fits = keys.is_empty() || self.pages.len() + keys.len() <= PAGES;
+        if fits {
+            keys.into_iter().for_each(|key| _ = self.page(key));
+        }
+        fits
+    }
+
+    /// The pages that say which givers of a post's popular reactions are hidden.
+    fn counting(&self, at: PostAt) -> Vec<PageKey> {
+        let mark = self.view.marked(at).and_then(|(_, mark)| mark);
+        mark.map_or_else(Vec::new, |it| it.hidden_reactor_pages(at, self.core()))
+    }
+
+    fn post_with(&mut self, at: PostAt, more: Vec<PageKey>) -> bool {
         let (mut keys, mut body) = (vec![PageKey::timeline(at), PageKey::marks(at)], None);
         if let Some((wrapper, mark)) = self.view.marked(at) {
-            let core = self.core();
             keys.push(PageKey::names(&wrapper.owner));
-            keys.extend(
-                mark.into_iter()
-                    .flat_map(|it| it.hidden_reactor_pages(at, core)),
-            );
-            body = wrapper.showable(mark, core).map(|it| (wrapper.uri(), it));
+            body = (wrapper.showable(mark, self.core())).map(|it| (wrapper.uri(), it));
         }
+        keys.extend(more);
         keys.retain(|key| !self.pages.contains(key));
         let size_bytes = body.map_or(0, |(_, content)| content.size as usize);
         let fits = self.pages.len() + keys.len() <= PAGES && size_bytes <= self.room_bytes;

@@ -73,6 +73,8 @@ function moved(timeline) {
   else detached.add(timeline);
   if (!first) return;
   if (atEnd) adjust({ from: place().has("at") ? "end" : "" });
+  // A short window is near both its ends at once, so only its buttons move it.
+  else if ("short" in timeline.dataset) return;
   else if (older && timeline.scrollTop < AHEAD_PX) adjust({ from: older });
   else if (newer && below < AHEAD_PX) adjust({ from: newer });
   else if ((place().get("from") ?? "end") === "end") adjust({ from: first });

@@ -78,11 +78,11 @@ impl Command {
                 session.show(&timeline, show_timeline)
             }
             Self::Follow { group, channel } => {
-                let beats = true;
                 for update in home.follow(&Follow {
                     group,
                     channel,
-                    beats,
+                    beats: true,
+                    late_texts: true,
                 })? {
                     let dated = update?;
                     if let Update::Ended { message } = dated.update {

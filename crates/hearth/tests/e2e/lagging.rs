@@ -110,6 +110,8 @@ fn a_text_that_its_entry_was_printed_without_follows_when_it_comes() {
     a.texts(group);
     let following = Following::begin(&a, &[group]);
     following.until_stale_is(false);
+    let released = serde_json::from_value(serde_json::json!({"group": group})).unwrap();
+    let unasked = a.api().follow(&released).unwrap();
     let body = writer.post_bare(&author, "late");
     writer.flush();
     eventually("the entry is printed", || {
@@ -119,6 +121,12 @@ fn a_text_that_its_entry_was_printed_without_follows_when_it_comes() {
     let [entry, text] = ["entry", "text"].map(|event| following.first(event).unwrap());
     assert!(entry["text"].is_null() && text["text"] == "late");
     assert_eq!([&text["seq"], &text["uri"]], [&entry["seq"], &entry["uri"]]);
+
+    // A client that did not ask for such lines may not know them.
+    a.post(group, "next");
+    let lines = unasked.map(|it| serde_json::to_value(it.unwrap()).unwrap());
+    let mut before = lines.take_while(|it| it["text"] != "next");
+    assert!(before.all(|it| it["event"] != "text"));
 }
 
 /// What a follower prints of the posts that `meanwhile` makes while its node is down, once it has the

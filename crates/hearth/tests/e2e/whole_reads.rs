@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use hearth_core::{Action, EditId, PostUri};
+use hearth_core::{Action, Did, EditId, PostUri};
 use hearth_home::api::{self, Change};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -34,6 +34,16 @@ fn count(posts: &[Value], key: &str, value: impl Into<Value>) -> usize {
     posts.iter().filter(|post| post[key] == value).count()
 }
 
+fn pin(moderator: &Cli, group: &str, owner: Did, posts: &[EditId]) {
+    let api = moderator.api();
+    for &post in posts {
+        let (list, post, below) = ("pinned".into(), PostUri { owner, post }, None);
+        let (group, change) = (Some(group.into()), Change::Pin { list, post, below });
+        api.call(&api::Write { group, change }).unwrap();
+    }
+    moderator.ok(&["flush"]);
+}
+
 fn thumb(post: EditId) -> Action {
     let (emoji, on) = ("👍".into(), true);
     Action::React { post, emoji, on }
@@ -48,22 +58,7 @@ fn texts_that_a_view_cannot_hold_at_once_are_all_shown() {
     let author = writer.join();
     let posts = Vec::from_iter((0..300).map(|_| writer.post(&author, &"x".repeat(60_000), None)));
     writer.flush();
-    let api = a.api();
-    for &post in &posts[..160] {
-        let (owner, list) = (author.author, "pinned".into());
-        let post = PostUri { owner, post };
-        let change = Change::Pin {
-            list,
-            post,
-            below: None,
-        };
-        api.call(&api::Write {
-            group: Some(group.clone()),
-            change,
-        })
-        .unwrap();
-    }
-    a.ok(&["flush"]);
+    pin(&a, group, author.author, &posts[..160]);
 
     let reader = &dev.add_home("reader");
     thread::scope(|threads| {
@@ -189,6 +184,67 @@ fn no_count_of_reactions_has_a_giver_whom_a_ban_hides() {
         held["stale"] == true && (*shown == due || *shown == json!([])),
         "{held}"
     );
+}
+
+#[test]
+fn a_page_leads_both_ways_through_posts_that_a_view_cannot_hold_at_once() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let author = writer.join();
+    let text = |at| format!("[{at}] {}", "x".repeat(60_000));
+    (0..160).for_each(|at| _ = writer.post(&author, &text(at), None));
+    writer.flush();
+    a.fresh(&["group", "show", group]);
+    let mut from = "end".to_owned();
+    for way in ["older", "newer"] {
+        let mut unseen = Vec::from_iter(0..160);
+        eventually("every post was shown", || {
+            let (_, page) = Tab::open(&a).look(&format!("group={group}&from={from}"));
+            unseen.retain(|at| !page.contains(&format!("[{at}] x")));
+            if !page.contains("Loading") {
+                let next = page.split_once(&format!("data-{way}=\""));
+                next.inspect(|(_, rest)| from = rest.split('"').next().unwrap().into());
+            }
+            unseen.is_empty()
+        });
+    }
+}
+
+#[test]
+fn no_pin_is_left_out_for_the_counts_of_another() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let mut members = Vec::new();
+    for _ in 0..31 {
+        members.extend((0..100).map(|_| writer.join()));
+        writer.flush();
+    }
+    let posts = Vec::from_iter((0..400).map(|_| writer.post(&members[0], "popular", None)));
+    for fan in &members[..33] {
+        writer.flush();
+        (posts.iter()).for_each(|&post| _ = writer.write(fan, thumb(post)));
+    }
+    writer.flush();
+    pin(&a, group, members[0].author, &posts);
+    // Each is on a page of reactors of its own.
+    for spammer in [100, 1500, 2500, 3099] {
+        a.ok(&[
+            "ban",
+            group,
+            members[spammer].author.as_str(),
+            "--hide-posts",
+        ]);
+    }
+    eventually("all are shown", || {
+        let pins = a.ok(&["pins", group]);
+        let counts = pins["lists"][0].column("posts", "reactions");
+        assert!(pins["stale"] == true || !counts.contains(&json!([])));
+        counts.len() == 400
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
 use super::Group;
 use crate::Error;
 use crate::api::Post;
+use crate::link::VIEW_BODY_BYTES;
 use crate::store::{records, web};
 
 /// What stands where a post's text does.
@@ -50,6 +51,13 @@ impl Group<'_> {
         indexes: Range<u32>,
     ) -> Result<Vec<Shown>, Error> {
         self.show(self.held(channel, indexes)).await
+    }
+
+    /// How many of the newest of these posts the view has room for, which is one at least.
+    pub(in crate::web) fn room_for(&self, channel: ChannelNo, indexes: &Range<u32>) -> u32 {
+        let (before, limit) = (Some(indexes.end), indexes.len() as u32);
+        let room = self.view(|view| Some(view.room_for(channel, before, limit, VIEW_BODY_BYTES)));
+        room.unwrap_or(limit).max(1)
     }
 
     /// Those of these posts that are held.

@@ -44,7 +44,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let mut unshown = group.unshown().await?;
     let extent = group.extent(channel.id);
     let (number, count) = extent.unwrap_or_default();
-    let window = window(place, count);
+    let (window, step) = window(place, count, |it| group.room_for(number, it));
     let at_end = window.end == count;
     let follows = at_end && place.start::<u32>().is_none();
     let mut shown = Vec::new();
@@ -78,15 +78,20 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     };
 
     let posts = Posts::new(group, "main", &unshown);
-    let older = (first == window.start && first > 0).then(|| first.saturating_sub(STEP));
+    let older = (first == window.start && first > 0).then(|| first.saturating_sub(step));
+    let newer = (!at_end).then_some(window.start + step);
+    let is_short = step < STEP / 3;
     let content = html! {
         div.timeline id={ "timeline-" (channel.id) } role="log" aria-label="Posts" data-first=(window.start)
-            data-older=[older] data-newer=[(!at_end).then_some(window.start + STEP)] {
+            data-older=[older] data-newer=[newer] data-short[is_short] {
             div.start { (start(group, channel, first, older)) }
             @for (at, post) in shown.iter().enumerate() {
                 @let is_new = first_new == Some(post.post.index);
                 @if is_new { div.divider.new #new { "New" } }
                 (posts.post(post, shown[..at].last().filter(|_| !is_new), parent_of(post)))
+            }
+            @if let Some(newer) = newer.filter(|_| is_short) {
+                button.replies type="button" data-adjust={ "from=" (newer) } { "Later posts" }
             }
             @if at_end { (unsent::earlier(&unshown)) }
             @for edit in unshown.iter().filter(|edit| at_end && is_post_to(edit, channel)) {
@@ -117,13 +122,30 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     })
 }
 
-/// The indexes to show.
-fn window(place: &Place, count: u32) -> Range<u32> {
+/// The indexes to show, and how far scrolling moves them. Both are less if the view lacks the room.
+fn window(place: &Place, count: u32, room_for: impl Fn(&Range<u32>) -> u32) -> (Range<u32>, u32) {
     let around = place.at.filter(|_| place.from.is_none());
-    let newest = count.saturating_sub(STEP);
+    let last = count.saturating_sub(STEP)..count;
+    let newest = count - room_for(&last).min(count);
+    let beginning_at = |start: u32| {
+        let mut window = start..count.min(start.saturating_add(WINDOW));
+        while room_for(&window) < window.len() as u32 {
+            window.end = start + room_for(&window);
+        }
+        window
+    };
     let start = place.start().or(around.map(|at| at.saturating_sub(STEP)));
-    let start = start.unwrap_or(newest).min(newest);
-    start..count.min(start.saturating_add(WINDOW))
+    let mut window = beginning_at(start.unwrap_or(newest).min(newest));
+    if let Some(at) = around.filter(|at| *at >= window.end) {
+        window = beginning_at(at.min(newest));
+    }
+    let is_cut = window.end < count.min(window.start + WINDOW) || newest > last.start;
+    let step = if is_cut {
+        window.len() as u32 / 3
+    } else {
+        STEP
+    };
+    (window, step.clamp(1, STEP))
 }
 
 fn is_post_to(edit: &OwnEdit, to: &Channel) -> bool {
