@@ -9,13 +9,18 @@ use hearth_client::replay::Request;
 use serde::de::DeserializeOwned;
 use ureq::SendBody;
 
-use super::{Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method};
+use super::{
+    Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method, Write, WriteOnce, Written,
+};
 use crate::Error;
 use crate::folder::{Contact, Folder};
 use crate::keys::KeyFiles;
 
 /// How long to wait for a server that may be starting.
 const START_PATIENCE: Duration = Duration::from_secs(2);
+/// How long to wait for one that stopped before it had answered a write.
+const RESTART_PATIENCE: Duration = Duration::from_secs(10);
+const LOOK_PERIOD: Duration = Duration::from_millis(20);
 /// While a reply has not begun, the server is asked this often whether it is alive.
 const CHECK_PERIOD: Duration = Duration::from_secs(30);
 /// How long it may take to say so.
@@ -61,7 +66,7 @@ impl Client {
                     ),
                 }));
             }
-            std::thread::sleep(Duration::from_millis(20));
+            std::thread::sleep(LOOK_PERIOD);
         }
     }
 
@@ -87,7 +92,38 @@ impl Client {
         decode(self.send(request)?)
     }
 
-    /// The same, which fails after `patience` if that is given.
+    /// Makes an edit once, even if the server restarts before it has answered. The client then goes
+    /// on with the new one.
+    pub fn write(&mut self, Write { group, change }: Write) -> Result<Written, Error> {
+        let once = Some(rand::random::<u128>().to_string());
+        let request = WriteOnce {
+            group,
+            change,
+            once,
+        };
+        loop {
+            let error = match self.call(&request) {
+                Err(error @ Error::Unavailable(_)) => error,
+                answer => return answer,
+            };
+            self.contact = self.successor().ok_or(error)?;
+        }
+    }
+
+    /// The server that takes this one's place, if this one has stopped.
+    fn successor(&self) -> Option<Contact> {
+        let started = Instant::now();
+        while started.elapsed() < RESTART_PATIENCE {
+            // A process that is ending may close its connections before it lets go of its folder.
+            std::thread::sleep(LOOK_PERIOD);
+            if let Some(contact) = self.folder.contact().ok()? {
+                return (contact != self.contact).then_some(contact);
+            }
+        }
+        None
+    }
+
+    /// One request, which fails after `patience` if that is given.
     pub(super) fn call_within<M: Method>(
         &self,
         patience: Option<Duration>,

@@ -124,6 +124,7 @@ impl Command {
 }
 
 /// One command's way to the personal server and to the terminal.
+#[derive(Clone)]
 struct Session {
     home: Client,
     json: bool,

@@ -86,19 +86,26 @@ impl Session {
         group: impl Into<Option<String>>,
         change: Change,
     ) -> Result<ExitCode> {
-        let group = group.into();
-        self.report(self.home.call(&Write { group, change })?)
+        let (session, written) = self.hand_over(group.into(), change)?;
+        session.report(written)
+    }
+
+    /// Gives the server an edit. The session that this returns is with the run of it that answered.
+    fn hand_over(&self, group: Option<String>, change: Change) -> Result<(Self, Written)> {
+        let mut session = self.clone();
+        let written = session.home.write(Write { group, change })?;
+        Ok((session, written))
     }
 
     /// Joins a group, or asks to if that turns out to need approval.
     pub(super) fn join(&self, group: String) -> Result<ExitCode> {
-        let (group, change) = (Some(group), Change::Join {});
-        let edits = self.settle(self.home.call(&Write { group, change })?.edits, |_| {});
+        let (session, written) = self.hand_over(Some(group), Change::Join {})?;
+        let edits = session.settle(written.edits, |_| {});
         if edits[0].reason.as_deref() != Some(Reason::ApprovalRequired.code()) {
-            return self.show_outcome(edits.into());
+            return session.show_outcome(edits.into());
         }
         let (edit, channel) = (edits[0].id, None);
-        self.report(self.home.call(&Resend { edit, channel })?)
+        session.report(session.home.call(&Resend { edit, channel })?)
     }
 
     fn report(&self, written: Written) -> Result<ExitCode> {

@@ -39,3 +39,23 @@ fn a_server_of_an_earlier_release_is_not_said_to_have_stopped() {
     lock.lock().unwrap();
     assert!(said().contains("restart it"));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_write_whose_server_restarts_before_it_answers_is_made_once() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    dev.signal("home-a", rustix::process::Signal::STOP);
+    let args = ["post", group, "general", "once", "--wait", "90s"];
+    let posting = a.command(&args).spawn().unwrap();
+    crate::harness::eventually("it has dialled", || {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", posting.id())).unwrap();
+        let mut targets = files.flatten().flat_map(|it| it.path().read_link());
+        targets.any(|it| it.to_string_lossy().starts_with("socket:"))
+    });
+    dev.kill("home-a");
+    dev.restart("home-a");
+    assert_eq!(posting.wait_with_output().unwrap().status.code(), Some(0));
+    assert_eq!(a.texts(group), ["once"]);
+}

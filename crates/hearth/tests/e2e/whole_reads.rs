@@ -213,6 +213,26 @@ fn a_page_leads_both_ways_through_posts_that_a_view_cannot_hold_at_once() {
 }
 
 #[test]
+fn a_thread_shows_whole_the_replies_that_a_view_can_hold_at_once_and_counts_the_rest() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let author = writer.join();
+    let root = writer.post(&author, "ask me anything", None);
+    let text = format!("[reply] {}", "x".repeat(60_000));
+    (0..160).for_each(|_| _ = writer.post(&author, &text, Some(root)));
+    writer.flush();
+    eventually("it settles", || {
+        let (_, page) = Tab::open(&a).look(&format!("group={group}&thread=0"));
+        let thread = page.split("id=\"thread\"").nth(1).unwrap_or_default();
+        let shown = thread.matches("[reply] x").count();
+        let rest = format!("the first {} are shown only in the channel", 160 - shown);
+        shown > 0 && thread.contains(&rest) && !thread.contains("Loading")
+    });
+}
+
+#[test]
 fn no_pin_is_left_out_for_the_counts_of_another() {
     let dev = Dev::start();
     let (a, _) = dev.members();

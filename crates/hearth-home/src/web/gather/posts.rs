@@ -1,9 +1,10 @@
 //! Posts, as they are shown. Every text of a group that reaches a page comes through here.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use hearth_client::View;
+use hearth_client::home::Room;
 use hearth_core::wire::{PostStatus, PostView, ReactionCount};
 use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
 
@@ -40,6 +41,10 @@ pub(in crate::web) struct Shown {
     pub(in crate::web) given: Vec<String>,
 }
 
+/// A view's room for a thread or a list of pins. A channel may be open beside it.
+const SCATTERED_PAGES: usize = Room::HOME.pages / 2;
+const SCATTERED_BYTES: usize = VIEW_BODY_BYTES / 3;
+
 /// A post in the view, and whether its body is still to come.
 pub(super) type Held = (ChannelNo, PostView, bool);
 
@@ -58,6 +63,25 @@ impl Group<'_> {
         let (before, limit) = (Some(indexes.end), indexes.len() as u32);
         let room = self.view(|view| Some(view.room_for(channel, before, limit, VIEW_BODY_BYTES)));
         room.unwrap_or(limit).max(1)
+    }
+
+    /// How many of the first of these posts the view has room for. More would push each other out.
+    pub(in crate::web) fn room_at(&self, places: impl Iterator<Item = PostAt>) -> usize {
+        let room = self.view(|view| {
+            let (core, mut pages, mut bytes) = (view.core()?, HashSet::new(), 0);
+            let fitting = places.take_while(|&at| {
+                pages.extend([PageKey::timeline(at), PageKey::marks(at)]);
+                if let Some((wrapper, mark)) = view.marked(at) {
+                    pages.extend(mark.iter().flat_map(|it| it.hidden_reactor_pages(at, core)));
+                    bytes += wrapper
+                        .showable(mark, core)
+                        .map_or(0, |it| it.size as usize);
+                }
+                pages.len() <= SCATTERED_PAGES && bytes <= SCATTERED_BYTES
+            });
+            Some(fitting.count())
+        });
+        room.unwrap_or(0).max(1)
     }
 
     /// Those of these posts that are held.

@@ -31,12 +31,14 @@ pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
         ));
     };
     let skip = place.start().unwrap_or(0);
-    let places: Vec<_> = list
+    let mut places: Vec<_> = list
         .pinned()
         .skip(skip)
         .take(PINS)
         .map(|pin| pin.at)
         .collect();
+    places.truncate(group.room_at(places.iter().copied()));
+    let next = skip.saturating_add(places.len());
     let shown = group.posts_at(places.iter().copied()).await?;
     let whole = skip == 0 && shown.len() == places.len();
     let posts = html! {
@@ -53,7 +55,7 @@ pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
             }
         }
         (card(&list.name, posts))
-        (pager(group.look, list.pinned().nth(skip.saturating_add(PINS)).map(|_| skip + PINS)))
+        (pager(group.look, list.pinned().nth(next).map(|_| next)))
     };
     Ok(Pane::sheet("pin", "Pinned", content))
 }

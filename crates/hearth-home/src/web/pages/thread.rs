@@ -22,7 +22,8 @@ pub(super) async fn pane(
     unshown: &[OwnEdit],
 ) -> Result<Markup, Error> {
     let replies = group.replies(root, count);
-    let left_out = replies.found.len().saturating_sub(REPLIES);
+    let newest = replies.found.iter().rev().take(REPLIES).copied();
+    let left_out = replies.found.len().saturating_sub(group.room_at(newest));
     let shown = group
         .posts_at(replies.found[left_out..].iter().copied())
         .await?;
