@@ -16,6 +16,8 @@ use super::{FEW_SERVERS, Socket};
 const PAUSE: Backoff = Backoff::new(1_000, 60_000);
 /// The same, before a return to a server that made no excuse for the group.
 const RETURN_MS: u64 = 8_000;
+/// The most by which another try puts off a return that is due.
+const DETOUR_MS: u64 = 2_000;
 /// This many tries come before the pause grows. A broken link has two ends.
 const FREE_TRIES: u32 = 1;
 /// The tries are forgotten once no server has said so for this long. Anything that waits is sent
@@ -79,7 +81,7 @@ impl Escape {
         self.told_ms = now_ms;
         self.note(socket, in_use, excuse.group);
         let better = excuse.group.and_then(|it| self.better_stay(&it, servers));
-        let due_ms = better.map_or(self.next_ms, |_| self.return_ms);
+        let due_ms = better.map_or(self.next_ms, |_| self.return_ms.min(self.next_ms));
         if now_ms < due_ms || self.waits_for(excuse.upload) {
             return None;
         }
@@ -88,10 +90,20 @@ impl Escape {
             [pause_ms.min(RETURN_MS), pause_ms].map(|ms| now_ms + rng.random_range(ms / 2..=ms));
         (self.return_ms, self.awaited_upload) = (return_ms, None);
         self.tries = self.tries.saturating_add(1);
-        // It is forgotten, or a server that has died since would be dialled for ever.
-        if let Some(stay) = better.and_then(|place| self.stays.remove(place)) {
-            self.next_ms = self.next_ms.max(return_ms);
-            return Some(stay.server % servers);
+        match better {
+            // Returns must not take every turn, since a third server may serve both groups.
+            Some(_) if now_ms >= self.next_ms => self.return_ms = return_ms.min(now_ms + DETOUR_MS),
+            Some(place) => {
+                self.next_ms = self.next_ms.max(return_ms);
+                let server = self.stays[place].server % servers;
+                // It is forgotten, or a server that has died since would be dialled for ever. One
+                // address for all may not lead there at the first try.
+                if servers > 1 {
+                    self.stays.remove(place);
+                }
+                return Some(server);
+            }
+            None => {}
         }
         self.next_ms = next_ms;
         let next = match self.tried {

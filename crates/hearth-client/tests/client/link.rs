@@ -347,6 +347,14 @@ fn each_side_of_a_split_has_its_turn_every_few_seconds() {
 }
 
 #[test]
+fn the_two_ends_of_a_broken_link_do_not_keep_a_client_from_the_third_node() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.health = [Health::Stranded, Health::Split, Health::Up];
+    let waited_ms = world.until(|world| world.servers().last() == Some(&2));
+    assert!(waited_ms < 15_000, "{waited_ms}");
+}
+
+#[test]
 fn a_group_that_no_server_can_serve_does_not_break_a_long_upload() {
     let mut world = World::offline();
     (world.health, world.uplink_bytes_s) = ([Health::Stranded; 3], Some(4_000));
