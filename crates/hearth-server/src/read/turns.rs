@@ -20,7 +20,7 @@ use crate::spare::{Chore, Spare};
 /// Reads at once from each line.
 const AT_ONCE: usize = 3;
 /// One client's calls that may be upstream at once.
-const CALLS_UPSTREAM: u32 = 16;
+const CALLS_UPSTREAM: usize = 16;
 /// A read that has waited this long is refused, while its client is still waiting for the reply.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// The same for a client's view. To refuse it and hear it again costs more than to keep it.
@@ -50,6 +50,8 @@ pub(crate) enum Line<'a> {
 
 /// What one client may have under way.
 pub(crate) struct Share {
+    /// Its one place in the line. A call upstream may take seconds, so it does not hold that.
+    place: Semaphore,
     calls: Semaphore,
     /// Whether it has had a view. Only one of its views waits for the budget at a time.
     has_view: tokio::sync::Mutex<bool>,
@@ -58,7 +60,8 @@ pub(crate) struct Share {
 impl Default for Share {
     fn default() -> Self {
         Self {
-            calls: Semaphore::new(CALLS_UPSTREAM as usize),
+            place: Semaphore::new(1),
+            calls: Semaphore::new(CALLS_UPSTREAM),
             has_view: Default::default(),
         }
     }
@@ -95,14 +98,17 @@ impl<'a> Line<'a> {
 
     /// Waits until the client may have one more call upstream.
     pub(super) async fn upstream(self) -> Result<Option<SemaphorePermit<'a>>, Problem> {
-        patiently(self.share(1)).await
+        patiently(self.share(|it| &it.calls)).await
     }
 
-    async fn share(self, parts: u32) -> Result<Option<SemaphorePermit<'a>>, Problem> {
-        let Self::Client(Share { calls: share, .. }) = self else {
+    async fn share(
+        self,
+        part: fn(&Share) -> &Semaphore,
+    ) -> Result<Option<SemaphorePermit<'a>>, Problem> {
+        let Self::Client(share) = self else {
             return Ok(None);
         };
-        share.acquire_many(parts).await.map(Some).map_err(stopping)
+        part(share).acquire().await.map(Some).map_err(stopping)
     }
 }
 
@@ -140,7 +146,7 @@ impl Turns {
             Line::ServerBehind => (&self.lines[4], &self.urgent_threads),
         };
         let wait = async {
-            let share = line.share(CALLS_UPSTREAM).await?;
+            let share = line.share(|it| &it.place).await?;
             let turn = places.clone().acquire_owned().await.map_err(stopping)?;
             Ok((share, turn))
         };
@@ -216,6 +222,13 @@ mod tests {
         let modest = turns.run(Line::Client(&Share::default()), || 7).await;
         assert_eq!(modest, Ok(7));
         assert!(many.await.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_clients_reads_do_not_wait_for_its_calls_upstream() {
+        let (turns, share) = (Turns::new(Handle::current()), Share::default());
+        let _under_way = Line::Client(&share).upstream().await.unwrap();
+        assert_eq!(turns.run(Line::Client(&share), || 7).await, Ok(7));
     }
 
     #[tokio::test]

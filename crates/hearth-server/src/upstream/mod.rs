@@ -106,9 +106,15 @@ impl Upstream {
     }
 
     /// Sorts `upstreams` into the order to try them in: those that never failed as they are, then
-    /// the others by how long ago they did.
+    /// the others by how long ago they did. One that answers goes before one that is silent, since
+    /// its fault may have been only about some group that nobody can serve.
     pub(crate) fn rank(upstreams: &mut [Arc<Self>]) {
-        upstreams.sort_by_cached_key(|upstream| *upstream.vigil.faulted.lock());
+        upstreams.sort_by_cached_key(|it| (it.is_silent(), *it.vigil.faulted.lock()));
+    }
+
+    /// Whether it is shunned, or has lately not answered a dial.
+    fn is_silent(&self) -> bool {
+        self.is_shunned() || !self.has_greeted() && self.has_lately_failed()
     }
 
     /// Makes this the last to be tried.
@@ -262,5 +268,32 @@ impl Upstream {
             _ => (Lane::Calls, None),
         };
         self.link(lane).await?.call(call, asker).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Device, Hash, SecretKey};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_excuse_for_one_group_puts_no_upstream_behind_a_silent_one() {
+        let key = || SecretKey::from_seed(&[1; 32]);
+        let passes = Passes::new(key().public(), &Hash([0; 32]), Device::root(key()));
+        let mut all = ["silent", "sound"].map(|name| {
+            let (address, network) = ("127.0.0.1:1".parse().unwrap(), Network::new(Vec::new()));
+            Upstream::new(name.into(), address, network, passes.clone())
+        });
+        let [silent, sound] = all.clone();
+        *sound.greeted.lock() = Some(None);
+        silent.fault();
+        // The silent one has its turn again in the end, since it may be back.
+        for (seconds, first) in [(2, "sound"), (60, "silent")] {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            sound.excuse(Some(GroupId([1; 20])));
+            Upstream::rank(&mut all);
+            assert_eq!(all[0].name, first);
+        }
     }
 }

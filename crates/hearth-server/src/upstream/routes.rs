@@ -121,7 +121,7 @@ impl Upstream {
         nodes.iter().position(|node| *node == own)
     }
 
-    fn has_lately_failed(&self) -> bool {
+    pub(super) fn has_lately_failed(&self) -> bool {
         (self.vigil.faulted.lock()).is_some_and(|at| at.elapsed() < FAULT_LASTS)
     }
 }
