@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use hearth_core::{Hash, PublicKey};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Catalog, Change, Duty, Given, OrderBook};
@@ -41,6 +41,9 @@ const PRESS_PERIOD: Duration = Duration::from_secs(1);
 
 /// How long an order waits for other nodes' disks. The catalog brings it to a slow node anyway.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
+
+/// How many nodes are asked to pass an order on to those that it did not reach.
+const GO_BETWEENS: usize = 4;
 
 /// A node's orders, and its copy of the catalog with and without them.
 pub(crate) struct Orders {
@@ -186,6 +189,15 @@ impl Request for Obey {
     type Reply = ();
 }
 
+/// Asks a node to give orders to these others, if it hears them.
+#[derive(Serialize, Deserialize)]
+struct PassOn(Obey, Vec<NodeId>);
+
+impl Request for PassOn {
+    const NAME: &str = "pass on orders";
+    type Reply = ();
+}
+
 /// Asks for a part of a node's book, after skipping so many orders. A book only grows, so one that
 /// changes meanwhile repeats an order, and never hides one.
 #[derive(Serialize, Deserialize)]
@@ -205,6 +217,14 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.peers().on_request(move |_, Recall(skipped)| {
         let book = orders.book.lock();
         ready(book.iter().skip(skipped).take(PART_ORDERS).collect())
+    });
+    let this = node.clone();
+    node.peers().on_request(move |_, PassOn(obey, nodes)| {
+        let node = this.clone();
+        async move {
+            let heard = nodes.into_iter().filter(|it| node.peers().is_heard(*it));
+            ask_soon(&node, heard, &obey).await;
+        }
     });
     halts::start(node);
     tokio::spawn(keep_pressing(node.clone()));
@@ -252,11 +272,31 @@ pub(crate) async fn until_replicated(node: &Node) {
     }
 }
 
-/// Has every node that can be reached obey and store `orders`, if it does so soon.
+/// Has every node that can be reached obey and store `orders`, if it does so soon. One that this
+/// node cannot reach may serve all the same, so a few others are asked to try.
 pub(crate) async fn spread(node: &Node, orders: Vec<Given>) {
-    let (peers, obey) = (node.peers(), Obey(orders));
-    let asked = everyone(node).map(|peer| peers.ask(peer, &obey));
-    let _ = timeout(SPREAD_WAIT, futures_util::future::join_all(asked)).await;
+    let obey = Obey(orders);
+    let obeying = ask_soon(node, everyone(node), &obey).await;
+    let missed = Vec::from_iter(&node.all_known() - &obeying);
+    if !missed.is_empty() {
+        let others = obeying.into_iter().filter(|it| *it != node.id());
+        let pass_on = PassOn(obey, missed);
+        ask_soon(node, others.take(GO_BETWEENS), &pass_on).await;
+    }
+}
+
+/// Those of `nodes` that answer soon.
+async fn ask_soon(
+    node: &Node,
+    nodes: impl Iterator<Item = NodeId>,
+    request: &impl Request,
+) -> BTreeSet<NodeId> {
+    let ask = async |peer| {
+        let reply = timeout(SPREAD_WAIT, node.peers().ask(peer, request)).await;
+        reply.ok()?.ok().map(|_| peer)
+    };
+    let answered = join_all(nodes.map(ask)).await;
+    answered.into_iter().flatten().collect()
 }
 
 /// Has every linked node obey every order that any of them knows of.

@@ -8,6 +8,9 @@ use hearth_client::Start;
 use hearth_core::wire::call::{GetGroup, ListGroups, Method};
 use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Submit};
 use hearth_core::{Action, FrameHeader, GroupId, Signed};
+use hearth_replica::catalog::Order;
+use serde_json::Value;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::bodies::{TEXT, body, post_and_hold, supply};
@@ -67,6 +70,15 @@ impl Mesh {
             let is_down = async || (linked().await == serde_json::json!([3])).then_some(());
             eventually("the link is down", is_down).await;
         }
+    }
+
+    async fn end_that_leads_the_catalog(&self) -> usize {
+        eventually("one end leads the catalog", async || {
+            let status = self.cluster.admin(3, "/status").await;
+            let leader = status["shards"].as_array()?.last()?["leader"].as_u64()?;
+            (leader != 3).then_some(leader as usize)
+        })
+        .await
     }
 
     async fn cut_off_first(&self) {
@@ -176,12 +188,7 @@ async fn a_halt_reaches_a_node_that_cannot_reach_the_catalogs_leader() {
     };
     let proof = Signed::new(&beyond, &key_with_serial(cluster, genuine.serial()));
     mesh.break_link().await;
-    eventually("one end leads the catalog", async || {
-        let status = cluster.admin(3, "/status").await;
-        let leader = status["shards"].as_array()?.last()?["leader"].as_u64()?;
-        (leader != 3).then_some(())
-    })
-    .await;
+    mesh.end_that_leads_the_catalog().await;
     let mut reader = cluster.connect(3).await;
     reader.send(ClientMessage::Seen(proof.into())).await;
     for node in 1..=3 {
@@ -191,6 +198,25 @@ async fn a_halt_reaches_a_node_that_cannot_reach_the_catalogs_leader() {
                 .cloned()
         };
         eventually("the node halts", halted).await;
+    }
+}
+
+#[tokio::test]
+async fn an_order_is_obeyed_across_a_broken_link_before_it_succeeds() {
+    let mesh = Mesh::start().await;
+    mesh.break_link().await;
+    for (before, group) in mesh.groups.iter().enumerate() {
+        let order = Order::Suspend(group.id);
+        let near = eventually("the order is taken", async || {
+            let near = mesh.end_that_leads_the_catalog().await;
+            let admin = mesh.cluster.admin_client(near);
+            // The wires run on this thread.
+            let given = spawn_blocking(move || admin.post::<Value>("/orders", &order).is_ok());
+            given.await.unwrap().then_some(near)
+        })
+        .await;
+        let far = mesh.cluster.admin(3 - near, "/status").await;
+        assert_eq!(far["suspended"].as_array().unwrap().len(), before + 1);
     }
 }
 
