@@ -76,7 +76,7 @@ pub(super) fn json(admin: SocketAddr, path: &str) -> Result<serde_json::Value> {
     Ok(serde_json::from_str(&get(admin, path)?)?)
 }
 
-fn get(admin: SocketAddr, path: &str) -> Result<String> {
+pub(super) fn get(admin: SocketAddr, path: &str) -> Result<String> {
     let mut socket = TcpStream::connect_timeout(&admin, TIMEOUT)?;
     socket.set_read_timeout(Some(TIMEOUT))?;
     socket.write_all(format!("GET {path} HTTP/1.0\r\nHost: {admin}\r\n\r\n").as_bytes())?;

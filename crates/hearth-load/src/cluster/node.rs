@@ -68,6 +68,11 @@ impl Node {
         admin::is_ready(self.addresses.admin)
     }
 
+    /// Whether a load balancer would send it clients.
+    pub fn is_serving(&self) -> bool {
+        admin::get(self.addresses.admin, "/serving").is_ok()
+    }
+
     /// Asks until it is ready, or the result is dropped. That then holds the time since `began`.
     pub(crate) fn time_to_ready(&self, began: Instant) -> Arc<OnceLock<Duration>> {
         let admin = self.addresses.admin;

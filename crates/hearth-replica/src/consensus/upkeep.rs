@@ -6,7 +6,6 @@ use hearth_store::wal::Job;
 use super::Consensus;
 use super::config::{BEAT_MS, SILENCE_MS};
 use super::packet::{Ailment, Fitness};
-use super::peers::Peer;
 use super::replica::{Replica, is_hung};
 use super::writer::key;
 use crate::NodeId;
@@ -109,21 +108,6 @@ impl Consensus {
                 || replica.ailment() == Some(Ailment::Stalled)
         };
         host.is_disk_full() || is_hung(host) || self.replicas.values().any(is_stuck)
-    }
-
-    /// The same, unless every other node that it hears is held up too. It is then as good as any.
-    pub fn is_held_up_unlike_others(&self) -> bool {
-        let (peers, now_ms) = (&self.host.peers, self.host.now_ms);
-        let mut others = (peers
-            .all
-            .iter()
-            .filter(|it| peers.is_present(*it.0, now_ms)))
-        .peekable();
-        let is_sound = |(_, peer): (_, &Peer)| {
-            peer.fitness > Fitness::Unfit
-                && !peer.ailments.values().any(|it| *it == Ailment::Stalled)
-        };
-        self.is_held_up() && (others.peek().is_none() || others.any(is_sound))
     }
 
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.

@@ -132,7 +132,7 @@ impl Driver {
             Input::With(work) => work(&mut self.consensus),
             Input::Synced(done) => self.consensus.job_done(done),
             Input::Status(asker) => {
-                let ready = self.consensus.is_ready() && !self.consensus.is_held_up_unlike_others();
+                let ready = self.consensus.is_ready() && !self.consensus.is_held_up();
                 let replicas = self.consensus.status();
                 asker.send(Status { ready, replicas }).ok();
             }

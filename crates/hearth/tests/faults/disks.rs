@@ -88,9 +88,9 @@ fn nearly_full_disks_refuse_writes_until_there_is_room(replicas: usize) {
     member.assert_refused(&post, &[Wait::Busy]);
     assert!(!scene.read(0, group, None).posts.is_empty());
     // A load balancer must not take every node out, since they still answer reads.
-    pass_seconds(1);
-    wait_until("some node to be ready", || {
-        scene.cluster.nodes.iter().any(|node| node.is_ready())
+    wait_until("no node to be ready, and some to serve", || {
+        let nodes = &scene.cluster.nodes;
+        !nodes.iter().any(|it| it.is_ready()) && nodes.iter().any(|it| it.is_serving())
     });
     drop(fillers);
     member.await_saved(&post);
