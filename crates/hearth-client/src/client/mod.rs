@@ -178,13 +178,13 @@ impl Client {
         (self.session.outbox).expect_again((group, author), edit, key, turn);
     }
 
-    /// Says that an edit names one which the host does not have, so that others may pass it.
+    /// Says that an edit needs one which the host does not have, so that others may pass it.
     pub fn lacks(&mut self, group: GroupId, author: Did, id: EditId) {
         self.session.outbox.lacks((group, author), id);
     }
 
-    /// Says that an edit has waited too long for one that is lost. It holds up no other any more, unless it is a
-    /// change to private: that holds back posts and revisions until it is settled.
+    /// Takes a pending edit out of its turn, as when it has waited too long for one that is lost. It holds up
+    /// no other any more, unless it is a change to private: that holds back posts and revisions until it is settled.
     pub fn strand(&mut self, group: GroupId, author: Did, id: EditId) {
         self.session.outbox.strand((group, author), id);
     }
@@ -198,6 +198,11 @@ impl Client {
     /// The earlier edit whose verdict this one is held back for, since its `after` does not see to that.
     pub fn held_for(&mut self, group: GroupId, author: Did, id: EditId) -> Option<EditId> {
         self.session.outbox.hold_on((group, author), &id).flatten()
+    }
+
+    /// The posts and revisions that are [held for](Client::held_for) an edit.
+    pub fn texts_behind(&mut self, group: GroupId, author: Did, id: EditId) -> Vec<EditId> {
+        self.session.outbox.texts_behind((group, author), id)
     }
 
     /// Whether an edit, other than a withdrawal, is pending here and would keep its order in a

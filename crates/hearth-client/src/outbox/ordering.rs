@@ -69,6 +69,11 @@ impl Outbox {
         })
     }
 
+    pub(crate) fn texts_behind(&mut self, pair: Pair, id: EditId) -> Vec<EditId> {
+        self.replan(pair);
+        (self.orders.get(&pair)).map_or(Vec::new(), |it| it.texts_behind(id))
+    }
+
     pub(crate) fn may_entrust(&mut self, pair: Pair, id: &EditId) -> bool {
         self.replan(pair);
         self.orders.get(&pair).is_some_and(|it| it.may_entrust(id))

@@ -115,8 +115,12 @@ impl Link {
         if let Some(device) = device.filter(|it| it.key.public() == stored.key)
             && stored.edit.action.class() == Class::Ordinary
         {
-            let grounds = Grounds::unchain(device, stored.id());
-            self.cancel(stored.group, &stored.author, stored.id());
+            let (group, author, id) = (stored.group, stored.author, stored.id());
+            let grounds = Grounds::unchain(device, id);
+            self.client().set_aside(group, &author, &[id].into());
+            self.client().strand(group, author, id);
+            self.retries.remove(&id);
+            self.waits.end(Instant::now(), group, id);
             self.carry(stored, None, false, Some(grounds))?;
         }
         Ok(())

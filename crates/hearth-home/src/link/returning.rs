@@ -360,8 +360,16 @@ impl Home {
         });
         let mut parcels = parcels.await?;
         parcels.retain(|(it, _)| with_posts || it.wave() <= 1 && it.stored.uri().is_none());
-        parcels.sort_by_key(|(it, _)| it.wave());
-        for wave in parcels.chunk_by(|a, b| a.0.wave() == b.0.wave()) {
+        // No text goes in an earlier wave than a closing that was written before it.
+        let is_unproven =
+            |it: &Parcel| it.wave() == 2 && it.stored.edit.action.closes(author).is_some();
+        let unproven = parcels.iter().find(|it| is_unproven(&it.0)).map(|it| it.1);
+        let wave = |(it, place): &(Parcel, u64)| match it.stored.edit.action.content() {
+            Some(_) if unproven.is_some_and(|it| it < *place) => 2,
+            _ => it.wave(),
+        };
+        parcels.sort_by_key(wave);
+        for wave in parcels.chunk_by(|a, b| wave(a) == wave(b)) {
             self.send_wave((group, author), epoch, wave).await?;
         }
         Ok(())

@@ -19,9 +19,9 @@ use super::{Link, Note};
 use crate::Error;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::returning;
+use crate::store::{closings, returning};
 
-/// How long to wait after the disk failed.
+/// How long to wait after the disk failed, and between looks at what a lost edit holds back.
 const PAUSE: Duration = Duration::from_secs(1);
 
 impl Link {
@@ -32,10 +32,32 @@ impl Link {
         }
     }
 
-    /// What unchains an edit, if this server's key signed it.
+    /// What unchains an edit, if this server's key signed it or its own device has signed that.
     fn unchaining(&self, stored: &Stored) -> Option<Grounds> {
         let device = self.devices.get(&stored.author)?;
-        (device.key.public() == stored.key).then(|| Grounds::unchain(device, stored.id()))
+        match device.key.public() == stored.key {
+            true => Some(Grounds::unchain(device, stored.id())),
+            false => stored.unchaining.map(Grounds::Unchained),
+        }
+    }
+
+    /// Lists as lost the texts that wait for a lost change to private. One that changes nothing of that,
+    /// in a group that is private, lets them go. Says whether any such change is left.
+    fn heed_lost_restrictions(&mut self) -> bool {
+        let (lost, epoch) = (self.waits.lost_restrictions(), self.host.epoch);
+        for &((group, author), id, restates) in &lost {
+            let view = self.client().view(group).filter(|it| it.epoch() == epoch);
+            let core = view.and_then(|it| it.core());
+            if restates && core.is_some_and(|it| !it.profile.public) {
+                self.client().settle(group, author, id, None);
+                self.waits.lift(Instant::now(), group, id);
+                continue;
+            }
+            for text in self.client().texts_behind(group, author, id) {
+                self.waits.hold(Instant::now(), (group, author), text, id);
+            }
+        }
+        !lost.is_empty()
     }
 
     /// Takes the edits that have just been parked out of the client, before it hears more of them.
@@ -45,6 +67,10 @@ impl Link {
             stopped.entry(pair).or_default().insert(id);
             self.errands.unanswered.remove(&id);
             self.moves.remove(&id);
+            // It was listed before a restart or a new epoch, and has been tried again.
+            if self.waits.is_stranded(&id) {
+                self.client().strand(pair.0, pair.1, id);
+            }
         }
         for ((group, author), ids) in stopped {
             self.client().set_aside(group, &author, &ids);
@@ -58,6 +84,21 @@ impl Link {
             }
             self.notes.push(Note::Stranded(id));
         }
+    }
+}
+
+/// If an edit sets a profile that is not public, whether the one that it replaces is known to be private.
+fn restates_privacy(db: &Connection, stored: &Stored) -> Result<Option<bool>, Error> {
+    match stored.edit.action {
+        Action::SetProfile {
+            replaces,
+            ref profile,
+        } if !profile.public => {
+            let own = edits::get(db, replaces)?;
+            let is_own = own.is_some_and(|it| it.edit.action.closes(it.author).is_some());
+            Ok(Some(is_own || closings::has(db, stored.group, replaces)?))
+        }
+        _ => Ok(None),
     }
 }
 
@@ -99,9 +140,12 @@ impl Home {
         loop {
             let changed = self.changed.notified();
             let (due, epoch) = {
-                let link = self.link.lock();
-                let due = link.waits.has_woken().then(Instant::now);
-                let due = due.or(link.waits.next_due());
+                let mut link = self.link.lock();
+                let look = link
+                    .heed_lost_restrictions()
+                    .then(|| Instant::now() + PAUSE);
+                let due = link.waits.has_news().then(Instant::now);
+                let due = due.or(link.waits.next_due().into_iter().chain(look).min());
                 (due.filter(|_| link.trouble().is_none()), link.host.epoch)
             };
             match due {
@@ -178,7 +222,7 @@ impl Home {
         }
         let waiting = self.read_surely(move |db| {
             let each = ids.iter().filter_map(|id| edits::get(db, *id).transpose());
-            let with_facts = |stored: Stored| Ok((facts_of(db, &stored)?, stored));
+            let with_facts = |it: Stored| Ok((facts_of(db, &it)?, restates_privacy(db, &it)?, it));
             each.map(|it| it.and_then(with_facts))
                 .collect::<Result<Vec<_>, Error>>()
         });
@@ -187,9 +231,10 @@ impl Home {
         let mut named = BTreeMap::<Pair, BTreeSet<EditId>>::new();
         {
             let link = self.link_in(epoch)?;
-            for (facts, stored) in &mut waiting {
+            for (facts, _, stored) in &mut waiting {
                 let device = link.devices.get(&stored.author);
-                facts.can_unchain = device.is_some_and(|it| it.key.public() == stored.key);
+                facts.can_unchain = stored.unchaining.is_some()
+                    || device.is_some_and(|it| it.key.public() == stored.key);
                 let awaited = link.retry(&facts.id).and_then(|it| it.edit);
                 let follows = awaited.is_some() && awaited == stored.edit.after;
                 if follows && link.waits.misses_any(stored.group) {
@@ -204,8 +249,9 @@ impl Home {
             missing.extend(found.filter_map(|(id, verdict)| verdict.is_none().then_some(id)));
         }
         let (mut link, now) = (self.link_in(epoch)?, Instant::now());
-        for (facts, _) in &waiting {
+        for (facts, restates, _) in &waiting {
             link.waits.review(now, facts, &missing);
+            restates.inspect(|&it| link.waits.restrict(facts.id, it));
         }
         link.stop_parked();
         Ok(())
@@ -239,6 +285,14 @@ impl Home {
             }
             if link.waits.has(&stored.id()) {
                 let unchaining = unchains.then(|| link.unchaining(&stored)).flatten();
+                // A lost text has left the order, and must still not pass a change to private.
+                let is_restricted = link.waits.restricts((stored.group, stored.author));
+                if is_restricted && stored.edit.action.content().is_some() {
+                    let Stored {
+                        group, author, key, ..
+                    } = stored;
+                    (link.client()).expect(group, author, key, stored.id(), &stored.edit);
+                }
                 link.note_move(&stored, grounds.is_some());
                 let carried = link.carry(&stored, record, !unchains, unchaining.or(grounds));
                 carried.unwrap_or_else(|error| tracing::error!("{error}"));

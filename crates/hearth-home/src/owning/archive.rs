@@ -258,7 +258,7 @@ impl Checked {
             let id = edit.stored.id();
             let is_returning = match edit.stored.fate {
                 Fate::Decided(_) => is_outdated,
-                _ => !attestations::before(db, id, epoch)?.is_empty(),
+                _ => edit.stored.is_stranded() || !attestations::before(db, id, epoch)?.is_empty(),
             };
             if is_outdated && edit.stored.took_effect() {
                 edit.stored.fate = Fate::Pending;

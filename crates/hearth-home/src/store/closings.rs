@@ -97,6 +97,12 @@ pub(crate) fn renew(db: &Connection) -> Result<(), Error> {
     execute(db, sql, []).map(drop)
 }
 
+/// Whether the host has ever listed an edit as a closing.
+pub(crate) fn has(db: &Connection, group: GroupId, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM closings WHERE grp = ? AND id = ?";
+    Ok(db.prepare_cached(sql)?.exists((group.0, id.0))?)
+}
+
 /// A new epoch has begun. What was back after an earlier loss may be gone again.
 pub(crate) fn reopen(db: &Connection) -> Result<(), Error> {
     execute(db, "DELETE FROM listings", [])?;

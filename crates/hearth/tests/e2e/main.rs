@@ -50,6 +50,7 @@ mod running;
 mod scale;
 mod sealed;
 mod status_page;
+mod stranded;
 mod thieves;
 mod thin_lines;
 mod upgrading;

@@ -21,7 +21,7 @@ impl Dev {
     }
 
     /// Loses all since the backup while these personal servers are down, and voids their proofs.
-    fn lose_the_proofs_too(&mut self, homes: &[&str]) {
+    pub(crate) fn lose_the_proofs_too(&mut self, homes: &[&str]) {
         homes.iter().for_each(|home| self.kill(home));
         self.lose_all_since_the_backup();
         let authority = format!("--authority={}/authority", self.dir().display());
@@ -286,38 +286,6 @@ fn of_a_members_edits_with_no_proof_the_last_prevails() {
     eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
     let [unban, ban, given, taken] = edits.map(|it| owner.verdict(&it)["seq"].as_u64().unwrap());
     assert!(unban < ban && given < taken);
-}
-
-#[test]
-fn a_post_waits_for_a_change_to_private_that_is_listed_as_lost() {
-    let mut dev = Dev::start();
-    let (owner, moderator) = dev.members();
-    let group = &owner.found_with(&[&moderator]);
-    owner.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
-    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
-    dev.back_up_host();
-    moderator.ok(&["group", "set", group, "--about", "Makers"]);
-    owner.fresh(&["group", "show", group]);
-    dev.go_offline("home-a");
-    let private = owner.queue(&["group", "set", group, "--public", "false"]);
-    dev.kill("home-b");
-    dev.lose_all_since_the_backup();
-    dev.go_online("home-a");
-    dev.waive_seal(group);
-    eventually("it is lost", || owner.edit(&private)["status"] == "lost");
-
-    dev.kill("home-a");
-    dev.restart("home-a");
-    let post = owner.queue(&["post", group, "general", "between us"]);
-    // A later edit that the post does not hold up shows that the post has had its turn.
-    owner.ok(&["ban", group, &owner.housemate("stranger").did()]);
-    assert_eq!(owner.edit(&post)["why"], "waiting");
-    dev.restart("home-b");
-    let saved = |edit| owner.edit(edit)["seq"].as_u64();
-    eventually("both are saved", || {
-        saved(&post).and(saved(&private)).is_some()
-    });
-    assert!(saved(&private) < saved(&post));
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub(super) struct Mark {
     pub(super) names: [Option<EditId>; 2],
     /// What it sets that can be set back, so that the order of two such edits decides the outcome.
     pub(super) switch: Option<u64>,
+    /// One post's place in a list, if its switch is that list.
+    pub(super) pin: Option<u64>,
     /// The channel, if it is a post.
     pub(super) channel: Option<u64>,
     pub(super) moves: Option<Move>,
@@ -62,11 +64,19 @@ impl Mark {
             _ => action.class() == Class::Moderation,
         };
         let may_open = outlasts_a_closing(action, &Profile::default());
+        // Whatever it passed would be rejected.
+        let leaves = matches!(action, Action::Leave {});
         Self {
             rank,
             after: edit.after.filter(|_| rank != Rank::Withdrawal),
             names: action.names(),
             switch: switch(action),
+            pin: match action {
+                Action::Pin { list, post, .. }
+                | Action::MovePin { list, post, .. }
+                | Action::Unpin { list, post } => Some(subject((11, text::key(list), post))),
+                _ => None,
+            },
             channel: match action {
                 Action::Post { channel, .. } => Some(subject(channel)),
                 _ => None,
@@ -87,7 +97,7 @@ impl Mark {
             },
             has_body: action.content().is_some(),
             may_pass_seal,
-            may_pass_ended_seal: may_pass_seal || !may_open,
+            may_pass_ended_seal: may_pass_seal || !(may_open || leaves),
             may_open,
             changes_names: matches!(
                 action,

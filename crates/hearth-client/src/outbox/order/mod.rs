@@ -112,6 +112,11 @@ impl Entry {
     fn is_passed(&self) -> bool {
         self.jam > Some(Jam::Sealed)
     }
+
+    /// Whether this client can free it from its `after`.
+    fn can_sign(&self) -> bool {
+        self.is_own || self.unchaining.is_some()
+    }
 }
 
 /// What a pending withdrawal takes back.
@@ -313,8 +318,7 @@ impl Order {
         }
     }
 
-    /// An edit has waited so long for a lost one that nothing more is to wait for it. But no text may
-    /// pass a change to private, which can still be saved.
+    /// An edit is still pending, and nothing more is to wait for it. But no text may pass a change to private.
     pub(super) fn strand(&mut self, id: EditId) {
         match self.places.get(&id).and_then(|it| self.entries.get_mut(it)) {
             Some(entry) if entry.mark.is_barrier && entry.mark.rank == Rank::Firm => {
@@ -331,9 +335,8 @@ impl Order {
         let Some(&place) = self.places.get(&id) else {
             return;
         };
-        let Entry {
-            mark, is_own, gate, ..
-        } = *self.entries[&place];
+        let Entry { mark, gate, .. } = *self.entries[&place];
+        let can_sign = self.entries[&place].can_sign();
         let told = match (retry.why, retry.edit) {
             (Wait::SlowMode, _) => {
                 mark.channel.into_iter().for_each(|it| self.note_slow(it));
@@ -357,7 +360,7 @@ impl Order {
                 }
                 // It may wait for one that has just ended. The next answer will tell.
                 None if sent.ends != self.ends => return,
-                None if mark.names.contains(&Some(awaited)) || !is_own => Some(Jam::Missing),
+                None if mark.names.contains(&Some(awaited)) || !can_sign => Some(Jam::Missing),
                 // Its `after` was refused. After a loss it may be on its way back, and be a join.
                 None => match has_lost {
                     Some(false) if self.may_unchain => return self.cut(id),
@@ -412,6 +415,13 @@ impl Order {
     /// Whether an edit may be sent, if it is here.
     pub(super) fn gate(&self, id: &EditId) -> Option<Gate> {
         self.get(id).map(|it| it.gate)
+    }
+
+    /// The posts and revisions that are held for an edit.
+    pub(super) fn texts_behind(&self, id: EditId) -> Vec<EditId> {
+        let texts = self.entries.values().filter(|it| it.mark.has_body);
+        let held = texts.filter(|it| it.gate == Gate::Held(id));
+        held.map(|it| it.id).collect()
     }
 
     /// Whether an edit is here, and would keep its order in a carrier's hands.

@@ -61,13 +61,13 @@ impl Plan {
         ] {
             set.remove(&place);
         }
-        for (map, key) in [
-            (&mut self.switches, mark.switch),
-            (&mut self.posts, mark.channel),
-        ] {
+        let forget = |map: &mut HashMap<u64, Place>, key: Option<u64>| {
             key.filter(|key| map.get(key) == Some(&place))
                 .map(|key| map.remove(&key));
-        }
+        };
+        forget(&mut self.switches, mark.switch);
+        forget(&mut self.switches, mark.pin);
+        forget(&mut self.posts, mark.channel);
         self.wall.take_if(|it| *it == place);
         self.freeing.take_if(|it| *it == place);
     }
@@ -75,7 +75,10 @@ impl Plan {
     fn add(&mut self, place: Place, entry: &Entry, follows: Option<Place>, covers: bool) {
         let (mark, jam) = (&entry.mark, entry.jam);
         let is_passed = jam > Some(Jam::Sealed);
-        self.switches.extend(mark.switch.map(|it| (it, place)));
+        // A returning pin whose post is lost holds up that post's pins, and not the whole list.
+        let frees_list = entry.is_apart && is_passed && mark.pin.is_some();
+        let switches = [mark.switch.filter(|_| !frees_list), mark.pin];
+        (self.switches).extend(switches.into_iter().flatten().map(|it| (it, place)));
         self.barriers.extend(mark.is_barrier.then_some(place));
         if entry.is_apart {
             return;
@@ -122,7 +125,8 @@ impl Order {
         let named = mark.names.iter().flatten();
         let mut ties = Vec::from_iter(named.clone().filter_map(|id| self.before(place, id)));
         ties.extend(named.filter_map(|id| plan.switches.get(&retraction_of(id))));
-        ties.extend(mark.switch.and_then(|it| plan.switches.get(&it)));
+        let switches = [mark.switch, mark.pin].into_iter().flatten();
+        ties.extend(switches.filter_map(|it| plan.switches.get(&it)));
         let slow = mark.channel.filter(|it| self.slow_channels.contains(it));
         ties.extend(slow.and_then(|it| plan.posts.get(&it)));
         ties.extend(plan.wall);
@@ -182,8 +186,7 @@ impl Order {
     /// The [`tie`](Entry::tie) and the [`anchor`](Entry::anchor) of an edit at `place`.
     ///
     /// A carrier's copy rests on its chain, in which a link that is abandoned or unchained is decided
-    /// early. So it must not rely on a link to keep it behind a tie. Nor is a text handed out while
-    /// someone who is about to lose the right to read it could be given it.
+    /// early. So it must not rely on a link to keep it behind a tie.
     fn moorings(
         &self,
         place: Place,
@@ -205,12 +208,8 @@ impl Order {
                 false => Some(tie),
             }
         });
-        let barrier = follows.filter(|it| mark.has_body && self.entries[it].mark.is_barrier);
         let id = |place: Option<Place>| place.map(|it| self.entries[&it].id);
-        (
-            id(ties.iter().copied().max()),
-            id(anchors.chain(barrier).max()),
-        )
+        (id(ties.iter().copied().max()), id(anchors.max()))
     }
 
     /// Whether the host keeps an edit behind the one at `earlier` with no chain.
@@ -227,8 +226,12 @@ impl Order {
         let (mut needs, mut jam) = match is_free {
             true if entry.is_misplaced => (Vec::new(), entry.told),
             true if entry.is_apart => {
-                let earlier = mark.switch.and_then(|it| self.plan.switches.get(&it));
-                (Vec::from_iter(earlier.copied()), entry.told)
+                let switches = [mark.switch, mark.pin].into_iter().flatten();
+                let earlier = switches.filter_map(|it| self.plan.switches.get(&it));
+                let earlier = Vec::from_iter(earlier.copied());
+                let mut jams = earlier.iter().filter_map(|it| self.entries[it].jam);
+                let jam = jams.find(|it| *it == Jam::Missing).max(entry.told);
+                (earlier, jam)
             }
             // The host rejects a retracted post only in its turn, which a seal puts off.
             true => (Vec::new(), entry.told.filter(|it| *it <= Jam::Sealed)),
@@ -247,8 +250,7 @@ impl Order {
             Some(_) => true,
         };
         let is_needless = passes && after.is_some_and(|it| !needs.contains(&it));
-        let can_sign = entry.is_own || entry.unchaining.is_some();
-        let may_cut = can_sign && self.may_unchain && drag != Some(Jam::Early);
+        let may_cut = entry.can_sign() && self.may_unchain && drag != Some(Jam::Early);
         let is_cut = entry.is_cut || is_needless && may_cut;
         if is_cut {
             needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
@@ -264,11 +266,11 @@ impl Order {
             follows.is_some_and(|it| self.leads_to(need, it)) || self.is_named(&mark, need)
         };
         let unmet = needs.iter().copied().filter(|it| !is_enforced(*it)).max();
-        // A chain is no guard for a text: a link that is abandoned is decided early.
+        // A chain is no guard for a text: a link that is abandoned, unchained or returning is decided early.
         let guards = mark.has_body && prospect != Prospect::Void;
         let mut barriers = self.plan.barriers.iter().copied().take_while(|_| guards);
         let is_earlier = |it| !entry.is_misplaced || self.entries[&it].id < entry.id;
-        let unmet = unmet.or_else(|| barriers.find(|it| Some(*it) != follows && is_earlier(*it)));
+        let unmet = unmet.or_else(|| barriers.find(|it| is_earlier(*it)));
         // If slow mode has begun since the view was fresh, it needs the last post to its channel.
         let unmet = unmet.or_else(|| {
             let channel = mark.channel.filter(|_| self.doubts_channels && !is_free)?;

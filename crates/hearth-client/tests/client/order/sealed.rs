@@ -136,3 +136,90 @@ fn an_edit_that_was_set_aside_before_the_host_said_what_it_lacks_is_passed() {
     world.drain();
     world.seq_of(later);
 }
+
+#[test]
+fn a_leaving_waits_for_what_its_author_asked_of_a_seal_that_has_ended() {
+    let mut world = World::online();
+    let (role, member) = (world.write("owner", steward()), device("bob").author);
+    world.write(
+        "owner",
+        Action::AssignRole {
+            role,
+            member,
+            on: true,
+        },
+    );
+    world.drain();
+    seal_up(&mut world);
+    let waive = Default::default();
+    take_step(&mut world, SealStep::Ended { waive });
+    let channel = world.host.channels[1];
+    let closing = world.write("bob", Action::CloseChannel { channel });
+    world.run(500);
+    let leaving = world.write("bob", Action::Leave {});
+    world.run(500);
+    let_go(&mut world);
+    assert_saved_in_order(&world, &[closing, leaving]);
+}
+
+fn steward() -> Action {
+    let spec = RoleSpec {
+        name: "steward".into(),
+        rank: 1,
+        permissions: vec![Permission::Channels],
+    };
+    Action::CreateRole { spec }
+}
+
+#[test]
+fn a_returning_pin_whose_post_is_lost_holds_up_only_that_posts_pins() {
+    let mut world = World::online();
+    let post = world.post("owner", "kept");
+    world.drain();
+    let (group, owner) = (world.host.group, device("owner"));
+    let (list, below) = (|| "top".into(), None);
+    let pin = |post| Action::Pin {
+        list: list(),
+        post,
+        below,
+    };
+    let unpin = Action::Unpin {
+        list: list(),
+        post: MISSING,
+    };
+    let ids = [(1, pin(MISSING)), (2, unpin), (3, pin(post))]
+        .map(|(turn, action)| expect_again(&mut world, turn, action));
+    world.client.lacks(group, owner.author, ids[0]);
+    let held = ids.map(|id| world.client.held_for(group, owner.author, id));
+    assert_eq!(held, [None, Some(ids[0]), None]);
+}
+
+#[test]
+fn a_returning_role_that_waits_for_its_holder_holds_up_only_its_own_undoing() {
+    let mut world = World::online();
+    let role = world.write("owner", steward());
+    world.drain();
+    let member = device("absent").author;
+    let assign = |on| Action::AssignRole { role, member, on };
+    let given = expect_again(&mut world, 1, assign(true));
+    let (group, owner) = (world.host.group, device("owner").author);
+    world.client.lacks(group, owner, given);
+    let taken = world.write("owner", assign(false));
+    let later = world.write("owner", channel("new"));
+    world.run(5_000);
+    assert!(world.verdict(taken).is_none() && world.verdict(later).is_some());
+}
+
+/// Tells the client of an edit of the owner's from before a loss.
+fn expect_again(world: &mut World, turn: u64, action: Action) -> EditId {
+    let (group, owner) = (world.host.group, device("owner"));
+    let edit = Edit {
+        created_us: turn,
+        nonce: Nonce(Default::default()),
+        after: None,
+        action,
+    };
+    let id = owner.draft(Some(group), &edit).unwrap().id;
+    (world.client).expect_again((group, owner.author), owner.key.public(), (id, &edit), turn);
+    id
+}

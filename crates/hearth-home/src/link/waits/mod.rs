@@ -101,6 +101,8 @@ struct Queue {
     due: Instant,
     /// When an edit was last sent from it.
     woken: Option<Instant>,
+    /// The edit that was last sent to try. The queue keeps its age until that is answered.
+    scout: Option<EditId>,
     is_lost: bool,
     /// The awaited edit is rejected, which is not enough for an edit that was once saved.
     is_rejected: bool,
@@ -122,6 +124,8 @@ pub(super) struct Waits {
     lacking: Vec<(Pair, EditId)>,
     stranded: Vec<EditId>,
     woken: BTreeMap<EditId, bool>,
+    /// The waiting profiles that are not public, each with whether the one that it replaces was private too.
+    restrictions: BTreeMap<EditId, bool>,
 }
 
 impl Waiter {
@@ -149,6 +153,47 @@ impl Waits {
     /// Whose edit this is, and to which group, if it waits.
     pub(super) fn pair_of(&self, id: &EditId) -> Option<Pair> {
         self.waiters.get(id).map(|it| it.pair)
+    }
+
+    /// Whether an edit is listed as lost.
+    pub(super) fn is_stranded(&self, id: &EditId) -> bool {
+        self.waiters.get(id).is_some_and(|it| it.is_stranded)
+    }
+
+    /// Notes that a waiting edit makes its group private, or `restates` that it is.
+    pub(super) fn restrict(&mut self, id: EditId, restates: bool) {
+        self.restrictions
+            .extend(self.has(&id).then_some((id, restates)));
+    }
+
+    /// Whether a member has such an edit.
+    pub(super) fn restricts(&self, pair: Pair) -> bool {
+        (self.restrictions.keys()).any(|id| self.waiters[id].pair == pair)
+    }
+
+    /// Those of them that are listed as lost.
+    pub(super) fn lost_restrictions(&self) -> Vec<(Pair, EditId, bool)> {
+        let each = self
+            .restrictions
+            .iter()
+            .map(|(id, it)| (&self.waiters[id], *id, *it));
+        let lost = each.filter(|it| it.0.is_stranded);
+        lost.map(|(waiter, id, it)| (waiter.pair, id, it)).collect()
+    }
+
+    /// One of those holds nothing back any more.
+    pub(super) fn lift(&mut self, now: Instant, group: GroupId, id: EditId) {
+        self.restrictions.remove(&id);
+        self.wake(now, (group, Awaited::Edit(id)));
+    }
+
+    /// Parks an edit that the client holds for one which is listed as lost, and lists it too.
+    pub(super) fn hold(&mut self, now: Instant, pair: Pair, id: EditId, lost: EditId) {
+        let waiter = self.waiters.entry(id).or_insert_with(|| Waiter::new(pair));
+        (waiter.told, waiter.is_answered) = (Some((Wait::Waiting, Some(lost))), true);
+        self.unreviewed.remove(&id);
+        self.block(now, id, Awaited::Edit(lost), None);
+        self.strand(id);
     }
 
     /// Whether anything is known to be missing in a group.
@@ -183,6 +228,7 @@ impl Waits {
     pub(super) fn end(&mut self, now: Instant, group: GroupId, id: EditId) {
         self.unpark(id);
         self.followers.remove(&id);
+        self.restrictions.remove(&id);
         if let Some(awaited) = self.waiters.remove(&id).and_then(|it| it.scouts) {
             self.wake(now, (group, awaited));
         }
@@ -243,7 +289,7 @@ impl Waits {
         std::mem::take(&mut self.stopped)
     }
 
-    /// The edits that were found to name a missing one. The client need not have heard that from the host.
+    /// The edits that were found to need a missing one. The client need not have heard that from the host.
     pub(super) fn take_lacking(&mut self) -> Vec<(Pair, EditId)> {
         std::mem::take(&mut self.lacking)
     }
@@ -253,8 +299,9 @@ impl Waits {
         std::mem::take(&mut self.stranded)
     }
 
-    pub(super) fn has_woken(&self) -> bool {
-        !self.woken.is_empty()
+    /// Whether there are edits to send again or to take out of the client.
+    pub(super) fn has_news(&self) -> bool {
+        !(self.woken.is_empty() && self.stopped.is_empty() && self.stranded.is_empty())
     }
 
     /// The edits to send again, each with whether to unchain it.
@@ -343,7 +390,10 @@ impl Waits {
         {
             let queue = &self.queues[&key];
             let Some(&first) = queue.edits.first() else {
-                match queue.woken.map(|it| it + LINGER).filter(|&it| it > now) {
+                let scout = queue.scout.and_then(|it| self.waiters.get(&it));
+                let is_out = scout.is_some_and(|it| it.scouts == Some(key.1));
+                let lingers = queue.woken.map(|it| it + LINGER).filter(|&it| it > now);
+                match lingers.or(is_out.then(|| now + PAUSES.0)) {
                     Some(end) => self.plan(key, end),
                     None => drop((self.polls.pop_first(), self.queues.remove(&key))),
                 }
@@ -365,7 +415,7 @@ impl Waits {
     pub(super) fn scout(&mut self, now: Instant, key: Key) -> Option<()> {
         let queue = self.queues.get_mut(&key)?;
         let first = *queue.edits.first()?;
-        queue.woken = Some(now);
+        (queue.woken, queue.scout) = (Some(now), Some(first));
         self.waiters.get_mut(&first).expect("it is parked").scouts = Some(key.1);
         self.resend(first);
         Some(())
@@ -413,7 +463,7 @@ impl Waits {
 
     fn block(&mut self, now: Instant, id: EditId, awaited: Awaited, ahead: Option<EditId>) {
         self.park(now, id, awaited, Cause::Needs(ahead));
-        if let Awaited::Edit(_) = awaited {
+        if awaited != Awaited::Founding {
             self.lacking.push((self.waiters[&id].pair, id));
         }
     }
@@ -435,6 +485,7 @@ impl Waits {
                 since: now,
                 due: now + PAUSES.0,
                 woken: None,
+                scout: None,
                 is_lost: false,
                 is_rejected: false,
             }

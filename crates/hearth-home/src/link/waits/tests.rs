@@ -305,3 +305,33 @@ fn the_client_is_told_of_an_edit_that_is_parked_for_a_missing_one() {
     let lacking = scene.waits.take_lacking().into_iter();
     assert!(lacking.map(|(_, it)| number(it)).eq([0]));
 }
+
+#[test]
+fn a_strangers_join_is_stranded_though_the_client_is_slow_to_try_it_again() {
+    let mut scene = Scene::new([Some(FOREIGN)]);
+    scene.begins_with_join = true;
+    let key = (GROUP, Awaited::Edit(id(FOREIGN)));
+    for _ in 0..6 {
+        scene.run(2 * PAUSES.0);
+        scene.waits.scout(scene.now, key);
+        let paused = std::mem::take(&mut scene.client);
+        scene.run(2 * LINGER);
+        scene.client = paused;
+    }
+    assert!(scene.stranded.contains(&0));
+}
+
+#[test]
+fn the_client_is_told_of_an_edit_that_is_parked_for_a_joining_or_a_right() {
+    let mut scene = Scene::new([None]);
+    scene.client.clear();
+    let retry = Retry {
+        why: Wait::Waiting,
+        delay_ms: 0,
+        edit: None,
+    };
+    let pair = (GROUP, Did::of(&PublicKey([1; 32])));
+    scene.waits.hear(scene.now, pair, id(0), retry);
+    scene.run(2 * GRACE);
+    assert_eq!(scene.waits.take_lacking(), [(pair, id(0))]);
+}

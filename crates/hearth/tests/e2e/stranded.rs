@@ -1,0 +1,101 @@
+//! Edits that wait for one which the host has lost, and what waits for those.
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, eventually};
+
+/// Lets `moderator` change a group's profile.
+fn appoint(owner: &Cli, moderator: &Cli, group: &str) {
+    owner.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+}
+
+/// Writes a post, whatever comes of it.
+fn write(member: &Cli, group: &str) -> Value {
+    let args = [
+        "post",
+        group,
+        "general",
+        "between us",
+        "--json",
+        "--wait",
+        "0",
+    ];
+    member.run(&args).json()
+}
+
+fn until_it_is(member: &Cli, edit: &Value, status: &str) {
+    eventually(status, || member.edit(edit)["status"] == status);
+}
+
+#[test]
+fn posts_wait_for_a_lost_change_to_private_on_every_device_and_for_no_other_profile() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_with(&[&moderator]);
+    let other = &owner.found_private_with(&[&moderator]);
+    for group in [group, other] {
+        appoint(&owner, &moderator, group);
+    }
+    dev.back_up_host();
+    for group in [group, other] {
+        moderator.ok(&["group", "set", group, "--about", "Makers"]);
+        owner.fresh(&["group", "show", group]);
+    }
+    // Its verdict comes with the group's closings.
+    owner.post(other, "seen");
+    dev.go_offline("home-a");
+    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    let mut posts = vec![write(&owner, group)];
+    let about = owner.queue(&["group", "set", other, "--about", "Menders"]);
+    let free = write(&owner, other);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+    dev.waive_seal(group);
+    dev.waive_seal(other);
+    until_it_is(&owner, &private, "lost");
+    until_it_is(&owner, &about, "lost");
+    until_it_is(&owner, &free, "saved");
+    posts.push(write(&owner, group));
+
+    dev.kill("home-a");
+    dev.restart("home-a");
+    posts.push(write(&owner, group));
+    posts.iter().for_each(|it| until_it_is(&owner, it, "lost"));
+    owner.ok(&["ban", group, &owner.housemate("stranger").did()]);
+    let phone = dev.add_paired(&owner, "phone");
+    phone.fresh(&["group", "show", group]);
+    let last = write(&phone, group);
+    until_it_is(&phone, &last, "lost");
+
+    dev.restart("home-b");
+    let saved = |member: &Cli, edit| {
+        until_it_is(member, edit, "saved");
+        member.edit(edit)["seq"].as_u64()
+    };
+    let private = saved(&owner, &private);
+    assert!(posts.iter().all(|it| private < saved(&owner, it)));
+    assert!(private < saved(&phone, &last));
+}
+
+#[test]
+fn a_paired_device_frees_an_edit_from_a_lost_one_that_it_only_follows() {
+    let mut dev = Dev::start();
+    let (owner, absent) = dev.members();
+    let group = &owner.found_with(&[&absent]);
+    let phone = dev.add_paired(&owner, "phone");
+    dev.back_up_host();
+    let parent = &absent.post(group, "hello");
+    owner.fresh(&["read", group]);
+    dev.kill("home-b");
+    dev.go_offline("home-a");
+    dev.lose_all_since_the_backup();
+    dev.waive_seal(group);
+    let reply = owner.queue(&["post", group, "general", "hello", "--reply-to", parent]);
+    owner.add_peer(&phone);
+    until_it_is(&phone, &reply, "lost");
+    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    owner.add_peer(&phone);
+    until_it_is(&phone, &private, "saved");
+}
