@@ -17,6 +17,9 @@ pub struct Config {
     pub run_edits: usize,
     /// The most live edits that may be unanswered at once. The server sets the backlog's limit.
     pub live_edits: usize,
+    /// Whether a change to private that is rejected still holds back later posts and revisions. The
+    /// caller can then cancel those, and must [`settle`](crate::Client::settle) every rejected edit.
+    pub guards_texts: bool,
 }
 
 impl Default for Config {
@@ -28,6 +31,7 @@ impl Default for Config {
             first_server: None,
             run_edits: limits::RUN_EDITS,
             live_edits: 2048,
+            guards_texts: false,
         }
     }
 }

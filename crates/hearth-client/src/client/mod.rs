@@ -211,6 +211,12 @@ impl Client {
         self.session.outbox.may_entrust((group, author), &id)
     }
 
+    /// The pending posts and revisions that were written after this edit, if it is a change to private
+    /// that is not yet settled. See [`Config::guards_texts`].
+    pub fn texts_resting_on(&mut self, group: GroupId, author: Did, id: EditId) -> Vec<EditId> {
+        self.session.outbox.texts_resting_on((group, author), &id)
+    }
+
     /// Drafts and pushes, for a caller that stores nothing.
     pub fn write(
         &mut self,

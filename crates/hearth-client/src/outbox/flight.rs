@@ -388,11 +388,15 @@ impl Outbox {
         count!("verdicts", answers.iter().filter(is_verdict).count());
         self.cut_off = false;
         let has_lost = self.epoch.map(|epoch| epoch > 1);
+        let guards_texts = self.guards_texts;
         self.with_order((group, author), |order| {
             refused.iter().for_each(|&id| order.end(id, None));
             for &(id, answer) in &answers {
                 match answer {
                     Answer::Retry(retry) => order.hear(id, retry, flight.sending, has_lost),
+                    Answer::Rejected(_) if guards_texts && order.is_closing(&id) => {
+                        order.strand(id)
+                    }
                     _ => order.end(id, answer.verdict()),
                 }
             }

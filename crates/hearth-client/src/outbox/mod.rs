@@ -48,6 +48,7 @@ type QueueId = (u64, Kind);
 pub(crate) struct Outbox {
     run_edits: usize,
     live_edits: usize,
+    guards_texts: bool,
     /// How many backlog edits may be unanswered.
     credit: usize,
     /// Every lane that holds an edit.
@@ -107,6 +108,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
+            guards_texts: config.guards_texts,
             run_edits: config.run_edits.clamp(1, limits::RUN_EDITS),
             live_edits: config.live_edits.max(1),
             offline_ms: Some(0),

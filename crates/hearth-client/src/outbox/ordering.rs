@@ -83,6 +83,14 @@ impl Outbox {
         self.with_order(pair, |order| order.permit(id, unchaining));
     }
 
+    pub(crate) fn texts_resting_on(&mut self, pair: Pair, id: &EditId) -> Vec<EditId> {
+        if !self.orders.get(&pair).is_some_and(|it| it.is_closing(id)) {
+            return Vec::new();
+        }
+        self.replan(pair);
+        self.orders[&pair].texts_after(id)
+    }
+
     /// Says what a group's view has of its channels, and whether that is stale.
     pub(crate) fn review(&mut self, group: GroupId, core: Option<&Core>, is_stale: bool) {
         let is_stale = is_stale && core.is_some();

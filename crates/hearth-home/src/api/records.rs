@@ -1,6 +1,6 @@
 //! Listing, exporting and importing what a member wrote.
 
-use hearth_core::{Blob, Cid, Did, EditId, GroupId, Verdict};
+use hearth_core::{Blob, Cid, Did, EditId, GroupId, Signature, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::{EditState, KnownDevice};
@@ -60,7 +60,8 @@ pub enum Item {
     Tombstone { group: GroupId, post: EditId },
     /// A group that they have had to do with.
     Group { group: GroupId },
-    /// A signed edit with what became of it, its record and its attachments' parts. `text` is only for people to read.
+    /// A signed edit with what became of it, its record and its attachments' parts. `unchaining` frees a pending one from
+    /// its `after`. `text` is only for people to read.
     Edit {
         run: Blob,
         verdict: Option<Verdict>,
@@ -69,6 +70,8 @@ pub enum Item {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         parts: Vec<Blob>,
         uncached: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        unchaining: Option<Signature>,
         text: Option<String>,
     },
     /// The last line, by which a file that was cut short is known.

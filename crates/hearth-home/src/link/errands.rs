@@ -12,7 +12,7 @@ use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{Class, Did, EditId, GroupId, limits};
 use tokio::time::Instant;
 
-use super::Link;
+use super::{Link, exposed};
 use crate::Error;
 use crate::home::Home;
 use crate::store::edits::{self, Stored};
@@ -108,11 +108,13 @@ impl Home {
             let stored = ids
                 .into_iter()
                 .filter_map(|id| edits::get(db, id).transpose());
-            stored
+            let rest = stored
                 .map(|stored| stored.and_then(|it| Ok((it.record(db)?, it))))
-                .collect::<Result<Vec<_>, _>>()
+                .collect::<Result<Vec<_>, _>>()?;
+            let pending = rest.iter().map(|it| &it.1).filter(|it| it.stands());
+            Ok((exposed::among(db, (group, &author), pending)?, rest))
         });
-        let (rest, mut link) = (rest.await?, self.link.lock());
+        let ((exposed, rest), mut link) = (rest.await?, self.link.lock());
         // A new epoch has every unanswered edit sent anew.
         if epoch.is_some() && link.host.epoch != epoch {
             return Ok(());
@@ -120,8 +122,9 @@ impl Home {
         for verdict in found {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
+        link.stop_exposed(group, author, exposed);
         for (record, stored) in rest {
-            if stored.is_refused() {
+            if stored.is_refused() || link.exposed.contains(&stored.id()) {
                 link.client().settle(group, author, stored.id(), None);
                 continue;
             }

@@ -10,6 +10,7 @@ mod epoch;
 mod erasing;
 mod errands;
 mod events;
+mod exposed;
 mod files;
 mod following;
 mod news;
@@ -78,6 +79,8 @@ pub(crate) struct Link {
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
     errands: Errands,
+    /// The texts that have been [stopped](exposed) since the start. The disk may not say so yet.
+    exposed: HashSet<EditId>,
     returns: Returns,
     waits: Waits,
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
@@ -98,6 +101,7 @@ impl Link {
         let config = Config {
             host: host.key,
             serial: host.serial,
+            guards_texts: true,
             ..Config::default()
         };
         let mut connection = Connection::new(network, config);
@@ -120,6 +124,7 @@ impl Link {
             calls: HashMap::new(),
             notes: Vec::new(),
             errands: Errands::default(),
+            exposed: HashSet::new(),
             returns: Returns::default(),
             waits: Waits::default(),
             inquiries: HashMap::new(),
@@ -311,6 +316,10 @@ impl Link {
     fn keep_order(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
         if let Some(verdict) = answer.verdict() {
+            if exposed::exposes(verdict) {
+                let texts = self.client().texts_resting_on(group, author, id);
+                self.stop_exposed(group, author, texts);
+            }
             self.client().settle(group, author, id, Some(verdict));
         } else if self.moves.contains_key(&id) && self.seat(group, &author).is_some_and(is_in) {
             self.client().waive(group, author, id);
@@ -359,6 +368,10 @@ impl Link {
     /// Stops sending an edit.
     pub(crate) fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) {
         self.client().cancel(group, author, id);
+        self.forget_sending(group, id);
+    }
+
+    fn forget_sending(&mut self, group: GroupId, id: EditId) {
         self.errands.unanswered.remove(&id);
         self.retries.remove(&id);
         self.waits.end(Instant::now(), group, id);

@@ -59,7 +59,7 @@ impl Home {
     }
 
     pub(crate) async fn export(&self, member: &Member, request: Export) -> Result<Archive, Error> {
-        let did = member.did;
+        let (did, device) = (member.did, member.device.clone());
         let memberships = self.link.lock().memberships(&did);
         let page = self.db.read(move |db| {
             let (mut items, mut place, mut bytes) = (Vec::new(), request.from.unwrap_or(0), 0);
@@ -76,7 +76,7 @@ impl Home {
                     let next = Some(place);
                     return Ok(Archive { items, next });
                 }
-                let item = whole_item(db, stored, false)?;
+                let item = whole_item(db, stored.unchainable_by(&device), false)?;
                 (place, bytes) = (at, bytes + item.bytes());
                 items.push(exported(item));
             }
@@ -128,6 +128,7 @@ fn exported(item: peer::Item) -> Item {
         verdict: item.verdict,
         refusal: item.refusal,
         uncached: item.uncached,
+        unchaining: item.unchaining,
         body: item.body,
         parts: item.parts,
     }
@@ -197,6 +198,7 @@ impl Checked {
                     body,
                     parts,
                     uncached,
+                    unchaining,
                     ..
                 } => {
                     let erased = false;
@@ -210,7 +212,7 @@ impl Checked {
                         refusal,
                         attestations: Vec::new(),
                         withheld: false,
-                        unchaining: None,
+                        unchaining,
                     });
                 }
             }

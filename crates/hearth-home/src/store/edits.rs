@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
-    Action, Blob, Class, Did, Draft, Edit, EditId, GroupId, Invalid, PostUri, PublicKey, Reason,
-    Rejection, Run, Seq, Signature, Standing, Verdict,
+    Action, Blob, Class, Device, Did, Draft, Edit, EditId, Grounds, GroupId, Invalid, PostUri,
+    PublicKey, Reason, Rejection, Run, Seq, Signature, Standing, Verdict,
 };
 use rusqlite::{Connection, Params, Row};
 
@@ -107,6 +107,16 @@ impl Stored {
 
     pub(crate) fn id(&self) -> EditId {
         self.draft.id
+    }
+
+    /// With the signature that lets the member's other devices free it from its `after`, if it may
+    /// need that and `device` signed it.
+    pub(crate) fn unchainable_by(mut self, device: &Device) -> Self {
+        let may_wait = self.fate == Fate::Pending || self.is_stranded();
+        if may_wait && self.edit.after.is_some() && self.key == device.key.public() {
+            self.unchaining = Some(Grounds::unchaining(device, self.id()));
+        }
+        self
     }
 
     /// The author's post that this makes, revises or retracts.
@@ -368,6 +378,17 @@ pub(crate) fn shaping(
     let sql = "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ?
                AND (pending OR seq > ?) ORDER BY pending, seq, place";
     select(db, sql, (author.as_str(), group.0, seq))
+}
+
+/// A member's changes to a group's profile, channels and roles that were rejected.
+pub(crate) fn rejected_shaping(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+) -> Result<Vec<Stored>, Error> {
+    let sql =
+        "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ? AND reason NOT NULL";
+    select(db, sql, (author.as_str(), group.0))
 }
 
 /// A member's edits to a group, other than to posts, that a view at `seq` does not show: unsaved ones,

@@ -61,6 +61,8 @@ fn a_peer_that_missed_a_lost_retraction_gives_no_text_to_a_view_of_the_new_epoch
     let (reader, author) = dev.members();
     let keeper = dev.add_home("keeper");
     let group = &reader.found_with(&[&author, &keeper]);
+    // A reader who saw the retraction would bar the text anyway, and might carry the retraction back.
+    dev.kill("home-a");
     let post = author.post(group, "regretted");
     assert_eq!(keeper.texts(group), ["regretted"]);
     keeper.fresh(&["members", group]);
@@ -69,6 +71,7 @@ fn a_peer_that_missed_a_lost_retraction_gives_no_text_to_a_view_of_the_new_epoch
     author.ok(&["retract", &post]);
     dev.kill("home-b");
     dev.lose_all_since_the_backup();
+    dev.restart("home-a");
 
     eventually("the post is back", || {
         reader.texts(group) == ["(unavailable)"]

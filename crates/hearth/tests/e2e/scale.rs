@@ -66,6 +66,7 @@ impl History {
                 saved.then_some(Verdict::Saved(number + 3)),
             );
             Item::Edit {
+                unchaining: None,
                 parts: Vec::new(),
                 run,
                 verdict,

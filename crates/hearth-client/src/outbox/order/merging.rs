@@ -7,7 +7,6 @@
 use foldhash::HashMap;
 use hearth_core::{EditId, limits};
 
-use super::mark::Rank;
 use super::{FIRST_NEW, Order};
 
 impl Order {
@@ -29,8 +28,8 @@ impl Order {
         self.newest = self.newest.max(Some(id));
     }
 
-    /// Sorts the edits by time. None moves ahead of one that it names or follows, nor of an earlier
-    /// one of its own device's, but for the withdrawals that a sync brings first.
+    /// Sorts the edits by time. None moves ahead of one that it names or follows, and those that were
+    /// written here keep their order. That of the others' arrival says nothing.
     pub(super) fn merge(&mut self) {
         if !std::mem::take(&mut self.is_unsorted) {
             return;
@@ -41,9 +40,9 @@ impl Order {
             let named = entry.mark.names.iter().chain([&entry.mark.after]).flatten();
             let earlier = named.filter_map(|it| turns.get(it));
             let earlier = earlier.chain(devices.get(&entry.signer));
-            let turn = earlier.copied().fold(entry.id, Ord::max);
+            let turn = earlier.copied().fold(entry.id.created_us(), Ord::max);
             turns.insert(entry.id, turn);
-            if entry.is_own || entry.mark.rank != Rank::Withdrawal {
+            if entry.is_own {
                 devices.insert(entry.signer, turn);
             }
             all.push((turn, entry));

@@ -104,8 +104,6 @@ struct Entry {
     is_awaited: bool,
     /// The newest edit whose verdict must come first for its own to be right, and that it does not name.
     tie: Option<EditId>,
-    /// The edit that must have its verdict before a carrier is given this one.
-    anchor: Option<EditId>,
 }
 
 impl Entry {
@@ -243,7 +241,6 @@ impl Order {
             ends_strand: true,
             is_awaited: false,
             tie: None,
-            anchor: None,
         };
         self.entries.insert(place, Box::new(entry));
         self.places.insert(id, place);
@@ -426,9 +423,7 @@ impl Order {
 
     /// Whether an edit is here, and would keep its order in a carrier's hands.
     pub(super) fn may_entrust(&self, id: &EditId) -> bool {
-        self.get(id).is_some_and(|it| {
-            !matches!(it.gate, Gate::Held(_)) && it.anchor.is_none_or(|it| self.get(&it).is_none())
-        })
+        self.gate(id).is_some_and(|it| !matches!(it, Gate::Held(_)))
     }
 
     /// Whether an edit is here, and is not jammed.
@@ -441,6 +436,21 @@ impl Order {
         self.get(id).is_some_and(|it| {
             !it.is_passed() && it.jam != Some(Jam::Doubted) && it.prospect == Prospect::Sound
         })
+    }
+
+    /// Whether an edit is here, is a change to private, and is not from before a loss.
+    pub(super) fn is_closing(&self, id: &EditId) -> bool {
+        self.places.get(id).is_some_and(|place| {
+            let mark = &self.entries[place].mark;
+            *place >= FIRST_NEW && mark.is_barrier && mark.rank == Rank::Firm
+        })
+    }
+
+    /// The posts and revisions that were written after an edit that is here.
+    pub(super) fn texts_after(&self, id: &EditId) -> Vec<EditId> {
+        let later = self.entries.range(self.places[id]..);
+        let texts = later.filter(|(_, it)| it.mark.has_body && it.prospect == Prospect::Sound);
+        texts.map(|(_, it)| it.id).collect()
     }
 
     /// What a new edit would need.

@@ -183,17 +183,17 @@ impl Order {
         earlier <= later && self.entries[&earlier].strand == self.entries[&later].strand
     }
 
-    /// The [`tie`](Entry::tie) and the [`anchor`](Entry::anchor) of an edit at `place`.
+    /// The [`tie`](Entry::tie) of an edit at `place`, and a tie that only a link keeps it behind.
     ///
-    /// A carrier's copy rests on its chain, in which a link that is abandoned or unchained is decided
-    /// early. So it must not rely on a link to keep it behind a tie.
+    /// A link that is abandoned or unchained is decided early, and another device may do either
+    /// unseen. So the edit is held for such a tie.
     fn moorings(
         &self,
         place: Place,
         mark: &Mark,
         needs: &[Place],
         follows: Option<Place>,
-    ) -> (Option<EditId>, Option<EditId>) {
+    ) -> (Option<EditId>, Option<Place>) {
         let departs = mark.moves == Some(Move::Departs);
         let mut ties = match departs {
             true => needs.to_vec(),
@@ -208,8 +208,8 @@ impl Order {
                 false => Some(tie),
             }
         });
-        let id = |place: Option<Place>| place.map(|it| self.entries[&it].id);
-        (id(ties.iter().copied().max()), id(anchors.max()))
+        let tie = ties.iter().max().map(|it| self.entries[it].id);
+        (tie, anchors.max())
     }
 
     /// Whether the host keeps an edit behind the one at `earlier` with no chain.
@@ -281,6 +281,7 @@ impl Order {
             true => (None, None),
             false => self.moorings(place, &mark, &needs, follows),
         };
+        let unmet = unmet.or(anchor);
         let is_held = |it: &Place| matches!(self.entries[it].gate, Gate::Held(_));
         let gate = match unmet.or(after.filter(|it| !is_free && is_held(it))) {
             Some(need) => Gate::Held(self.entries[&need].id),
@@ -299,7 +300,7 @@ impl Order {
             });
         let entry = self.entries.get_mut(&place).expect("a listed edit");
         (entry.gate, entry.jam, entry.ahead) = (gate, jam, ahead);
-        (entry.tie, entry.anchor) = (tie, anchor);
+        entry.tie = tie;
         (entry.strand, entry.ends_strand) = (strand.unwrap_or(place), true);
         if prospect == Prospect::Sound {
             self.plan.add(place, entry, follows, !entry.is_misplaced);

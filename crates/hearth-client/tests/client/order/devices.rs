@@ -4,7 +4,7 @@ use hearth_client::*;
 use hearth_core::*;
 
 use super::{MISSING, alone, assert_saved_in_order, ban, hold, slow_down, store};
-use crate::host::{device, key};
+use crate::host::{device, key, react};
 use crate::world::World;
 
 /// The owner's other device.
@@ -98,4 +98,21 @@ fn a_slow_clock_puts_no_edit_ahead_of_one_that_its_device_held() {
     world.client.connect();
     world.drain();
     assert_saved_in_order(&world, &[bans[1].draft.id, later.draft.id]);
+}
+
+#[test]
+fn leaving_waits_for_a_slow_post_though_another_device_has_unchained_the_link_between() {
+    let (mut world, ann) = (World::offline(), device("ann"));
+    let (general, liked) = (world.host.channels[0], world.host.post("bob", 0, "nice"));
+    world.host.write("owner", slow_down(general, 60));
+    world.host.post("ann", 0, "first");
+    let post = world.writing("goodbye").action;
+    let [post, link, leaving] = [post, react(liked, true), Action::Leave {}]
+        .map(|it| store(&mut world, &ann, Writing::new(it, 1)));
+    let mut freed = alone(&ann, &link);
+    freed.grounds = Some(Grounds::unchain(&ann, link.draft.id).into());
+    world.host.submit(&freed);
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &[link, post, leaving].map(|it| it.draft.id));
 }

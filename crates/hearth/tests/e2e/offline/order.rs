@@ -1,6 +1,6 @@
 //! A member's edits keep their order across devices, carriers and restarts.
 
-use crate::harness::{Dev, Fields, eventually};
+use crate::harness::{Cli, Dev, Fields, eventually};
 
 #[test]
 fn a_paired_devices_edits_follow_the_earlier_ones_that_it_holds() {
@@ -61,4 +61,119 @@ fn a_join_whose_invite_never_comes_holds_up_no_other_join_nor_a_post_after_a_res
     dev.restart("home-b");
     b.post(group, "hello");
     assert_eq!(b.edit(&stuck)["status"], "pending");
+}
+
+/// A public group, and its owner's two servers, both stopped.
+fn two_devices(dev: &mut Dev) -> (Cli, Cli, String) {
+    let (a, b) = dev.members();
+    let group = a.found_with(&[&b]);
+    let phone = dev.add_paired(&a, "phone");
+    for (device, name) in [(&a, "home-a"), (&phone, "phone")] {
+        device.texts(&group);
+        dev.kill(name);
+    }
+    (a, phone, group)
+}
+
+fn sync(device: &Cli) {
+    eventually("they have synced", || {
+        device.run(&["peer", "sync"]).code == 0
+    });
+}
+
+#[test]
+fn a_post_that_was_retracted_does_not_put_its_devices_earlier_edits_behind_anothers() {
+    let mut dev = Dev::start();
+    let (a, phone, group) = &two_devices(&mut dev);
+    dev.restart_offline("home-a");
+    let private = a.queue(&["group", "set", group, "--public", "false"]);
+    dev.kill("home-a");
+    dev.restart_offline("phone");
+    let secret = phone.queue(&["post", group, "general", "secret"]);
+    dev.kill("phone");
+    dev.restart_offline("home-a");
+    let typo = a.queue(&["post", group, "general", "tpyo"]);
+    a.queue(&["retract", &typo.text("uri")]);
+    dev.restart_offline("phone");
+    sync(phone);
+    dev.kill("home-a");
+
+    dev.go_online("phone");
+    let [private, secret] = [private, secret].map(|it| phone.verdict(&it)["seq"].as_u64());
+    assert!(private.is_some() && private < secret);
+}
+
+#[test]
+fn posts_are_not_sent_when_going_private_is_rejected_and_can_be_sent_again() {
+    let mut dev = Dev::start();
+    let (a, phone, group) = &two_devices(&mut dev);
+    dev.restart_offline("home-a");
+    a.queue(&["group", "set", group, "--about", "Fridays"]);
+    dev.kill("home-a");
+    dev.restart_offline("phone");
+    let private = phone.queue(&["group", "set", group, "--public", "false"]);
+    let first = phone.queue(&["post", group, "general", "first"]);
+    dev.restart_offline("home-a");
+    sync(phone);
+    let second = a.queue(&["post", group, "general", "second"]);
+    sync(phone);
+    dev.kill("home-a");
+    let name = phone.queue(&["name", group, "Ann"]);
+
+    dev.go_online("phone");
+    assert_eq!(phone.verdict(&private)["reason"], "conflict");
+    assert_eq!(phone.verdict(&name)["status"], "saved");
+    dev.restart("home-a");
+    for device in [phone, a] {
+        for post in [&first, &second] {
+            assert_eq!(device.verdict(post)["reason"], "refused");
+        }
+    }
+    a.run(&["flush"]);
+    assert!(a.texts(group).is_empty());
+    for edit in [&private, &first, &second] {
+        phone.ok(&["resend", &edit.text("id")]);
+    }
+    assert_eq!(phone.texts(group), ["first", "second"]);
+}
+
+#[test]
+fn nor_is_one_that_a_device_is_handed_after_it_has_heard_of_that_rejection() {
+    let mut dev = Dev::start();
+    let (a, phone, group) = &two_devices(&mut dev);
+    dev.restart("phone");
+    phone.ok(&["group", "set", group, "--about", "Fridays"]);
+    dev.kill("phone");
+    dev.restart_offline("home-a");
+    let private = a.queue(&["group", "set", group, "--public", "false"]);
+    dev.restart_offline("phone");
+    sync(phone);
+    dev.kill("phone");
+    let secret = a.queue(&["post", group, "general", "secret"]);
+    dev.kill("home-a");
+    dev.restart("phone");
+    assert_eq!(phone.verdict(&private)["reason"], "conflict");
+
+    dev.restart_offline("home-a");
+    sync(phone);
+    assert_eq!(phone.verdict(&secret)["reason"], "refused");
+    assert!(phone.texts(group).is_empty());
+}
+
+#[test]
+fn an_imported_ban_is_freed_from_an_edit_that_waits_for_a_missing_one() {
+    let mut dev = Dev::start();
+    let (a, phone, group) = &two_devices(&mut dev);
+    let banned = dev.members().1.did();
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    dev.restart_offline("home-a");
+    let missing = hearth_core::EditId([1; 28]).to_string();
+    a.queue(&["invite", "revoke", group, &missing]);
+    let ban = a.queue(&["ban", group, &banned]);
+    a.ok(&["export-records", &export]);
+    dev.kill("home-a");
+
+    dev.restart("phone");
+    phone.ok(&["import-records", &export]);
+    assert_eq!(phone.verdict(&ban)["status"], "saved");
 }

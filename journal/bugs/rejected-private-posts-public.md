@@ -1,0 +1,11 @@
+# Posts were published when the change to private ahead of them was rejected
+
+- **Found by** a model testing as a member.
+- **It showed** with no fault. One offline device changed the About, and another made the group private and posted. The change to private was a `conflict`, and a stranger read the post.
+- **Cause.** A post waited for that change to have a verdict, of either kind.
+- **Fix.** A personal server does not send the posts and revisions that are pending behind such a change, unless its view shows that the group is private anyway. They are listed as rejected (`refused`),
+  in the transaction that stores the verdict, and `resend` sends each. One that a paired device hands over later is known by its chain (`link/exposed.rs`).
+- **Tests:** e2e `offline::order::posts_are_not_sent_when_going_private_is_rejected_and_can_be_sent_again`, and the one after it.
+- **Cost.** Those posts must be sent again by hand. One more query for each thousand edits of another device.
+- **Not chosen.** To hold them until the member acts, since the change that is sent again would wait behind them. To have the host reject them, since it keeps no rejected edit, and a post need not have that change as its `after`.
+- **Limits.** A rejected ban or removal stops no post. A text that is handed over later is not stopped if its chain does not lead to the change, or if the device gives it to a carrier before it reaches the host itself.
