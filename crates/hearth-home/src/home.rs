@@ -90,9 +90,12 @@ impl Home {
             let pending = edits::unanswered(db)?.into_iter();
             pending.map(with_record).collect::<Result<Vec<_>, _>>()
         });
+        let mut heard = Vec::new();
         for (record, stored) in pending.await? {
             link.send(&stored, record, true)?;
+            heard.extend((stored.fate != edits::Fate::Pending).then_some(stored));
         }
+        heard.iter().for_each(|it| link.heed_hearsay(it));
         Ok(Arc::new(Self {
             db,
             keys,

@@ -305,9 +305,16 @@ impl Link {
 
     /// Keeps a member's later edits behind one that is not pushed to the client now.
     fn expect(&mut self, stored: &Stored) {
-        if stored.fate == Fate::Pending {
+        if !stored.is_refused() {
             let Stored { group, author, .. } = *stored;
             (self.client()).expect(group, author, stored.key, stored.id(), &stored.edit);
+        }
+    }
+
+    /// An edit whose verdict another device has given holds up no other, though it is still sent.
+    pub(crate) fn heed_hearsay(&mut self, stored: &Stored) {
+        if let Fate::Decided(verdict) = stored.fate {
+            self.keep_order(stored.group, stored.author, stored.id(), verdict.into());
         }
     }
 

@@ -147,6 +147,8 @@ pub(crate) struct Checked {
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The posts that may be retracted, where only the host's word will do.
     pub(crate) doubted: Vec<(GroupId, PostUri)>,
+    /// The verdicts of this epoch on edits that were here already.
+    pub(crate) heard: Vec<Stored>,
     /// The groups in which some of those edits have to be brought back after a loss.
     pub(crate) returning: HashSet<(GroupId, Did)>,
 }
@@ -289,6 +291,8 @@ impl Checked {
                     self.returning.insert((stored.group, stored.author));
                 }
                 added.push(edit);
+            } else if !is_outdated && matches!(edit.stored.fate, Fate::Decided(_)) {
+                self.heard.push(edit.stored);
             }
         }
         for (group, uri) in std::mem::take(&mut self.tombstones) {
@@ -348,6 +352,7 @@ impl Checked {
                 link.send(&edit.stored, edit.record, edit.backlog)?;
             }
         }
+        self.heard.iter().for_each(|it| link.heed_hearsay(it));
         Ok(imported)
     }
 }

@@ -9,7 +9,7 @@ use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, It
 use hearth_client::{Client, View};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Action, Class, Device, Did, EditId, Grounds, GroupId, Receipt, Seq};
+use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt, Seq};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
@@ -101,11 +101,8 @@ impl Site for Resident {
                     break;
                 }
                 batch.answered += 1;
-                if let Some(mut stored) = edits::get(db, id)?.filter(|it| it.author == did) {
-                    let is_chained = stored.fate == Fate::Pending && stored.edit.after.is_some();
-                    if is_chained && stored.key == device.key.public() {
-                        stored.unchaining = Some(Grounds::unchaining(&device, id));
-                    }
+                if let Some(stored) = edits::get(db, id)?.filter(|it| it.author == did) {
+                    let stored = stored.unchainable_by(&device);
                     let withheld = stored.withheld || in_doubt.contains(&stored.group);
                     let mut item = whole_item(db, stored, bare)?;
                     item.withheld = withheld;

@@ -177,3 +177,34 @@ fn an_imported_ban_is_freed_from_an_edit_that_waits_for_a_missing_one() {
     phone.ok(&["import-records", &export]);
     assert_eq!(phone.verdict(&ban)["status"], "saved");
 }
+
+#[test]
+fn a_rejection_that_another_device_reports_keeps_no_post_from_a_carrier() {
+    let mut dev = Dev::start();
+    let (a, phone, group) = &two_devices(&mut dev);
+    let (carrier, eve) = (dev.members().1, dev.add_home("eve").did());
+    dev.restart("home-a");
+    a.ok(&["ban", group, &eve]);
+    dev.go_offline("home-a");
+    dev.restart_offline("phone");
+    let ban = phone.queue(&["ban", group, &eve]);
+    sync(phone);
+    dev.kill("phone");
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&ban)["reason"], "no_change");
+    // With the host in reach, it would get the phone a receipt.
+    dev.go_offline("home-a");
+    dev.restart_offline("phone");
+    sync(phone);
+    assert_eq!(phone.edit(&ban)["reason"], "no_change");
+    dev.kill("home-a");
+
+    for text in ["at once", "after a restart"] {
+        phone.queue(&["post", group, "general", text]);
+        eventually("it is carried", || {
+            phone.meet_once(&carrier);
+            carrier.texts(group).contains(&text.into())
+        });
+        dev.go_offline("phone");
+    }
+}
