@@ -6,7 +6,7 @@ use hearth_home::api::{EditState, Settle, Status, Write};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Cli, Dev, eventually};
+use crate::harness::{Cli, Dev, Fields, eventually};
 
 const EDITS: usize = 24;
 const HOMES: [&str; 2] = ["home-a", "phone"];
@@ -84,7 +84,8 @@ fn verdict(on: &Cli, id: EditId) -> EditState {
     state()
 }
 
-fn check(seed: u64) {
+/// `regrets` is whether posts that are retracted at once come between the edits. A sync brings those first.
+fn check(seed: u64, regrets: bool) {
     let (mut dev, rng) = (Dev::start(), &mut SmallRng::seed_from_u64(seed));
     let (a, b) = dev.members();
     let member = b.did();
@@ -120,6 +121,10 @@ fn check(seed: u64) {
         }
         let id = write(&devices[device], &troubled, change);
         ids.extend((*kind != Kind::Stray).then_some(id));
+        if regrets && rng.random_bool(0.3) {
+            let typo = devices[device].queue(&["post", &troubled, "general", "tpyo"]);
+            devices[device].queue(&["retract", &typo.text("uri")]);
+        }
         dev.kill(HOMES[device]);
     }
 
@@ -147,7 +152,16 @@ fn check(seed: u64) {
 fn edits_come_out_as_written_on_two_paired_servers() {
     std::thread::scope(|scope| {
         for seed in 0..3 {
-            scope.spawn(move || check(seed));
+            scope.spawn(move || check(seed, false));
+        }
+    });
+}
+
+#[test]
+fn so_they_do_with_retracted_posts_between_them() {
+    std::thread::scope(|scope| {
+        for seed in 3..6 {
+            scope.spawn(move || check(seed, true));
         }
     });
 }
