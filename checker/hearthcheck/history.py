@@ -96,7 +96,7 @@ class History:
     survived: dict[bytes, int] = field(default_factory=dict)
     """After a disaster, the last entry of each group that was left."""
     revocations: list[bytes] = field(default_factory=list)
-    """After a disaster, the revocations of keys that the host may have saved before it."""
+    """After a disaster, the revocations of keys that a surviving disk may have heard of."""
     unix_zero: float = field(default_factory=lambda: time.time() - time.monotonic())
     """The Unix time at which the history's clock showed 0."""
     texts: dict[str, bytes] = field(default_factory=dict)

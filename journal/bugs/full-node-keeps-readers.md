@@ -10,5 +10,5 @@ and answered 200 on `/ready`.
 
 **Tests:** `one_nearly_full_disk_keeps_no_client_waiting` and `a_follower_that_is_short_of_room_knows_that_it_is_behind_and_held_up`.
 
-**What a second tester found in the fix.** With every disk nearly full no node was ready, so a load balancer stopped all reads (`low-disks-stop-reads`). A node is now unready only while another is better off, or it is alone.
+**What a second tester found in the fix.** With every disk nearly full no node was ready, so a load balancer stopped all reads (`low-disks-stop-reads`). A balancer now [has a check of its own](balancer-drops-all-nodes.md).
 And `listGroups` names no group, so it brought no `#unserved` (`full-node-keeps-finder`). It does now. The tests are `nearly_full_disks_refuse_writes_until_there_is_room` and `a_node_says_so_if_it_cannot_list_the_groups`.

@@ -20,5 +20,5 @@ when no upstream is left.
 The stories passed; the outside checker's new `disk` fault found it.
 
 **What a second tester found in the fix.** Across a split, where each side serves what the other cannot, the growing pause kept a retraction waiting for a minute (`split-moves-served-client`). A return to a server
-that made no excuse for the group now waits 8 seconds at most, so such clients move that often while the split lasts. And the tries for a dead group broke every upload that took longer than the pause
+that made no excuse for the group now [waits 10 seconds at most](broken-link-ping-pong.md), so such clients move that often while the split lasts. And the tries for a dead group broke every upload that took longer than the pause
 (`dead-group-restarts-upload`). A try now waits for the upload under way. The tests are `each_side_of_a_split_has_its_turn_every_few_seconds` and `a_group_that_no_server_can_serve_does_not_break_a_long_upload`.

@@ -10,6 +10,7 @@ node, so it needs no relay credentials, and it reads all that goes by.
 | Change | Why it fails |
 |---|---|
 | Sign the TLS session into the pass | Behind a proxy, and over HTTP, the node has no such session. If the binding is optional there, the stand-in dials such a node. |
+| Have the server sign the TLS session, and the client check that | It would protect only a host on which no node or relay is behind a proxy, since the stand-in picks which one it dials. A client would also have to refuse every released host, which signs nothing. |
 | Sign the dialled address into the pass, and refuse a revoked relay's | The host does not know under which names a relay was reached. It would stop reads, but the client still sends its own posts through the stand-in. |
 | Have the server prove unrevoked credentials | The node behind the stand-in proves its own. |
 | Tell clients which addresses are retired | The stand-in carries that message, and can withhold it. |

@@ -41,6 +41,8 @@ class Disaster:
         self.follower = Follower(self.cluster)
         self.survivors: list[Node] = []
         self.backed_up = 0.0
+        self.imaged: set[bytes] = set()
+        """The revocations that an image may have heard of, though its own log lacks them."""
 
     async def keep_following(self) -> None:
         if self.kind == "follow":
@@ -59,17 +61,17 @@ class Disaster:
             lost = self.cluster.replicas - 1 if self.kind == "recover" else 0
             self.survivors = nodes[: len(nodes) - lost]
             await self.faults.take_images(self.survivors)
+            self.imaged = {it.id for it in self.before.edits if "revokeKey" in it.action}
         await asyncio.sleep(LOST_S)
 
     def begin_history(self) -> History:
         before = self.before
         rejected = {it.edit for it in before.answers if "rejected" in (it.answer or {})}
-        revocations = {it.id for it in before.edits if "revokeKey" in it.action} - rejected
         self.world.history = History(
             texts=dict(before.texts),
             uncached=list(before.uncached),
             edits=list(before.edits),
-            revocations=sorted({*revocations, *before.revocations}),
+            revocations=sorted(self.imaged - rejected),
         )
         return self.world.history
 
