@@ -263,7 +263,8 @@ def wrong_texts(facts: Facts, group: str, view: State) -> Iterator[Edit]:
 
 
 def is_proven(facts: Facts, edit: Edit) -> bool:
-    """Its author's server is back, and had the time to fetch a proof."""
+    """Its author's server is back, and has a proof. That comes with the verdict, unless a peer
+    may have carried the edit: it then takes some time to fetch."""
     disasters = facts.record.disasters
     claims = [claim for claim in facts.told[edit.id] if claim.device == edit.device]
     in_time = all(
@@ -275,7 +276,7 @@ def is_proven(facts: Facts, edit: Edit) -> bool:
         edit.device in facts.returned
         and bool(claims)
         and claims[0].era == facts.first[edit.id][0]
-        and in_time
+        and (in_time or not edit.cut_off)
     )
 
 
