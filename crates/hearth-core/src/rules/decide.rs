@@ -104,7 +104,11 @@ impl<L: Ledger> Case<'_, L> {
             (Action::Recall { closings }, _) => return self.recall(closings),
             _ => {}
         }
-        self.not_barred(Barred::Key(self.signer.key), Reason::KeyRevoked)?;
+        if let Some(bar) = self.tombstone(Barred::Key(self.signer.key))?
+            && !self.outlasts_its_key(&edit.action)?
+        {
+            return Err(Reason::KeyRevoked.by(bar.cause).into());
+        }
         if matches!(edit.action, Action::Post { .. }) {
             self.not_retracted(edit)?;
         }

@@ -72,14 +72,17 @@ impl<L: Ledger> Case<'_, L> {
         if self.ledger.head() == 0 {
             return Err(Halt::Waiting(None));
         }
-        let (id, did, key, rules) = (self.id, self.signer.did, self.signer.key, self.rules);
+        if self.outlasts_its_key(action)? {
+            return Ok(());
+        }
+        let (did, key, rules) = (self.signer.did, self.signer.key, self.rules);
         if let Some(seal) = self.core()?.seal.as_deref() {
             let awaits = |key| seal.awaited.contains(&Awaited { did, key });
             let passes = match action {
                 // Version 3 went by the group's own log alone.
                 _ if rules < 4 => seal.ended.is_none(),
                 Action::Report { .. } => awaits(Some(key)) && !awaits(None),
-                _ => seal.missing.iter().any(|it| it.id == id),
+                _ => false,
             };
             if passes {
                 return Ok(());

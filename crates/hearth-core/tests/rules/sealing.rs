@@ -725,7 +725,7 @@ fn a_device_that_is_revoked_in_another_group_has_no_say_under_a_seal() {
         kept.written.run = format::admitted::mark_revoked(&kept.written.run);
         host.replay(&kept)
     };
-    assert!(is_rejected(as_thief(ban("mod", true)), Reason::KeyRevoked));
+    assert!(is_sealed(as_thief(ban("mod", true))));
     let end = Action::EndSeal {
         epoch: 2,
         waive: Box::new([Waiver::Member(did("mod"))].into_iter().collect()),
@@ -733,6 +733,25 @@ fn a_device_that_is_revoked_in_another_group_has_no_say_under_a_seal() {
     };
     assert!(is_rejected(as_thief(end), Reason::KeyRevoked));
     assert!(host.awaited().contains(&did("mod")));
+}
+
+#[test]
+fn a_revoked_devices_closing_with_no_proof_is_saved_only_on_its_authors_claim() {
+    let mut host = Host::new();
+    let [lost, thiefs] = ["bob", "ann"].map(|name| {
+        let mut kept = host.draft("owner", ban(name, true));
+        kept.written.run = format::admitted::mark_revoked(&kept.written.run);
+        kept
+    });
+    let closes = |name| ban(name, true).closes(did("owner")).unwrap();
+    host.restore_sealed();
+    assert!(is_sealed(host.replay(&lost)));
+    host.claim("mod", &thiefs, closes("ann"));
+    host.claim("owner", &lost, closes("bob"));
+    host.report("owner");
+    assert!(is_rejected(host.replay(&thiefs), Reason::KeyRevoked));
+    assert!(matches!(host.replay(&lost), Answer::Saved(_)));
+    assert_eq!(host.standing("bob"), Some(Standing::Banned));
 }
 
 #[test]

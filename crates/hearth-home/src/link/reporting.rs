@@ -15,7 +15,7 @@ use hearth_core::{
 use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
 
-use super::returning::{PATIENCE, Pair};
+use super::returning::{PATIENCE, Pair, Parcel};
 use super::{Link, Note};
 use crate::Error;
 use crate::home::{Home, now_us};
@@ -212,6 +212,34 @@ impl Home {
         Ok(None)
     }
 
+    /// Claims the closings among `parcels` that a revoked device signed. If their proofs no longer count, the
+    /// host takes them on nothing else, and the revocation may end the seal before the report is due.
+    pub(super) async fn vouch(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        parcels: &[(Parcel, u64)],
+    ) -> Result<(), Error> {
+        let (author, Some(of)) = (pair.1, epoch) else {
+            return Ok(());
+        };
+        let pending = parcels
+            .iter()
+            .map(|it| &it.0.stored)
+            .filter(|it| it.fate == Fate::Pending);
+        let mut claims = Vec::from_iter(pending.filter_map(|it| Some((it.key, claim_of(it, of)?))));
+        if claims.is_empty() {
+            return Ok(());
+        }
+        let known = self
+            .db
+            .read(move |db| members::devices(db, &author))
+            .await?;
+        claims.retain(|(key, _)| known.iter().any(|it| it.key == *key && it.revoked));
+        let claims = claims.into_iter().map(|it| it.1).collect();
+        self.tell_seal(pair, epoch, claims).await.map(drop)
+    }
+
     /// Waits until the host has done what it can with each of a member's closings, since one that
     /// is pending here may have been saved. Returns those that it has not.
     async fn send_own_closings(
@@ -283,19 +311,23 @@ fn claims(
     let mut claims = Vec::new();
     for edit in returning::unreturned(db, group, &author)? {
         let is_given_up = |it: &Stored| matches!(it.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::Abandoned);
-        let stored = edits::get(db, edit)?.filter(|it| it.moves_to().is_none() && !is_given_up(it));
-        if let Some(stored) = stored
-            && let Some(closes) = stored.edit.action.closes(author).map(Box::new)
-        {
-            let claim = Action::Claim {
-                epoch,
-                edit,
-                closes,
-            };
-            claims.push((claim, stored.fate == Fate::Pending));
+        if let Some(stored) = edits::get(db, edit)?.filter(|it| !is_given_up(it)) {
+            claims.extend(claim_of(&stored, epoch).map(|it| (it, stored.fate == Fate::Pending)));
         }
     }
     Ok(claims)
+}
+
+/// The claim of an edit, if it is a closing other than its author's leaving.
+fn claim_of(stored: &Stored, epoch: u32) -> Option<Action> {
+    let closes = stored.edit.action.closes(stored.author);
+    let closes = Box::new(closes.filter(|_| stored.moves_to().is_none())?);
+    let edit = stored.id();
+    Some(Action::Claim {
+        epoch,
+        edit,
+        closes,
+    })
 }
 
 /// A member's pending closings, and their returning edits that empower others, each with whether it

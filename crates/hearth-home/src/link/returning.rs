@@ -360,6 +360,7 @@ impl Home {
         });
         let mut parcels = parcels.await?;
         parcels.retain(|(it, _)| with_posts || it.wave() <= 1 && it.stored.uri().is_none());
+        self.vouch((group, author), epoch, &parcels).await?;
         // No text goes in an earlier wave than a closing that was written before it.
         let is_unproven =
             |it: &Parcel| it.wave() == 2 && it.stored.edit.action.closes(author).is_some();

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use hearth_core::format::admitted;
 use hearth_core::rules::seal::{LineageOf, Reported};
-use hearth_core::rules::{Closing, ClosingAt, LastClosing, ShutAt};
+use hearth_core::rules::{Closing, ClosingAt, LastClosing, Needless, ShutAt};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
@@ -230,15 +230,23 @@ impl Answerer<'_> {
         }
         seqs.sort_unstable();
         seqs.dedup();
-        // A void entry's number says nothing of where its edit belongs among the others.
         let entries = self.group.entries(&seqs).map_err(unreadable)?.into_iter();
-        let own =
-            entries.filter(|it| author.is_none_or(|author| author == it.author) && !it.is_void());
-        attested.extend(own.map(|entry| Attested {
-            id: entry.id,
-            verdict: Verdict::Saved(entry.seq),
-            time_ms: entry.time_ms,
-        }));
+        for entry in entries.filter(|it| author.is_none_or(|author| author == it.author)) {
+            // The number of an edit that returned void says nothing of where it belongs among the others.
+            if !entry.is_void()
+                || self
+                    .group
+                    .memo(&Needless(entry.id))
+                    .map_err(unreadable)?
+                    .is_some()
+            {
+                attested.push(Attested {
+                    id: entry.id,
+                    verdict: Verdict::Saved(entry.seq),
+                    time_ms: entry.time_ms,
+                });
+            }
+        }
         Ok(attested)
     }
 

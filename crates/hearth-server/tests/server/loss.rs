@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use hearth_core::wire::call::GetAttestations;
 use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage, Submission};
 use hearth_core::{
     Action, Answer, Attestation, Attested, Closes, Closings, EditId, FORMAT_VERSION, FrameHeader,
@@ -428,4 +429,25 @@ async fn an_empty_node_starts_an_epoch_above_one_that_is_ahead_of_its_clock() {
     };
     eventually("all are linked", is_linked).await;
     assert_eq!(start(&cluster, 2, "/epoch"), 4_000_000_002);
+}
+
+#[tokio::test]
+async fn a_needless_ban_that_a_seal_saves_is_attested_to_whoever_asks() {
+    let cluster = Cluster::start(3).await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    let (member, on) = (Member::new().device.author, true);
+    let [(_, first), (id, again)] =
+        [(); 2].map(|()| owner.edit(group.id, Action::Ban { member, on }));
+    cluster.connect(1).await.save(&[first]).await;
+    start_epoch(&cluster, 1).await;
+    let mut client = cluster.connect(1).await;
+    client.save(&[again]).await;
+    let get = GetAttestations {
+        group: group.id,
+        ids: vec![id],
+        closings_after: 0,
+    };
+    let found = client.call(get, Some(&owner)).await.unwrap();
+    assert_eq!(found.attestations.len(), 1);
 }

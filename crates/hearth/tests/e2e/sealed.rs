@@ -313,3 +313,26 @@ fn the_owner_ends_a_seal_and_waives_an_absent_moderator() {
     assert_eq!(owner.verdict(&invite)["status"], "saved");
     assert_eq!(wanted(&owner, group), [""; 0]);
 }
+
+#[test]
+fn a_ban_with_no_proof_returns_though_the_device_that_made_it_was_revoked() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    owner.found_with(&[]);
+    let laptop = dev.add_home("laptop");
+    let key = add_device(&owner, &laptop);
+    dev.back_up_host();
+    let ban = laptop.ok(&["ban", group, &member.did()]);
+    owner.add_peer(&laptop);
+    assert_eq!(owner.verdict(&ban)["status"], "saved");
+    owner.ok(&["device", "revoke", &key]);
+    dev.kill("laptop");
+    dev.lose_the_proofs_too(&["home-a"]);
+    dev.restart("home-a");
+    dev.until_noticed("home-a");
+
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    assert_eq!(owner.verdict(&ban)["status"], "saved");
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}

@@ -18,7 +18,7 @@ mod trail;
 pub(super) use self::met::{is_claim_met, is_met};
 use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
-use super::{Barred, Decided, Ledger, seal};
+use super::{Barred, Decided, Ledger, Memo, seal};
 use crate::{Action, Edit, EditId, Effect, Entry, Precedent, Reason, Verdict, Wait};
 
 impl Entry {
@@ -87,7 +87,12 @@ impl<L: Ledger> Case<'_, L> {
     /// what it sets.
     pub(super) fn follow_returned(&mut self, edit: &Edit, effect: &Effect) -> Ruling<(), L> {
         self.check_invite(effect)?;
-        self.mark_anew(edit, *effect == void(self.id))
+        let is_void = *effect == void(self.id);
+        self.mark_anew(edit, is_void)?;
+        if is_void {
+            tightened::Needless(self.id).put(self.ledger, &true);
+        }
+        Ok(())
     }
 
     /// Waits for an edit that this one cannot do without.

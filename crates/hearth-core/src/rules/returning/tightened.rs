@@ -9,7 +9,7 @@ use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use super::trail::Subject;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
-use crate::{Edit, PublicKey, Reason};
+use crate::{Edit, EditId, PublicKey, Reason};
 
 /// The first version of the rules that does this.
 pub(in crate::rules) const SINCE_RULES: u16 = 4;
@@ -30,6 +30,16 @@ struct Limit {
 impl Memo for Tightened<'_> {
     const KIND: &'static str = "tightened";
     type Value = Limit;
+}
+
+/// Names a new edit that was saved void, since what it sets was so already. Unlike the number of an edit that
+/// returned void, its number says where it belongs among the others.
+#[derive(Serialize)]
+pub struct Needless(pub EditId);
+
+impl Memo for Needless {
+    const KIND: &str = "needless";
+    type Value = bool;
 }
 
 impl<L: Ledger> Case<'_, L> {

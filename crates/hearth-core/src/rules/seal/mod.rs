@@ -50,6 +50,15 @@ impl Memo for Waived {
     type Value = bool;
 }
 
+/// Names an edit that this member has claimed. That counts only if they wrote it.
+#[derive(Serialize)]
+struct Vouched(Did, EditId);
+
+impl Memo for Vouched {
+    const KIND: &str = "vouched";
+    type Value = bool;
+}
+
 /// Remembers what outlasts the seal of an entry that is about to be applied.
 pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<(), L::Error> {
     let Some(step) = entry.seal_step() else {
@@ -68,6 +77,7 @@ pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<(), L::Er
             Reported(epoch, entry.author, Some(key)).put(ledger, &true);
             Reported(epoch, entry.author, None).put(ledger, &true);
         }
+        SealStep::Claimed { closing } => Vouched(entry.author, closing.id).put(ledger, &true),
         SealStep::Ended { ref waive } => {
             let members = waive.members.iter().map(|&did| Waived::Member(epoch, did));
             let closings = waive.closings.iter().map(|&id| Waived::Closing(id));

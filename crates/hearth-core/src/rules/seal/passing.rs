@@ -1,9 +1,10 @@
 //! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
 
+use super::Vouched;
 use crate::page::{Core, Seal};
-use crate::rules::Ledger;
 use crate::rules::decide::{Case, Halt, Ruling};
 use crate::rules::returning::{tightened, void};
+use crate::rules::{Ledger, Memo};
 use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
 
 /// How long an edit that meets a seal is told to stay away.
@@ -115,6 +116,30 @@ impl<L: Ledger> Case<'_, L> {
                 Err(sealed())
             }
             other => other,
+        }
+    }
+
+    /// Whether a revoked key's edit is a closing that was saved before a loss, by the word of the host or of
+    /// another device of its author's. It waits for as long as such a device may still say so.
+    pub(in crate::rules) fn outlasts_its_key(&mut self, action: &Action) -> Ruling<bool, L> {
+        let (id, did) = (self.id, self.signer.did);
+        let Some(closes) = action.closes(did).filter(|_| self.rules >= 4) else {
+            return Ok(false);
+        };
+        let is_vouched = Vouched(did, id).get(self.ledger).map_err(Halt::Storage)?;
+        let Some(seal) = self.core()?.seal.as_deref() else {
+            return Ok(false);
+        };
+        let mut claimed = seal.claimed.iter().map(|it| it.closing);
+        let is_claimed =
+            is_vouched.is_some() && claimed.any(|it| it.id == id && it.closes == closes);
+        if is_claimed || seal.missing.iter().any(|it| it.id == id) {
+            return Ok(true);
+        }
+        let is_claimable = !matches!(action, Action::Leave {} | Action::RevokeKey { .. });
+        match is_claimable && seal.awaits(&did) {
+            true => Err(sealed()),
+            false => Ok(false),
         }
     }
 
