@@ -12,9 +12,9 @@ retracted post was taken to wait for nothing, though the host rejects it only in
 **Fix.** The order has both kinds of wait, and takes them from the rules' own list. An edit that may pass is tried, and falls back in line if the host
 tells it to wait too. A retracted post keeps the host's word that it waits. A `lost` change to private keeps its place, and holds back texts alone.
 
-**Tests.** `order::sealed` in the client's tests, and `sealed::a_post_waits_for_a_change_to_private_that_is_listed_as_lost`.
+**Tests.** `order::sealed` in the client's tests, and `stranded::posts_wait_for_a_lost_change_to_private_…`.
 
 **Cost.** Posts stay pending behind a `lost` change to private until it returns or is abandoned. A post can be saved before an earlier invite or role.
-A moderator who drops their own role under a seal can overtake their earlier edits that need it. Live edits no longer stop being sent when one meets a seal.
+Live edits no longer stop being sent when one meets a seal.
 
 **Wrong guess.** Giving all changes of channels one subject ordered them under slow mode too, which the random test of order refused.

@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](invite-freezes-owner.md) let every edit that such a seal takes pass one that it holds. That included a leaving, which changes the verdict on all that it passes.
 
-**Fix.** A leaving passes nothing that waits for a seal.
+**Fix.** A leaving passes nothing that waits for a seal. Nor does a moderator's dropping of their own role, which had the same fault.
 
-**Test.** `order::sealed::a_leaving_waits_for_what_its_author_asked_of_a_seal_that_has_ended`.
+**Test.** `order::sealed::giving_up_a_right_waits_for_what_its_author_asked_of_a_seal_that_has_ended`.
 
-**Cost.** The member stays in the group until the seal goes, or they abandon the edit that waits.
+**Cost.** The member keeps their place or role until the seal goes, or they abandon the edit that waits.

@@ -12,12 +12,12 @@
 - A returning post with a proof went in an earlier wave than a closing with none.
 
 **Fix.** The client holds every text until each earlier ban, removal, revocation or change to private has a verdict, whatever its chain. A change that is sent ahead or
-synced as `lost` keeps its place. A text that waits for a `lost` change is listed as `lost` too, and returns with it.
+synced as `lost` keeps its place. A text that waits for a `lost` change is listed as `lost` too, and returns with it. If the change is rejected in the end, the text is not sent.
 
 Holding posts for every profile that is not public would stop them for good in a private group whose description had merely been changed (lost-about-blocks-posts). So a `lost`
 profile lets them go if the group is private now and the profile that it replaces is known to have been.
 
-**Test.** `stranded::posts_wait_for_a_lost_change_to_private_on_every_device_and_for_no_other_profile`. No test covers the waves.
+**Tests.** In `stranded`, `posts_wait_for_a_lost_change_to_private_…` and `posts_are_not_sent_if_…`. No test covers the waves.
 
 **Cost.** A post that is written straight after a ban or the like waits a round trip. Behind a profile that only restates privacy, posts wait the 45 seconds until that is `lost`.
 

@@ -105,7 +105,7 @@ impl Outbox {
 
     fn begin_order(&mut self, pair: Pair) {
         let (may_unchain, stale) = (!self.lacks_unchaining, &self.stale_views);
-        let new = || Box::new(Order::new(may_unchain, stale.contains(&pair.0)));
+        let new = || Box::new(Order::new(pair.1, may_unchain, stale.contains(&pair.0)));
         self.orders.entry(pair).or_insert_with(new);
     }
 

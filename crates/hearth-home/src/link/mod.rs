@@ -324,7 +324,8 @@ impl Link {
         let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
         if let Some(verdict) = answer.verdict() {
             if exposed::exposes(verdict) {
-                let texts = self.client().texts_resting_on(group, author, id);
+                let mut texts = self.client().texts_resting_on(group, author, id);
+                texts.extend(self.waits.texts_behind(&id));
                 self.stop_exposed(group, author, texts);
             }
             self.client().settle(group, author, id, Some(verdict));

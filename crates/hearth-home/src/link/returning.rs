@@ -392,6 +392,9 @@ impl Home {
                     record,
                     grounds,
                 } = parcel;
+                if link.exposed.contains(&stored.id()) {
+                    continue;
+                }
                 // It has had its turn, and returns in its wave.
                 (link.client()).settle(stored.group, stored.author, stored.id(), None);
                 // Without its attestation it would be judged as new, though its member was told no.
@@ -405,6 +408,12 @@ impl Home {
                 if is_pending && stored.edit.action.class() != Class::Withdrawal {
                     let edit = (stored.id(), &stored.edit);
                     link.client().expect_again(pair, stored.key, edit, *place);
+                    // It was never saved, so if it is rejected no later text may follow it.
+                    if stored.is_stranded()
+                        && matches!(stored.edit.action, Action::SetProfile { .. })
+                    {
+                        link.client().strand(pair.0, pair.1, stored.id());
+                    }
                 }
                 link.note_withdrawal(stored);
                 link.note_move(stored, grounds.is_some());
@@ -462,7 +471,8 @@ impl Home {
                     .pairs
                     .get_mut(&pair)
                     .and_then(|of| of.held.as_mut());
-                match (held.map(|it| it.remove(&id)), edit) {
+                let was_held = held.map(|it| it.remove(&id));
+                match (was_held, edit.filter(|_| !link.exposed.contains(&id))) {
                     (Some(true), Some((stored, record))) => link.send_now(&stored, record, true)?,
                     (Some(true), None) if is_own => link.client().settle(pair.0, pair.1, id, None),
                     _ => {}

@@ -81,8 +81,8 @@ impl Link {
         for id in self.waits.take_stranded() {
             if let Some((group, author)) = self.waits.pair_of(&id) {
                 self.client().strand(group, author, id);
+                self.notes.push(Note::Stranded(id));
             }
-            self.notes.push(Note::Stranded(id));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Edits that wait for one which the host has lost, and what waits for those.
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, eventually};
@@ -98,4 +99,55 @@ fn a_paired_device_frees_an_edit_from_a_lost_one_that_it_only_follows() {
     let private = owner.queue(&["group", "set", group, "--public", "false"]);
     owner.add_peer(&phone);
     until_it_is(&phone, &private, "saved");
+}
+
+#[test]
+fn posts_are_not_sent_if_the_lost_change_to_private_before_them_is_rejected() {
+    let mut dev = Dev::start();
+    let (owner, early) = dev.members();
+    let (late, onlooker) = (dev.add_home("late"), dev.add_home("onlooker"));
+    let groups = [&early, &late].map(|moderator| {
+        let group = owner.found_with(&[moderator]);
+        appoint(&owner, moderator, &group);
+        (group, moderator)
+    });
+    dev.back_up_host();
+    for (group, moderator) in &groups {
+        moderator.ok(&["group", "set", group, "--about", "Makers"]);
+        owner.fresh(&["group", "show", group]);
+    }
+    dev.go_offline("home-a");
+    let posts = groups.each_ref().map(|(group, moderator)| {
+        moderator.ok(&["group", "set", group, "--about", "Menders"]);
+        owner.queue(&["group", "set", group, "--public", "false"]);
+        write(&owner, group)
+    });
+    ["home-b", "late"].iter().for_each(|home| dev.kill(home));
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+    groups.iter().for_each(|(group, _)| dev.waive_seal(group));
+    posts.iter().for_each(|it| until_it_is(&owner, it, "lost"));
+
+    // Both of a moderator's changes are back before the owner's server hears of either.
+    let bring_back = |dev: &mut Dev, home, (group, _): &(String, &Cli)| {
+        dev.restart(home);
+        let is_back = || {
+            onlooker
+                .run(&["group", "show", group])
+                .out
+                .contains("Menders")
+        };
+        eventually("they are back", is_back);
+    };
+    dev.signal("home-a", Signal::STOP);
+    bring_back(&mut dev, "home-b", &groups[0]);
+    dev.signal("home-a", Signal::CONT);
+    eventually("it ends", || owner.edit(&posts[0])["status"] != "lost");
+    dev.kill("home-a");
+    bring_back(&mut dev, "late", &groups[1]);
+    dev.restart("home-a");
+    for post in &posts {
+        eventually("it ends", || owner.edit(post)["status"] != "lost");
+        assert_eq!(owner.edit(post)["status"], "rejected");
+    }
 }

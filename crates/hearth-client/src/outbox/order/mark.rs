@@ -1,7 +1,7 @@
 //! What an edit means for the order of its author's other edits.
 
 use hearth_core::rules::seal::outlasts_a_closing;
-use hearth_core::{Action, Class, Edit, EditId, Profile, text};
+use hearth_core::{Action, Class, Did, Edit, EditId, Profile, text};
 
 use crate::outbox::edit::subject;
 
@@ -55,17 +55,21 @@ pub(super) struct Mark {
 }
 
 impl Mark {
-    pub(super) fn of(edit: &Edit) -> Self {
+    pub(super) fn of(edit: &Edit, author: Option<Did>) -> Self {
         let action = &edit.action;
         let rank = rank(action);
+        // Whatever it passed could be rejected for want of the right that it gives up.
+        let resigns = match *action {
+            Action::AssignRole { member, on, .. } => !on && Some(member) == author,
+            _ => matches!(action, Action::Leave {}),
+        };
         let may_pass_seal = match *action {
+            _ if resigns => false,
             Action::AssignRole { on, .. } | Action::Approve { on, .. } => !on,
             Action::SetProfile { ref profile, .. } => !(profile.public && profile.open),
             _ => action.class() == Class::Moderation,
         };
         let may_open = outlasts_a_closing(action, &Profile::default());
-        // Whatever it passed would be rejected.
-        let leaves = matches!(action, Action::Leave {});
         Self {
             rank,
             after: edit.after.filter(|_| rank != Rank::Withdrawal),
@@ -97,7 +101,7 @@ impl Mark {
             },
             has_body: action.content().is_some(),
             may_pass_seal,
-            may_pass_ended_seal: may_pass_seal || !(may_open || leaves),
+            may_pass_ended_seal: may_pass_seal || !(may_open || resigns),
             may_open,
             changes_names: matches!(
                 action,

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::page::Core;
-use hearth_core::{Action, Edit, EditId, PublicKey, Reason, Retry, Signature, Verdict, Wait};
+use hearth_core::{Action, Did, Edit, EditId, PublicKey, Reason, Retry, Signature, Verdict, Wait};
 
 use self::mark::{Mark, Move, Rank};
 use self::plan::Plan;
@@ -92,6 +92,8 @@ struct Entry {
     /// Whether it is a join by someone who is in the group already.
     is_needless: bool,
     is_apart: bool,
+    /// Whether it has been [taken out of its turn](Order::strand), and so has yet to be saved at all.
+    is_stranded: bool,
     // The rest is the plan's.
     gate: Gate,
     jam: Option<Jam>,
@@ -135,6 +137,7 @@ pub(super) struct Sending {
 
 #[derive(Default)]
 pub(super) struct Order {
+    author: Option<Did>,
     /// Oldest first.
     entries: BTreeMap<Place, Box<Entry>>,
     places: HashMap<EditId, Place>,
@@ -158,8 +161,9 @@ pub(super) struct Order {
 }
 
 impl Order {
-    pub(super) fn new(may_unchain: bool, doubts_channels: bool) -> Self {
+    pub(super) fn new(author: Did, may_unchain: bool, doubts_channels: bool) -> Self {
         Self {
+            author: Some(author),
             may_unchain,
             doubts_channels,
             next: FIRST_NEW,
@@ -173,7 +177,7 @@ impl Order {
 
     /// Whether an edit has a place in an order that is otherwise empty.
     pub(super) fn takes(edit: &Edit) -> bool {
-        Mark::of(edit).has_place()
+        Mark::of(edit, None).has_place()
     }
 
     /// Takes note of a pending edit, unless it is here already.
@@ -204,7 +208,7 @@ impl Order {
             self.withdrawals.insert(id, withdrawn);
             self.withdraw(withdrawn, Prospect::Doomed);
         }
-        let (mark, place) = (Mark::of(edit), self.next);
+        let (mark, place) = (Mark::of(edit, self.author), self.next);
         if mark.has_place() {
             self.next += 1;
             self.arrive(id, is_own);
@@ -217,7 +221,7 @@ impl Order {
         let is_vacant = turn < FIRST_NEW && !self.entries.contains_key(&turn);
         if is_vacant && !self.places.contains_key(&id) {
             self.is_stale = true;
-            self.insert(turn, id, Mark::of(edit), key, false);
+            self.insert(turn, id, Mark::of(edit, self.author), key, false);
         }
     }
 
@@ -234,6 +238,7 @@ impl Order {
             is_misplaced: false,
             is_needless: false,
             is_apart: place < FIRST_NEW,
+            is_stranded: false,
             gate: Gate::Open,
             jam: None,
             ahead: None,
@@ -319,7 +324,7 @@ impl Order {
     pub(super) fn strand(&mut self, id: EditId) {
         match self.places.get(&id).and_then(|it| self.entries.get_mut(it)) {
             Some(entry) if entry.mark.is_barrier && entry.mark.rank == Rank::Firm => {
-                (entry.is_apart, self.is_stale) = (true, true);
+                (entry.is_apart, entry.is_stranded, self.is_stale) = (true, true, true);
             }
             _ => self.end(id, None),
         }
@@ -438,11 +443,13 @@ impl Order {
         })
     }
 
-    /// Whether an edit is here, is a change to private, and is not from before a loss.
+    /// Whether an edit is here, is a change to private, and was not saved before a loss.
     pub(super) fn is_closing(&self, id: &EditId) -> bool {
         self.places.get(id).is_some_and(|place| {
-            let mark = &self.entries[place].mark;
-            *place >= FIRST_NEW && mark.is_barrier && mark.rank == Rank::Firm
+            let Entry {
+                mark, is_stranded, ..
+            } = *self.entries[place];
+            (*place >= FIRST_NEW || is_stranded) && mark.is_barrier && mark.rank == Rank::Firm
         })
     }
 
@@ -455,7 +462,7 @@ impl Order {
 
     /// What a new edit would need.
     pub(super) fn needs_of(&self, edit: &Edit) -> Needs<'_> {
-        let mark = Mark::of(edit);
+        let mark = Mark::of(edit, self.author);
         Needs {
             order: self,
             rank: mark.rank,

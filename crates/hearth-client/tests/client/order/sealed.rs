@@ -138,35 +138,38 @@ fn an_edit_that_was_set_aside_before_the_host_said_what_it_lacks_is_passed() {
 }
 
 #[test]
-fn a_leaving_waits_for_what_its_author_asked_of_a_seal_that_has_ended() {
-    let mut world = World::online();
-    let (role, member) = (world.write("owner", steward()), device("bob").author);
-    world.write(
-        "owner",
-        Action::AssignRole {
-            role,
-            member,
-            on: true,
-        },
-    );
-    world.drain();
-    seal_up(&mut world);
-    let waive = Default::default();
-    take_step(&mut world, SealStep::Ended { waive });
-    let channel = world.host.channels[1];
-    let closing = world.write("bob", Action::CloseChannel { channel });
-    world.run(500);
-    let leaving = world.write("bob", Action::Leave {});
-    world.run(500);
-    let_go(&mut world);
-    assert_saved_in_order(&world, &[closing, leaving]);
+fn giving_up_a_right_waits_for_what_its_author_asked_of_a_seal_that_has_ended() {
+    for leaves in [true, false] {
+        let mut world = World::online();
+        let member = device("bob").author;
+        let lower = world.write("owner", steward("lower", 1, Permission::Channels));
+        let upper = world.write("owner", steward("upper", 2, Permission::Roles));
+        let assign = |role, on| Action::AssignRole { role, member, on };
+        for role in [lower, upper] {
+            world.write("owner", assign(role, true));
+        }
+        world.drain();
+        seal_up(&mut world);
+        let waive = Default::default();
+        take_step(&mut world, SealStep::Ended { waive });
+        let channel = world.host.channels[1];
+        let closing = world.write("bob", Action::CloseChannel { channel });
+        world.run(500);
+        let resigning = match leaves {
+            true => world.write("bob", Action::Leave {}),
+            false => world.write("bob", assign(lower, false)),
+        };
+        world.run(500);
+        let_go(&mut world);
+        assert_saved_in_order(&world, &[closing, resigning]);
+    }
 }
 
-fn steward() -> Action {
+fn steward(name: &str, rank: u16, permission: Permission) -> Action {
     let spec = RoleSpec {
-        name: "steward".into(),
-        rank: 1,
-        permissions: vec![Permission::Channels],
+        name: name.into(),
+        rank,
+        permissions: vec![permission],
     };
     Action::CreateRole { spec }
 }
@@ -197,7 +200,7 @@ fn a_returning_pin_whose_post_is_lost_holds_up_only_that_posts_pins() {
 #[test]
 fn a_returning_role_that_waits_for_its_holder_holds_up_only_its_own_undoing() {
     let mut world = World::online();
-    let role = world.write("owner", steward());
+    let role = world.write("owner", steward("steward", 1, Permission::Channels));
     world.drain();
     let member = device("absent").author;
     let assign = |on| Action::AssignRole { role, member, on };

@@ -124,8 +124,16 @@ pub(super) struct Waits {
     lacking: Vec<(Pair, EditId)>,
     stranded: Vec<EditId>,
     woken: BTreeMap<EditId, bool>,
-    /// The waiting profiles that are not public, each with whether the one that it replaces was private too.
-    restrictions: BTreeMap<EditId, bool>,
+    restrictions: BTreeMap<EditId, Restriction>,
+}
+
+/// A waiting profile that is not public.
+#[derive(Debug, Default)]
+struct Restriction {
+    /// Whether the one that it replaces was private too.
+    restates: bool,
+    /// The texts that have been listed as lost for its sake.
+    texts: BTreeSet<EditId>,
 }
 
 impl Waiter {
@@ -162,8 +170,19 @@ impl Waits {
 
     /// Notes that a waiting edit makes its group private, or `restates` that it is.
     pub(super) fn restrict(&mut self, id: EditId, restates: bool) {
-        self.restrictions
-            .extend(self.has(&id).then_some((id, restates)));
+        if self.has(&id) {
+            self.restrictions.entry(id).or_default().restates = restates;
+        }
+    }
+
+    /// The texts that are listed as lost behind such an edit.
+    pub(super) fn texts_behind(&self, id: &EditId) -> Vec<EditId> {
+        let texts = self
+            .restrictions
+            .get(id)
+            .into_iter()
+            .flat_map(|it| &it.texts);
+        texts.copied().filter(|it| self.has(it)).collect()
     }
 
     /// Whether a member has such an edit.
@@ -176,7 +195,7 @@ impl Waits {
         let each = self
             .restrictions
             .iter()
-            .map(|(id, it)| (&self.waiters[id], *id, *it));
+            .map(|(id, it)| (&self.waiters[id], *id, it.restates));
         let lost = each.filter(|it| it.0.is_stranded);
         lost.map(|(waiter, id, it)| (waiter.pair, id, it)).collect()
     }
@@ -192,6 +211,7 @@ impl Waits {
         let waiter = self.waiters.entry(id).or_insert_with(|| Waiter::new(pair));
         (waiter.told, waiter.is_answered) = (Some((Wait::Waiting, Some(lost))), true);
         self.unreviewed.remove(&id);
+        (self.restrictions.entry(lost)).and_modify(|it| it.texts.extend([id]));
         self.block(now, id, Awaited::Edit(lost), None);
         self.strand(id);
     }
