@@ -8,3 +8,4 @@
 
 - **Tests.** `e2e/backups.rs`, and those in `backup/file.rs` and `backup/look.rs`.
 - **Left.** `follow` cannot copy a shard with such a block, unless its folder had the block before. Its copies are checked block by block, and one with a hole could replace the only sound one.
+  `a_block_that_no_node_has_stops_no_following_backup` is expected to fail.

@@ -32,6 +32,15 @@ fn consensus_recovers_under_seeds_that_once_hung() {
     }
 }
 
+/// In the first, a leader that a survey chose must not hand over before its voters are committed.
+/// In the second, a leader must drop the learner that an empty folder on its own node had become.
+#[test]
+fn a_grown_cluster_recovers_under_seeds_that_once_hung() {
+    for seed in [1_002_894, 1_005_461] {
+        hearth_sim::run_grown(seed);
+    }
+}
+
 #[test]
 fn members_keep_their_promises_under_every_fault() {
     try_seeds::<Edits>(24);

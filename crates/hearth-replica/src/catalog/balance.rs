@@ -47,8 +47,8 @@ pub struct Progress {
     /// Whether they are just those of the catalog's placement, with none being added or swapped,
     /// and with their caches filled.
     pub settled: bool,
-    /// Whether any node of the placement has ever filled its cache.
-    pub is_cached: bool,
+    /// The nodes that say that they have filled their caches.
+    pub filled: Vec<NodeId>,
     /// The lenders from which no node of the placement has copied everything.
     pub uncopied: Vec<NodeId>,
 }
@@ -105,7 +105,8 @@ impl Outlook {
         (catalog.placements.iter()).filter(|(shard, _)| !self.is_lost(catalog, **shard))
     }
 
-    fn is_lost(&self, catalog: &Catalog, shard: ShardId) -> bool {
+    /// Whether a shard is given up, and has no leader.
+    pub fn is_lost(&self, catalog: &Catalog, shard: ShardId) -> bool {
         catalog.given_up().contains(&shard) && !self.shards.contains_key(&shard)
     }
 }
@@ -214,31 +215,36 @@ impl<'a> Board<'a> {
     /// The nodes that must stay beside `nodes`, which are to hold `shard` from now on.
     fn lenders(&self, shard: ShardId, nodes: &[NodeId]) -> Vec<NodeId> {
         let (placed, mut lenders) = (self.placed(shard), self.catalog.lenders(shard).to_vec());
-        let Some(progress) = self.outlook.shards.get(&shard) else {
-            lenders.retain(|_| !self.outlook.is_lost(self.catalog, shard));
-            return lenders;
-        };
-        // A node that is restarting cannot say whether it has copied everything.
-        let is_gone = |node: NodeId| self.is_away_for(node, CALL_OFF_S) || self.is_dead(node);
-        let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
-        let is_done = progress.settled && !placed.iter().any(is_restarting);
-        // Only the operator gives up what may be the only cache, by removing a node that is dead.
-        let is_needed = |node: &NodeId| {
-            progress.uncopied.contains(node)
-                && !(placed.len() > 1 && progress.is_cached)
-                && !(self.catalog.duty(*node) == Some(Duty::Leaving) && self.is_dead(*node))
-        };
-        lenders.retain(|it| is_needed(it) || !is_done && !is_gone(*it));
-        lenders.extend(
-            placed
-                .iter()
-                .filter(|it| progress.voters.contains(it) && !is_gone(**it)),
-        );
+        let is_leaving = |node: &NodeId| self.catalog.duty(*node) == Some(Duty::Leaving);
+        if let Some(progress) = self.outlook.shards.get(&shard) {
+            // A node that is restarting cannot say whether it has copied everything.
+            let is_gone = |node: NodeId| self.is_away_for(node, CALL_OFF_S) || self.is_dead(node);
+            let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
+            let is_done = progress.settled && !placed.iter().any(is_restarting);
+            let has_cache = |nodes: &[NodeId]| nodes.iter().any(|it| progress.filled.contains(it));
+            // Only the operator gives up what may be the only cache, by removing a node that is dead.
+            let is_given_up = |node: &NodeId| is_leaving(node) && self.is_dead(*node);
+            let is_needed = |node: &NodeId| {
+                progress.uncopied.contains(node)
+                    && !(placed.len() > 1 && has_cache(placed))
+                    && !is_given_up(node)
+            };
+            lenders.retain(|it| is_needed(it) || !is_done && !is_gone(*it));
+            let voters = || placed.iter().filter(|it| progress.voters.contains(it));
+            lenders.extend(voters().filter(|it| !is_gone(**it)));
+            if !has_cache(nodes) && !has_cache(&lenders) {
+                lenders.extend(voters().filter(|it| is_gone(**it) && !is_given_up(it)));
+            }
+        } else if self.outlook.is_lost(self.catalog, shard) {
+            // A disk that returns would hand the shard on at once, before it could be made a lender.
+            lenders.extend(placed);
+            lenders.retain(|it| !is_leaving(it));
+        }
         lenders.retain(|it| shard != ShardId::CATALOG && !nodes.contains(it));
         lenders
     }
 
-    /// Takes a shard that is lost off the nodes that are on their way out. There is nothing to copy.
+    /// Takes a shard that is lost off the nodes that are on their way out.
     fn release(&mut self, shard: ShardId) {
         if !self.outlook.is_lost(self.catalog, shard) {
             return;
@@ -284,12 +290,24 @@ impl<'a> Board<'a> {
         others.filter(|other| zone(*other) == zone(&node)).count()
     }
 
+    /// Whether the only disk of a lost shard may return to `node`, in the place of its present folder.
+    fn may_stand_in(&self, node: NodeId) -> bool {
+        self.catalog.given_up().iter().any(|shard| {
+            self.outlook.is_lost(self.catalog, *shard) && self.catalog.holders(*shard) == [node]
+        })
+    }
+
     /// The best node to add to `nodes`. One that votes already has nothing to copy.
     fn recruit(&self, nodes: &[NodeId], voters: &[NodeId]) -> Option<NodeId> {
         let free = self.takers.iter().filter(|node| !nodes.contains(node));
         free.copied().min_by_key(|node| {
-            let held = self.share(*node).held;
-            (self.neighbours(*node, nodes), !voters.contains(node), held)
+            let (is_unsafe, held) = (self.may_stand_in(*node), self.share(*node).held);
+            (
+                is_unsafe,
+                self.neighbours(*node, nodes),
+                !voters.contains(node),
+                held,
+            )
         })
     }
 
@@ -382,14 +400,7 @@ impl<'a> Board<'a> {
     fn even_replicas(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.held);
         let mut takers = self.takers.clone();
-        // The disk of a lost shard may return, in the place of one that has the only copy of another.
-        for shard in self.catalog.given_up() {
-            if self.outlook.is_lost(self.catalog, *shard)
-                && let [node] = self.placed(*shard)
-            {
-                takers.retain(|it| it != node);
-            }
-        }
+        takers.retain(|node| !self.may_stand_in(*node));
         takers.sort_by_key(|node| self.share(*node).held);
         let best_for = |to: NodeId| {
             let movable = self.movable().filter(|(.., nodes)| !nodes.contains(&to));

@@ -139,21 +139,29 @@ impl Folder {
         names.iter().try_for_each(|name| disk.remove(name))
     }
 
-    /// Keeps a backup that an earlier release wrote, since it is the way back from an upgrade.
-    pub(super) fn keep_older_format(&self) -> Result<Option<PathBuf>> {
-        let Some(whole) = self.index()?.and_then(|it| it.whole) else {
+    /// The format of the index, if an earlier release wrote it.
+    pub(super) fn older_format(&self) -> Result<Option<u32>> {
+        if self.index()?.is_none() {
             return Ok(None);
-        };
+        }
         let format = Reader::new(BufReader::new(File::open(self.index_path())?))?.format;
-        let keep = || self.set_aside(&whole, &format!("format-{format}"));
-        (format < FORMAT).then(keep).transpose()
+        Ok((format < FORMAT).then_some(format))
     }
 
-    /// Keeps `whole`, which is what the index names, in the folder `name` inside this one.
+    /// Keeps `whole`, which is what the index names, in the folder `name` inside this one. Another
+    /// backup that is there already is renamed to `name.older-N`.
     pub(super) fn set_aside(&self, whole: &Whole, name: &str) -> Result<PathBuf> {
         let aside = Self(self.0.join(name));
+        let index = fs::read(self.index_path())?;
         if aside.index_path().exists() {
-            return Ok(aside.0);
+            if fs::read(aside.index_path())? == index {
+                return Ok(aside.0);
+            }
+            let mut names = (1..).map(|number| self.0.join(format!("{name}.older-{number}")));
+            fs::rename(
+                &aside.0,
+                names.find(|it| !it.exists()).expect("it is endless"),
+            )?;
         }
         for (&shard, copy) in &whole.copies {
             let disk = aside.shard(shard)?;
@@ -168,7 +176,7 @@ impl Folder {
         )?;
         duplicate(&self.orders(), &aside.orders())?;
         RealDisk::new(&aside.0)?.sync()?;
-        files::write_private(&aside.index_path(), &fs::read(self.index_path())?)?;
+        files::write_private(&aside.index_path(), &index)?;
         Ok(aside.0)
     }
 

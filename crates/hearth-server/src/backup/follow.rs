@@ -16,6 +16,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
+use hearth_core::PublicKey;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::{Mirror, Mirrored};
@@ -63,18 +64,13 @@ pub(super) struct Follower {
     given_up: Vec<ShardId>,
     /// What the index holds is at least this recent.
     as_of: Option<SystemTime>,
+    /// Set while the folder is an earlier release's. Nothing is written until a node of this is seen.
+    older_format: Option<u32>,
 }
 
 impl Follower {
     pub(super) fn open(folder: Folder) -> Result<Self> {
         let lock = folder.lock()?;
-        if let Some(kept) = folder.keep_older_format()? {
-            tracing::warn!(
-                folder = %kept.display(),
-                "the backup from before the upgrade is kept here, for the earlier program to \
-                 restore; delete it once it is not needed"
-            );
-        }
         let records = Records::open(folder.clone())?;
         let (whole, at) = (records.whole(), &folder);
         let tracks = whole.into_iter().flat_map(|whole| {
@@ -87,6 +83,7 @@ impl Follower {
             epoch: whole.map_or(0, |it| it.epoch),
             as_of: whole.map(|it| it.as_of),
             name: rand::random(),
+            older_format: folder.older_format()?,
             folder,
             lock,
             records,
@@ -169,7 +166,9 @@ impl Follower {
     /// Holds the folder against what was written to it, and says whether it could be restored.
     fn inspect(&mut self) -> Result<bool> {
         self.lock.check()?;
-        self.records.mend()?;
+        if self.older_format.is_none() {
+            self.records.mend()?;
+        }
         let whole = self.records.whole();
         let mut is_sound = whole.is_some_and(|it| self.records.catalog(it.epoch).is_some());
         for (shard, track) in &mut self.tracks {
@@ -177,6 +176,25 @@ impl Follower {
             is_sound &= track.inspect(&self.folder, *shard, indexed);
         }
         Ok(is_sound)
+    }
+
+    /// Keeps a backup that an earlier release wrote, since it is the way back from an upgrade.
+    fn keep_older_format(&mut self, host: PublicKey) -> Result<()> {
+        let Some(format) = self.older_format else {
+            return Ok(());
+        };
+        self.lock.check()?;
+        self.records.claim(host)?;
+        if let Some(whole) = self.records.whole() {
+            let kept = self.folder.set_aside(whole, &format!("format-{format}"))?;
+            tracing::warn!(
+                folder = %kept.display(),
+                "the backup from before the upgrade is kept here, for the earlier program to \
+                 restore; delete it once it is not needed"
+            );
+        }
+        self.older_format = None;
+        Ok(())
     }
 
     fn question(&self, asked_at: SystemTime, is_sound: bool) -> Look {
@@ -217,6 +235,8 @@ impl Follower {
             .ask("/backup/look", &look)
             .and_then(Sight::of_this_format);
         let sight = sight.map_err(Setback::Node)?;
+        self.keep_older_format(sight.host)
+            .map_err(Setback::Folder)?;
         // The answer may have been long in coming, and what follows writes.
         self.inspect().map_err(Setback::Folder)?;
         self.records.claim(sight.host).map_err(Setback::Folder)?;

@@ -62,6 +62,11 @@ impl Debts {
         })
     }
 
+    /// Whether the cache has not been discarded since `debt` was taken up.
+    pub(super) fn is_current(&self, debt: Debt) -> bool {
+        (self.shards.lock().get(&debt.shard)).map_or(0, |it| it.discards) == debt.discards
+    }
+
     /// Call it before a shard's cache is discarded.
     pub(super) fn incur(&self, shard: ShardId) -> io::Result<()> {
         let mut shards = self.shards.lock();

@@ -20,8 +20,9 @@ use tokio::time::sleep;
 
 use super::debts::Debt;
 use super::fetch::genuine;
-use super::lending::Borrow;
+use super::lending::{Borrow, IsFilled};
 use super::{Bodies, Origin, Shown};
+use crate::node::Request;
 use crate::read::Line;
 
 /// The entries that are listed at a time.
@@ -54,6 +55,8 @@ pub(super) struct Arrears {
     lacks_room: bool,
     /// When some entries could not be read.
     unreadable: Option<Instant>,
+    /// The replicas whose own caches were filled when the copying began.
+    filled: Vec<NodeId>,
 }
 
 /// What one node has of the cache of a shard that has lenders.
@@ -62,8 +65,6 @@ pub(crate) struct Inheritance {
     pub(crate) shard: ShardId,
     /// The version of the placement that names those lenders.
     pub(crate) version: u64,
-    /// Whether its cache has ever been filled.
-    pub(crate) was_filled: bool,
     /// The lenders that it needs nothing more from.
     pub(crate) copied: Vec<NodeId>,
 }
@@ -88,6 +89,23 @@ impl Bodies {
         due.map(|debt| debt.shard).collect()
     }
 
+    /// The shards whose caches this node has filled.
+    pub(crate) fn filled(&self) -> Vec<ShardId> {
+        let catalog = self.node.catalog();
+        let shards = catalog.placements().keys().copied();
+        shards.filter(|shard| self.is_filled(*shard)).collect()
+    }
+
+    /// Whether it has copied from every other replica, or from one of which that is true.
+    pub(super) fn is_filled(&self, shard: ShardId) -> bool {
+        let has_copied = |it: &Arrears| {
+            (self.debts.is_current(it.debt) && !it.lacks_room)
+                && it.filled.iter().any(|node| !it.lenders.contains_key(node))
+        };
+        self.debts.of(shard, None).is_none()
+            || self.arrears.lock().get(&shard).is_some_and(has_copied)
+    }
+
     /// How far this node has got with the cache of each shard that is placed here and has lenders.
     pub(crate) fn inheritances(&self) -> Vec<Inheritance> {
         let catalog = self.node.catalog();
@@ -105,7 +123,6 @@ impl Bodies {
             Some(Inheritance {
                 shard,
                 version: placement.version,
-                was_filled: self.debts.of(shard, None).is_none(),
                 copied,
             })
         };
@@ -202,10 +219,16 @@ impl Bodies {
             lenders,
             lacks_room: false,
             unreadable: None,
+            filled: Vec::new(),
         };
         // Whatever is saved after this comes with its body.
         self.confirm(shard).await?;
         self.node.confirm(ShardId::CATALOG).await.ok()?;
+        for peer in self.lenders(shard) {
+            if self.ask_lender(peer, &IsFilled(shard)).await == Some(true) {
+                arrears.filled.push(peer);
+            }
+        }
         let catalog = self.node.catalog();
         for (group, _) in catalog.groups().iter().filter(|(_, its)| **its == shard) {
             let origin = self.origin(shard, *group);
@@ -339,12 +362,16 @@ impl Bodies {
         Some(here)
     }
 
-    async fn borrow(&self, peer: NodeId, borrow: &Borrow) -> Option<Vec<Body>> {
+    async fn ask_lender<R: Request>(&self, peer: NodeId, request: &R) -> Option<R::Reply> {
         let peers = self.node.peers();
         tokio::select! {
-            lent = peers.ask(peer, borrow) => lent.ok()?,
+            reply = peers.ask(peer, request) => reply.ok(),
             () = peers.until_quiet(peer) => None,
         }
+    }
+
+    async fn borrow(&self, peer: NodeId, borrow: &Borrow) -> Option<Vec<Body>> {
+        self.ask_lender(peer, borrow).await?
     }
 
     async fn borrow_patiently(

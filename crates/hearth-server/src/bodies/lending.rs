@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use hearth_core::Blob;
 use hearth_core::wire::call::Body;
+use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::{Bodies, Origin, Shown, parts};
@@ -25,6 +26,15 @@ impl Request for Borrow {
     const NAME: &'static str = "borrow bodies";
     /// What is left out is not there. `None` means "try later".
     type Reply = Option<Vec<Body>>;
+}
+
+/// Asks whether a replica has filled its own cache of a shard.
+#[derive(Serialize, Deserialize)]
+pub(super) struct IsFilled(pub(super) ShardId);
+
+impl Request for IsFilled {
+    const NAME: &'static str = "is the cache filled";
+    type Reply = bool;
 }
 
 impl Bodies {

@@ -30,6 +30,7 @@ mod transit;
 mod wants;
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -53,6 +54,7 @@ use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 use self::inherit::Arrears;
 pub(crate) use self::inherit::Inheritance;
+use self::lending::IsFilled;
 use self::recipients::Recipients;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
@@ -143,6 +145,9 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, borrow| this.clone().lend(borrow));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, IsFilled(shard)| ready(this.is_filled(shard)));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().has_post(ask));

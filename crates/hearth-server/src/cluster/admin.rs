@@ -112,7 +112,8 @@ fn member(census: &Census, node: NodeId) -> Member {
     let votes = |shard| (outlook.shards.get(shard)).is_some_and(|it| it.voters.contains(&node));
     let held = catalog.placements().iter();
     let held = held.filter(|(shard, placement)| {
-        placement.nodes.contains(&node) || votes(*shard) || catalog.lenders(**shard).contains(&node)
+        let lends = catalog.lenders(**shard).contains(&node) && !outlook.is_lost(catalog, **shard);
+        placement.nodes.contains(&node) || votes(*shard) || lends
     });
     let loads = held.clone().filter_map(|it| outlook.loads.get(it.0));
     Member {

@@ -32,6 +32,8 @@ pub(super) struct Answer {
     led: Vec<Led>,
     /// The shards whose bodies it is still copying.
     unfilled: BTreeSet<ShardId>,
+    /// Those whose caches it has filled.
+    filled: Vec<ShardId>,
     /// How many moves it had heard of before it looked for those.
     moves: u64,
     inheritances: Vec<Inheritance>,
@@ -77,6 +79,7 @@ impl Steward {
             led: led.collect(),
             moves: moves_in(&node.catalog()),
             unfilled: self.bodies.unfilled(),
+            filled: self.bodies.filled(),
             inheritances: self.bodies.inheritances(),
             loads,
             surge,
@@ -108,11 +111,12 @@ impl Steward {
             last_node: catalog.last_node(),
             catalog,
         };
-        let mut inheritances = Vec::new();
+        let (mut inheritances, mut filled) = (Vec::new(), Vec::new());
         for (node, answer) in answers {
             let health = match answer {
                 Some(mut answer) => {
                     inheritances.append(&mut answer.inheritances);
+                    filled.extend(answer.filled.iter().map(|shard| (*shard, node)));
                     census.add(node, answer)
                 }
                 None => Health::Away(self.away_s(node)),
@@ -121,6 +125,9 @@ impl Steward {
         }
         for inheritance in inheritances {
             census.credit(&inheritance);
+        }
+        for (shard, node) in filled {
+            (census.outlook.shards.entry(shard)).and_modify(|progress| progress.filled.push(node));
         }
         for shard in unfilled {
             (census.outlook.shards.entry(shard)).and_modify(|progress| progress.settled = false);
@@ -141,7 +148,7 @@ impl Census {
                 let progress = Progress {
                     voters: led.voters,
                     settled: led.settled_at == Some(placement.version),
-                    is_cached: false,
+                    filled: Vec::new(),
                     uncopied: self.catalog.lenders(led.shard).to_vec(),
                 };
                 self.outlook.shards.insert(led.shard, progress);
@@ -165,7 +172,6 @@ impl Census {
         if let Some(progress) = self.outlook.shards.get_mut(&inheritance.shard)
             && self.catalog.placements()[&inheritance.shard].version == inheritance.version
         {
-            progress.is_cached |= inheritance.was_filled;
             progress
                 .uncopied
                 .retain(|it| !inheritance.copied.contains(it));

@@ -240,6 +240,33 @@ async fn a_replayed_hiding_erases_a_text_only_if_it_still_stands() {
     assert_eq!(newest_status(&cluster, group).await, PostStatus::Available);
 }
 
+#[tokio::test]
+async fn a_dead_node_is_not_waited_for_once_the_others_have_handed_their_caches_on() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    client.post(&owner, group, TEXT).await;
+    // No node has this one's body, so the dead one might.
+    client.save(&[post(&owner, group).1]).await;
+    until_copies(&cluster, TEXT, 3).await;
+    cluster.until_at_rest(1).await;
+    for node in [4, 5, 6] {
+        assert_eq!(cluster.join(&cluster.token()).await, Ok(node));
+    }
+    cluster.kill(3);
+    for node in [4, 5] {
+        cluster.start_node(node);
+    }
+    for node in [1, 2] {
+        cluster.drain(node);
+        cluster.until_drained(node).await;
+    }
+    cluster.start_node(6);
+    cluster.drain(3);
+    cluster.until_drained(3).await;
+    assert_eq!(cluster.copies_on(6, TEXT), 1);
+}
+
 const POSTS: usize = 700;
 
 /// A lone node with more cached bodies than a shelf buffers, which is being drained to node 2.

@@ -165,3 +165,55 @@ fn a_removed_node_that_still_has_its_replicas_is_not_heard() {
     cluster.start(C);
     assert_stopped(&mut cluster, &[A, C]);
 }
+
+#[test]
+fn a_lender_that_is_far_behind_takes_no_snapshot_and_gives_no_answer() {
+    let cluster = &mut cluster(3);
+    join(cluster);
+    write(cluster, A);
+    cluster.wait(1_000);
+    let behind = status(cluster, A).flushed_index;
+    cluster.kill(A);
+    let (version, nodes) = (1, vec![B, C, NodeId(4)]);
+    let placement = |version| Placement {
+        version,
+        nodes: nodes.clone(),
+    };
+    change(cluster, B, Change::Move(SHARD, placement(version), vec![A]));
+    for id in nodes.clone() {
+        cluster.wait_until("it has moved", |cluster| answers(cluster, id));
+        super::custody::write_past_compaction(cluster, id);
+    }
+    cluster.start(A);
+    cluster.wait(5_000);
+    assert_eq!(status(cluster, A).flushed_index, behind);
+    assert!(!answers(cluster, A));
+    change(
+        cluster,
+        B,
+        Change::Move(SHARD, placement(version + 1), Vec::new()),
+    );
+    converge(cluster);
+}
+
+#[test]
+fn a_leader_whose_catalog_lags_dismisses_no_lender() {
+    let settings = Settings {
+        replicas: 1,
+        ..Settings::small(3)
+    };
+    let cluster = &mut Cluster::new(settings, 1);
+    place(cluster, ShardId::CATALOG, [3]);
+    place(cluster, SHARD, [1]);
+    let index = write(cluster, A);
+    cluster.cut(C, B);
+    let placement = Placement {
+        version: status(cluster, A).placement_version + 1,
+        nodes: vec![B],
+    };
+    let consensus = cluster.consensus(A).unwrap();
+    consensus.change_catalog(Change::Move(SHARD, placement, vec![A]));
+    cluster.wait_until("it has moved", |it| leader(it, A, SHARD) == Some(B));
+    cluster.wait(3_000);
+    assert!(cluster.applied(A, SHARD) >= index);
+}

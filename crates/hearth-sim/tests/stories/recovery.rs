@@ -196,6 +196,22 @@ fn disks_from_before_a_recovery_are_never_spliced_into_the_new_log() {
 }
 
 #[test]
+fn every_read_of_a_catalog_that_is_being_set_aside_is_answered() {
+    let mut cluster = cluster(3);
+    let [old, _] = lose_disks(&mut cluster, [B, C]);
+    cluster.wait(3_000);
+    cluster.start_epoch(A);
+    converge(&mut cluster);
+    cluster.swap_disk(B, old);
+    cluster.start(B);
+    for _ in 0..1_000 {
+        cluster.read(B, ShardId::CATALOG);
+        cluster.step();
+    }
+    converge(&mut cluster);
+}
+
+#[test]
 fn state_with_no_log_counts_at_its_index_even_if_no_catalog_is_left() {
     for without_logs in [&[A, B][..], &[A, B, C]] {
         let mut cluster = cluster(3);

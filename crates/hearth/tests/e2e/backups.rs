@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde_json::Value;
 
 use crate::disasters::{restore, start_restored};
+use crate::following::{Backup, log};
 use crate::harness::{Dev, NODES, eventually};
 
 fn file(dev: &Dev) -> PathBuf {
@@ -67,16 +68,15 @@ fn a_verdict_proves_a_loss_though_its_view_was_not_saved() {
     });
 }
 
-#[test]
-fn a_block_that_no_node_has_stops_no_backup_and_the_older_one_is_kept() {
-    let mut dev = Dev::start();
+/// Spoils the same block on every node, and takes a backup. Gives the one from before that.
+fn lose_a_block(dev: &mut Dev) -> Vec<u8> {
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
     for text in ["in the first checkpoint", "in the second"] {
         a.post(group, text);
-        assert_eq!(back_up(&dev).code, 0);
+        assert_eq!(back_up(dev).code, 0);
     }
-    let sound = fs::read(file(&dev)).unwrap();
+    let sound = fs::read(file(dev)).unwrap();
     ["home-a", "home-b"].iter().for_each(|name| dev.kill(name));
     NODES.iter().for_each(|node| dev.kill(node));
     for node in NODES {
@@ -88,10 +88,31 @@ fn a_block_that_no_node_has_stops_no_backup_and_the_older_one_is_kept() {
             fs::write(log, bytes).unwrap();
         }
     }
-    start_nodes(&mut dev);
+    start_nodes(dev);
     eventually("a backup carries the rest", || {
-        back_up(&dev).out.contains("no node can read")
+        back_up(dev).out.contains("no node can read")
     });
+    sound
+}
+
+/// A known issue: `follow` checks each block, and so cannot make its first copy of such a shard.
+#[test]
+#[should_panic = "known issue"]
+fn a_block_that_no_node_has_stops_no_following_backup() {
+    let mut dev = Dev::start();
+    lose_a_block(&mut dev);
+    let _follower = Backup::of_nodes(&dev, "", &NODES);
+    let has_logged = |words| log(&dev).contains(words);
+    eventually("it has tried", || {
+        has_logged("the backup is whole") || has_logged("a copy will be tried again")
+    });
+    assert!(has_logged("the backup is whole"), "known issue");
+}
+
+#[test]
+fn a_block_that_no_node_has_stops_no_backup_and_the_older_one_is_kept() {
+    let mut dev = Dev::start();
+    let sound = lose_a_block(&mut dev);
     assert!(fs::read(file(&dev).with_added_extension("older-1")).unwrap() == sound);
     let ran = back_up(&dev);
     assert!(ran.code == 0 && !ran.out.contains("is kept as"), "{ran:?}");

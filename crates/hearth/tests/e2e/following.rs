@@ -55,7 +55,7 @@ fn folder(dev: &Dev) -> PathBuf {
     dev.dir().join("backup")
 }
 
-fn log(dev: &Dev) -> String {
+pub(crate) fn log(dev: &Dev) -> String {
     fs::read_to_string(dev.dir().join("logs/backup.log")).unwrap()
 }
 

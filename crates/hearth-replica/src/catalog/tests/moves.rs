@@ -28,9 +28,9 @@ impl World {
         for (shard, placement) in self.catalog.placements() {
             let (voters, settled) = (placement.nodes.clone(), true);
             let progress = Progress {
+                filled: voters.clone(),
                 voters,
                 settled,
-                is_cached: true,
                 ..Progress::default()
             };
             self.outlook.shards.insert(*shard, progress);
@@ -202,11 +202,47 @@ fn a_lender_with_the_only_cache_stays_until_that_is_copied_or_it_is_dead_and_rem
             // The newcomer has stopped copying, for lack of room or of its lender.
             world.finish_moves();
             let progress = world.outlook.shards.get_mut(&shard).unwrap();
-            (progress.is_cached, progress.uncopied) = (is_cached, vec![old]);
+            progress.filled.retain(|_| is_cached);
+            progress.uncopied = vec![old];
             world.outlook.nodes.insert(old, health);
             amend(&mut world.catalog, Amendment::Assign(old, duty)).unwrap();
             world.start_moves();
             assert_eq!(world.catalog.lenders(shard) == [old], stays, "{health:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dead_replica_that_is_replaced_lends_unless_another_has_a_cache() {
+    for (filled, lenders) in [(vec![], vec![NodeId(1)]), (vec![NodeId(2)], vec![])] {
+        let (mut world, shard) = (World::new(&[""; 3], 3), ShardId(0));
+        world.join("");
+        world.outlook.nodes.insert(NodeId(1), Health::Away(9999));
+        world.outlook.shards.get_mut(&shard).unwrap().filled = filled;
+        world.start_moves();
+        assert!(
+            !world.catalog.placements()[&shard]
+                .nodes
+                .contains(&NodeId(1))
+        );
+        assert_eq!(world.catalog.lenders(shard), lenders);
+    }
+}
+
+#[test]
+fn a_node_lends_a_shard_that_is_given_up_until_it_is_removed() {
+    let (mut world, lost) = (World::new(&[""; 3], 1), ShardId(7));
+    let node = world.catalog.placements()[&lost].nodes[0];
+    world.catalog.apply(Change::GiveUp(vec![lost]));
+    world.outlook.shards.remove(&lost);
+    for (duty, lenders) in [(Duty::Draining, vec![node]), (Duty::Leaving, vec![])] {
+        amend(&mut world.catalog, Amendment::Assign(node, duty)).unwrap();
+        for _ in 0..2 {
+            for change in balance(&world.catalog, &world.outlook) {
+                world.catalog.apply(change);
+            }
+            assert_ne!(world.catalog.placements()[&lost].nodes, [node]);
+            assert_eq!(world.catalog.lenders(lost), lenders);
         }
     }
 }
@@ -232,6 +268,13 @@ fn a_node_whose_disk_may_return_is_given_no_only_copy() {
     world.catalog.apply(Change::GiveUp(vec![lost]));
     world.outlook.shards.remove(&lost);
     world.start_moves();
+    assert_eq!(world.held(node), 1);
+    amend(
+        &mut world.catalog,
+        Amendment::Assign(NodeId(1), Duty::Draining),
+    )
+    .unwrap();
+    assert!(world.start_moves().is_some());
     assert_eq!(world.held(node), 1);
 }
 

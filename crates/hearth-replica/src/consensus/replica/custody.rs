@@ -358,6 +358,8 @@ impl Replica {
             let mut saved = Saved::blank(self.id());
             (saved.term, saved.vote) = (self.raft.term, self.raft.vote);
             Self::erase_items(host, self.shard);
+            // The catalog takes reads in any custody, and their askers wait for an answer.
+            self.abandon_reads(host);
             *self = Self::new(host, self.shard, &saved, Log::default(), 0);
             self.save(host);
             self.vote_job = self.write_job;

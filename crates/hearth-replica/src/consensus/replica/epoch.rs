@@ -137,6 +137,7 @@ impl Replica {
     ) -> bool {
         if let Custody::Checkpoint(index) = self.custody {
             Self::erase_items(host, self.shard);
+            self.abandon_reads(host);
             let is_flawed = self.is_flawed;
             *self = Self::found_on(host, self.shard, placement, (epoch, index));
             self.is_flawed = is_flawed;

@@ -93,10 +93,11 @@ impl Replica {
             && self.identity_on(id.node()).is_some_and(|now| now != id)
     }
 
-    /// The identity that `node` last said it has. One that says nothing has its newest.
+    /// The identity that `node` last said it has. A peer that says nothing has its newest.
     pub(super) fn identity_on(&self, node: NodeId) -> Option<ReplicaId> {
         let said = self.lead.as_ref()?.identities.get(&node);
-        said.copied().or_else(|| self.members.on(node))
+        let own = Some(self.id()).filter(|id| id.node() == node);
+        own.or(said.copied()).or_else(|| self.members.on(node))
     }
 
     /// The member that `node` is now. A disk that has come back may be an older one than its newest.
@@ -192,6 +193,9 @@ impl Replica {
         };
         let (stuck_beats, log) = (follower.stuck_beats, self.raft.store());
         if progress.next_idx <= log.base().index {
+            if self.only_lends(host, peer) {
+                return Need::Cache;
+            }
             let (index, term) = (log.base().index, log.base().term);
             let are_held = self.soundly_held_index(host) >= index;
             return Need::Snapshot {
@@ -218,8 +222,9 @@ impl Replica {
         } else if wanted_nodes(self.shard, self.placement(host), &host.catalog).contains(&peer) {
             Standing::Wanted
         } else {
-            // A leader that is not yet sure of the membership, or lacks its voters, dismisses nobody.
-            let held = match self.is_membership_sure() && self.members.is_formed {
+            // A leader dismisses nobody until it is sure of the membership and the lenders, and has its voters.
+            let is_sure = self.is_membership_sure() && self.knows_lenders(host);
+            let held = match is_sure && self.members.is_formed {
                 true => self.soundly_held_index(host),
                 false => 0,
             };
@@ -364,6 +369,7 @@ impl Replica {
     /// sounder, or if the node that should lead is back.
     fn hand_over_if_due(&mut self, host: &mut Host) {
         let (successor, ailment) = (self.successor(host), self.ailment());
+        let is_imposed = self.effective_members().0 > self.effective_index();
         let Some(lead) = self.lead.as_mut().filter(|l| l.hand_over_ms <= host.now_ms) else {
             return;
         };
@@ -373,6 +379,11 @@ impl Replica {
         }
         let Some(successor) = successor else { return };
         let its_ailment = host.ailment(successor.node(), self.shard);
+        // Until the voters that a survey chose are committed, no other can be elected. Only a sounder
+        // copy is worth another survey.
+        if is_imposed && its_ailment >= ailment {
+            return;
+        }
         let must = host.fitness == Fitness::Unfit
             || its_ailment < ailment
             || !self.members.voters.contains(&ReplicaId(self.raft.id));

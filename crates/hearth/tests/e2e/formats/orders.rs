@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{Expected, NODE, releases_with};
 use crate::following::{Backup, until_caught_up};
-use crate::harness::{Cli, Dev, Fields};
+use crate::harness::{Cli, Dev, Fields, eventually};
 
 fn releases() -> impl Iterator<Item = (Dev, Expected)> {
     releases_with(".", "backup")
@@ -79,6 +79,30 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         ]);
         let restored = restore.output().unwrap();
         assert!(restored.status.success(), "{restored:?}");
+    }
+}
+
+#[test]
+fn the_way_back_is_the_backup_as_it_was_when_the_nodes_were_upgraded() {
+    for (mut dev, _) in releases() {
+        let (way_back, log) = (dev.file("backup/format-2"), dev.file("logs/backup.log"));
+        let old_index = fs::read(dev.file("backup/index")).unwrap();
+        dev.add_lone_node(NODE);
+        fs::create_dir_all(dev.file("logs")).unwrap();
+        let early = Backup::of_nodes(&dev, "", &[NODE]);
+        eventually("it finds no node of its release", || {
+            fs::read_to_string(&log).unwrap().contains("cannot follow")
+        });
+        drop(early);
+        assert!(!fs::exists(&way_back).unwrap());
+
+        // An earlier attempt at the upgrade has left this.
+        fs::rename(dev.file("backup-behind"), &way_back).unwrap();
+        dev.start_node();
+        let _follower = Backup::of_nodes(&dev, "", &[NODE]);
+        until_caught_up(&dev, NODE);
+        assert_eq!(fs::read(format!("{way_back}/index")).unwrap(), old_index);
+        assert!(fs::exists(format!("{way_back}.older-1/index")).unwrap());
     }
 }
 
