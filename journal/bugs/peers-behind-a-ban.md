@@ -4,8 +4,9 @@
 - **How it showed:** A carrier who had been offline since the group was public handed a later post to a member who was banned by then. And a member whose ban came back as
   `no_change` gave the banned peer her next post.
 - **Cause:** A carrier goes by its own view, in which anyone who is listed in a public group may have everything. And only pending and saved bans counted as unseen.
-- **Fix:** A taker says if it takes the group for public, and is then given edits without their texts by a server that knows better. A rejected ban or removal also keeps
-  the member's texts from that peer.
-- **Test:** Both tests of `behind_peers`.
-- **Cost:** Such a post is saved without its text, which comes when its author connects or the carrier has caught up and meets them again. A carrier of an earlier release
-  does not say what it believes.
+- **Fix:** A taker says if it takes the group for public, and is then given no edit with a text by a server that knows better. A rejected ban or removal counts until the
+  view has the entry that caused the rejection.
+- **Test:** The tests of `behind_peers`.
+- **Cost:** Such a post waits until the carrier has caught up, or its author connects. A carrier of an earlier release does not say what it believes.
+- **What failed:** The first fix gave the edit without its text, which was then saved blank while its author was away. It also counted a rejected ban for ever, so one
+  double ban kept a member's posts from that peer for good. A model that tested the fix found both.

@@ -53,7 +53,7 @@ impl<L: Line> Session<L> {
                     let index = access.offered(&mut offered, group, clearance).await?;
                     let mut batch = access.items(group, index, &ids).await?;
                     if public && access.is_meant_private(group).await? {
-                        batch.items.iter_mut().for_each(|item| item.body = None);
+                        batch.items.retain(|item| item.body.is_none());
                     }
                     self.send(&batch).await?;
                 }

@@ -89,7 +89,7 @@ pub trait Site: Sync {
         async { Ok(false) }
     }
     /// Whether the member has banned or removed someone, by an edit that their view does not show.
-    /// A rejected one counts, since another moderator may have come first.
+    /// A rejected one counts until the view has its cause, which may be another moderator's.
     fn shuts_out(&self, _: GroupId, _: Did) -> impl Future<Output = io::Result<bool>> + Send {
         async { Ok(false) }
     }

@@ -9,7 +9,7 @@ use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, It
 use hearth_client::{Client, View};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt, Seq};
+use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt, Seq, Verdict};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
@@ -77,11 +77,19 @@ impl Site for Resident {
     async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {
         let (did, seq) = (self.member.did, self.seen(group));
         let unseen = (self.home.db).read(move |db| edits::unseen_deeds(db, &did, group, seq));
-        Ok(unseen.await?.iter().any(|it| match it.edit.action {
-            Action::Ban { member, on } => on && member == peer,
-            Action::BanAndHide { member } | Action::Remove { member } => member == peer,
-            _ => false,
-        }))
+        let counts = |it: &&Stored| match it.fate {
+            Fate::Decided(Verdict::Rejected(rejection)) => rejection.cause > Some(seq),
+            _ => true,
+        };
+        Ok(unseen
+            .await?
+            .iter()
+            .filter(counts)
+            .any(|it| match it.edit.action {
+                Action::Ban { member, on } => on && member == peer,
+                Action::BanAndHide { member } | Action::Remove { member } => member == peer,
+                _ => false,
+            }))
     }
 
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {

@@ -1,9 +1,9 @@
 //! Texts that go from peer to peer while somebody's view is behind a ban.
 
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, REJECTED, eventually};
 
 #[test]
-fn a_carrier_who_takes_a_private_group_for_public_is_given_its_edits_without_their_texts() {
+fn a_carrier_who_takes_a_private_group_for_public_is_given_a_post_only_once_they_know_better() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
@@ -13,8 +13,32 @@ fn a_carrier_who_takes_a_private_group_for_public_is_given_its_edits_without_the
     a.fresh(&["members", group]);
     dev.go_offline("home-a");
     a.queue(&["post", group, "general", "a secret"]);
-    assert_eq!(a.add_peer(&b)["given"], 1);
+    assert_eq!(a.add_peer(&b)["given"], 0);
     assert!(dev.files_holding("home-b", "a secret").is_empty());
+    dev.go_online("home-b");
+    eventually("it is saved with its text", || {
+        a.run(&["peer", "sync"]);
+        b.texts(group) == ["a secret"]
+    });
+}
+
+#[test]
+fn a_rejected_ban_whose_cause_is_past_keeps_no_post_from_a_carrier() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, him) = (&a.found_with(&[&b]), &b.did());
+    a.ok(&["ban", group, him]);
+    assert_eq!(a.run(&["ban", group, him]).code, REJECTED);
+    a.ok(&["unban", group, him]);
+    b.ok(&["join", group]);
+    a.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    a.queue(&["post", group, "general", "hello"]);
+    a.add_peer(&b);
+    eventually("it is saved", || {
+        a.run(&["peer", "sync"]);
+        b.texts(group) == ["hello"]
+    });
 }
 
 #[test]
