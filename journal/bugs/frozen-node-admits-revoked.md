@@ -21,5 +21,4 @@ server makes a call for each member every six seconds, and at most 100 a second.
 
 **Wrong guess.** A lease from a majority of all nodes would stop a group whose own replicas are well. Marking runs again at the leader would have it decode every run.
 
-**Left.** A revocation is acknowledged before the other nodes have heard of it, so one that is frozen or cut off for under a second can be that late. An edit that
-reaches a node in its first moment can pass a suspension that the node missed.
+**Left.** An edit that reaches a node in its first moment can pass a suspension that the node missed.

@@ -30,6 +30,11 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
     check_hosts_words(node, open)?;
     weigh_grounds(node, ticket, open)?;
     ticket.signer = Some((open.run.author, open.run.key));
+    for (place, (_, edit)) in open.edits.iter().enumerate() {
+        if let Action::RevokeKey { key, .. } = edit.action {
+            ticket.revokes.push((place, (open.run.author, key)));
+        }
+    }
     Ok(())
 }
 

@@ -7,6 +7,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -15,6 +16,7 @@ use hearth_core::Wait;
 use hearth_core::wire::Outcome;
 use hearth_replica::{NodeId, ShardId};
 
+use super::announcing::Announcements;
 use super::attest;
 use super::delays::Delays;
 use super::ticket::{Courier, Tempo, Ticket, retry};
@@ -77,7 +79,7 @@ impl Batch {
 }
 
 pub(super) struct Forwarder<'a> {
-    node: &'a Node,
+    node: &'a Arc<Node>,
     /// By id, which is the order that they were made in.
     batches: BTreeMap<u64, Batch>,
     /// The same ids, by shard.
@@ -96,6 +98,7 @@ pub(super) struct Forwarder<'a> {
     /// When each shard last decided a batch, or said that it is busy.
     answered: HashMap<ShardId, Instant>,
     undecided: Undecided,
+    announcements: Announcements,
     /// The live edits in each shard's overdue batches.
     overdue: HashMap<ShardId, usize>,
     /// Whether a shard was stuck at the last review.
@@ -108,7 +111,7 @@ pub(super) struct Forwarder<'a> {
 }
 
 impl<'a> Forwarder<'a> {
-    pub(super) fn new(node: &'a Node, gate: usize, gates: usize) -> Self {
+    pub(super) fn new(node: &'a Arc<Node>, gate: usize, gates: usize) -> Self {
         // Ids start at random, so that an answer to an earlier process matches nothing.
         let next_id = (rand::random::<u64>() >> 8) * gates as u64 + gate as u64;
         Self {
@@ -123,6 +126,7 @@ impl<'a> Forwarder<'a> {
             live_shards: Default::default(),
             answered: Default::default(),
             undecided: Undecided::default(),
+            announcements: Announcements::default(),
             overdue: Default::default(),
             is_stuck: false,
             windows: [Instant::now(); 2].map(Window::new),
@@ -132,7 +136,7 @@ impl<'a> Forwarder<'a> {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.batches.is_empty()
+        self.batches.is_empty() && self.announcements.is_empty()
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
@@ -209,6 +213,7 @@ impl<'a> Forwarder<'a> {
 
     /// Sends again each batch that its shard's leader does not have, and gives up on old ones.
     pub(super) fn review(&mut self, courier: &mut Courier) {
+        self.announcements.release(courier);
         self.held.clear();
         let node = self.node;
         let openings = node.peers().openings();
@@ -394,11 +399,12 @@ impl<'a> Forwarder<'a> {
                 overdue.remove();
             }
         }
-        for ticket in batch.tickets {
+        let decided = batch.tickets.into_iter().map(|ticket| {
             let outcome = outcome(&ticket);
             let proof = attest::prove(self.node, &ticket, &outcome, added);
-            courier.answer_with(ticket, outcome, proof);
-        }
+            (ticket, outcome, proof)
+        });
+        self.announcements.answer(self.node, decided, courier);
     }
 }
 

@@ -13,6 +13,7 @@
 //!
 //! All of a connection's runs pass through one gate, and so keep their order.
 
+mod announcing;
 mod attest;
 mod budget;
 mod check;
@@ -98,8 +99,9 @@ impl Admission {
 
     pub(crate) fn start(self: &Arc<Self>, threads: &mut Threads) -> anyhow::Result<()> {
         for number in 0..self.inboxes.len() {
-            let admission = self.clone();
+            let (admission, runtime) = (self.clone(), tokio::runtime::Handle::current());
             threads.spawn("gate", Priority::Working, move |_| {
+                let _inside = runtime.enter();
                 Gate::new(&admission, number).run();
                 Ok(())
             })?;

@@ -156,6 +156,7 @@ impl Submitter {
             epoch,
             to_attest: None,
             signer: None,
+            revokes: Vec::new(),
             submission,
         })
     }

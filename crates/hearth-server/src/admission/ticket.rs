@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::attest::ToAttest;
 use super::budget::Budget;
 use super::pace::Pacer;
+use crate::node::Revoked;
 
 /// How a run is served under overload. Each class has its own budget and allowance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -164,6 +165,8 @@ pub(super) struct Ticket {
     pub(super) to_attest: Option<ToAttest>,
     /// Whose device signed it, once that is checked.
     pub(super) signer: Option<(Did, PublicKey)>,
+    /// The devices that it would revoke, by their edits' places.
+    pub(super) revokes: Vec<(usize, Revoked)>,
 }
 
 impl Ticket {
@@ -197,6 +200,7 @@ impl Ticket {
             epoch: None,
             to_attest: None,
             signer: None,
+            revokes: Vec::new(),
         }
     }
 }

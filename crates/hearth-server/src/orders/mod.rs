@@ -34,7 +34,7 @@ use tokio::time::timeout;
 
 use self::book::PART_ORDERS;
 use self::halts::Halts;
-use crate::node::{Node, Request, Unreachable};
+use crate::node::{Node, Request, Revoked, Unreachable};
 
 /// How often a node passes on the orders that the replicated catalog lacks.
 const PRESS_PERIOD: Duration = Duration::from_secs(1);
@@ -180,16 +180,20 @@ impl Orders {
     }
 }
 
-/// Gives a node orders. It answers once it obeys them, and has stored them.
+/// Tells a node what it must shut out. It answers once it does so.
 #[derive(Serialize, Deserialize)]
-struct Obey(Vec<Given>);
+enum Obey {
+    /// It stores these before it answers.
+    Orders(Vec<Given>),
+    Revoked(Vec<Revoked>),
+}
 
 impl Request for Obey {
     const NAME: &str = "obey orders";
     type Reply = ();
 }
 
-/// Asks a node to give orders to these others, if it hears them.
+/// Asks a node to tell these others, if it hears them.
 #[derive(Serialize, Deserialize)]
 struct PassOn(Obey, Vec<NodeId>);
 
@@ -210,9 +214,16 @@ impl Request for Recall {
 
 /// Has the node keep its book, and share it. It must be called inside the server's runtime.
 pub(crate) fn start(node: &Arc<Node>) {
-    let orders = node.orders.clone();
-    node.peers()
-        .on_request(move |_, Obey(given)| orders.clone().take(given));
+    let this = node.clone();
+    node.peers().on_request(move |_, obey| {
+        let node = this.clone();
+        async move {
+            match obey {
+                Obey::Orders(given) => node.orders.clone().take(given).await,
+                Obey::Revoked(devices) => node.learn_revoked(devices),
+            }
+        }
+    });
     let orders = node.orders.clone();
     node.peers().on_request(move |_, Recall(skipped)| {
         let book = orders.book.lock();
@@ -272,10 +283,18 @@ pub(crate) async fn until_replicated(node: &Node) {
     }
 }
 
-/// Has every node that can be reached obey and store `orders`, if it does so soon. One that this
-/// node cannot reach may serve all the same, so a few others are asked to try.
+/// Has every node that can be reached obey and store `orders`, if it does so soon.
 pub(crate) async fn spread(node: &Node, orders: Vec<Given>) {
-    let obey = Obey(orders);
+    tell_all(node, Obey::Orders(orders)).await;
+}
+
+/// The same for devices whose revocations are saved.
+pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) {
+    tell_all(&node, Obey::Revoked(devices)).await;
+}
+
+/// A node that this one cannot reach may serve all the same, so a few others are asked to try.
+async fn tell_all(node: &Node, obey: Obey) {
     let obeying = ask_soon(node, everyone(node), &obey).await;
     let missed = Vec::from_iter(&node.all_known() - &obeying);
     if !missed.is_empty() {
@@ -309,7 +328,7 @@ pub(crate) async fn unite(node: &Node) -> Result<(), Unreachable> {
     books.retain(|(peer, _)| all.lacks(node.orders.removal_of(*peer)) || *peer == node.id());
     let fill = async |(peer, book): (NodeId, OrderBook)| {
         for part in book::parts(all.iter().filter(|it| book.lacks(*it))) {
-            peers.ask(peer, &Obey(part)).await?;
+            peers.ask(peer, &Obey::Orders(part)).await?;
         }
         Ok(())
     };

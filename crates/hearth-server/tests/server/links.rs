@@ -7,19 +7,20 @@ use std::time::Duration;
 use hearth_client::Start;
 use hearth_core::wire::call::{GetGroup, ListGroups, Method};
 use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Submit};
-use hearth_core::{Action, FrameHeader, GroupId, Signed};
+use hearth_core::{Action, FrameHeader, GroupId, Reason, Signed, Verdict};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::access::two_devices;
 use crate::bodies::{TEXT, body, post_and_hold, supply};
 use crate::client::Peer;
 use crate::feeds::founded;
 use crate::loss::{header_after, key_with_serial};
 use crate::reader::{Reader, after, connect};
 use crate::relay::network;
-use crate::support::{Client, Cluster, DEADLINE, Group, Member, eventually, http};
+use crate::support::{Client, Cluster, DEADLINE, Group, Member, eventually, http, verdicts};
 use crate::wire::Wire;
 
 /// Three nodes with a group in each shard, and the wires by which the others dial the first.
@@ -218,6 +219,41 @@ async fn an_order_is_obeyed_across_a_broken_link_before_it_succeeds() {
         let far = mesh.cluster.admin(3 - near, "/status").await;
         assert_eq!(far["suspended"].as_array().unwrap().len(), before + 1);
     }
+}
+
+#[tokio::test]
+async fn a_revocation_holds_across_a_broken_link_before_it_is_acknowledged() {
+    let mesh = Mesh::start().await;
+    let mut writer = mesh.cluster.connect(3).await;
+    mesh.break_link().await;
+    let mut tried = 0;
+    for first in mesh.groups.iter().chain(&mesh.groups) {
+        let [kept, lost] = two_devices();
+        for group in &mesh.groups {
+            (writer.act(&kept, *group, Action::Join { invitation: None })).await;
+        }
+        let key = lost.device.key.public();
+        (writer.act(&kept, *first, Action::RevokeKey { key, sig: None })).await;
+        for node in [1, 2] {
+            let decided = eventually("a post is decided", async || {
+                for second in mesh.groups.iter().filter(|it| it.id != first.id) {
+                    if mesh.leader(node, second.id).await.is_some() {
+                        let mut thief = mesh.cluster.connect(node).await;
+                        return verdicts(&thief.submit(&lost.posts(*second, 1)).await);
+                    }
+                }
+                // This end has no other group to try.
+                Some(Vec::new())
+            });
+            for verdict in decided.await {
+                let is_rejected =
+                    matches!(verdict, Verdict::Rejected(it) if it.reason == Reason::KeyRevoked);
+                assert!(is_rejected, "at node {node}: {verdict:?}");
+                tried += 1;
+            }
+        }
+    }
+    assert!(tried >= mesh.groups.len());
 }
 
 async fn keep_supplying(holder: &mut Client) {

@@ -26,7 +26,7 @@ use hearth_store::state::GroupReader;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use self::sharing::{Hearing, News};
+use self::sharing::Hearing;
 use super::{Node, Observer};
 
 /// The file in the data folder. Each line is a DID and a key.
@@ -40,7 +40,7 @@ const PART_DEVICES: usize = 2048;
 /// How many entries of a log are searched at a time.
 const READ_ENTRIES: usize = 8192;
 
-type Revoked = (Did, PublicKey);
+pub(crate) type Revoked = (Did, PublicKey);
 
 /// One node's list.
 pub(crate) struct Revocations {
@@ -224,11 +224,7 @@ struct Lister(Arc<Node>);
 impl Observer for Lister {
     fn applied(&self, _: ShardId, applied: &Applied) {
         let entries = applied.groups.iter().flat_map(|(_, it)| it.entries());
-        let revoked = entries.filter_map(revoked_by);
-        let (node, added) = (&self.0, self.0.revocations.add(revoked));
-        if !added.is_empty() {
-            node.peers.send_to_all(node.peers.linked(), &News(added));
-        }
+        self.0.learn_revoked(entries.filter_map(revoked_by));
     }
 
     fn before_flush(&self, _: ShardId) -> io::Result<()> {

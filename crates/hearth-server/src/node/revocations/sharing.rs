@@ -1,9 +1,12 @@
 //! Keeping the nodes' lists alike, and knowing when this one may be behind.
 //!
-//! A node tells the others of what it adds. One that was down, frozen or cut off has missed that, and
-//! would let a revoked device in. So each opening of a link and each freeze begins a new *spell*, in which
-//! the node must be told by others before it proposes an edit or vouches for a reader. Those are nodes that
-//! it needs for that anyway, so this costs one round trip and no availability.
+//! A node tells the others of all that it adds, however it learnt that, so news goes round a broken link.
+//! A revocation is acknowledged only once it has been [spread](crate::orders::spread_revoked) as an order is.
+//!
+//! A node that was down, frozen or cut off has missed that, and would let a revoked device in. So each
+//! opening of a link and each freeze begins a new *spell*, in which the node must be told by others before
+//! it proposes an edit or vouches for a reader. Those are nodes that it needs for that anyway, so this
+//! costs one round trip and no availability.
 //!
 //! The operator's [orders](crate::orders) are in no group's log either, and the same answer says whether the
 //! other node's book differs. Readers also wait until that is fetched.
@@ -66,9 +69,9 @@ struct Heard {
     asked: (u64, u64),
 }
 
-/// Revocations that the sender has just applied.
+/// Revocations that the sender has just learnt of.
 #[derive(Serialize, Deserialize)]
-pub(super) struct News(pub(super) Vec<Revoked>);
+struct News(Vec<Revoked>);
 
 impl Message for News {
     const NAME: &str = "revoked devices";
@@ -94,6 +97,13 @@ impl Message for Part {
 }
 
 impl Node {
+    /// Lists devices whose revocations are saved, and tells the other nodes of those that are new.
+    pub(crate) fn learn_revoked(&self, devices: impl IntoIterator<Item = Revoked>) {
+        for part in self.revocations.add(devices).chunks(PART_DEVICES) {
+            (self.peers).send_to_all(self.peers.linked(), &News(part.to_vec()));
+        }
+    }
+
     /// The present spell, which is never 0, and the time.
     fn spell(&self) -> (u64, u64) {
         let (hearing, now_ms) = (&self.revocations.hearing, now_ms());
@@ -165,7 +175,7 @@ impl Node {
 
     fn hear_part(self: &Arc<Self>, from: NodeId, Part(spell, part, next, digest): Part) {
         let is_last = part.len() < PART_DEVICES;
-        self.revocations.add(part);
+        self.learn_revoked(part);
         let has_orders = is_last && digest == self.orders.digest();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
@@ -202,8 +212,8 @@ impl Heard {
 
 /// Has the node answer the others, and ask them for what it has missed.
 pub(super) fn start(node: &Arc<Node>) {
-    let list = node.revocations.clone();
-    (node.peers).on_message(move |_, News(devices)| drop(list.add(devices)));
+    let this = node.clone();
+    (node.peers).on_message(move |_, News(devices)| this.learn_revoked(devices));
     let (list, peers) = (node.revocations.clone(), node.peers.clone());
     let orders = node.orders.clone();
     node.peers.on_message(move |from, Question(spell, place)| {
